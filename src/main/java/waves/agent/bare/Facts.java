@@ -42,7 +42,7 @@ final class Facts {
   /** All that QEMU can tell beforehand against a live move, or nothing. */
   private static String obstacle(Qmp qmp, DiskRisks risks) throws IOException {
     List<String> reasons = new ArrayList<>();
-    qmp.version().objection().ifPresent(why -> reasons.add("it is under " + why));
+    qmp.objection().ifPresent(why -> reasons.add("it is under " + why));
     RunState.obstacle(qmp).ifPresent(reasons::add);
     Hardware.obstacle(qmp).ifPresent(reasons::add);
     if (reasons.isEmpty()) {

@@ -66,7 +66,7 @@ final class Monitor {
   /** Refuses a QEMU that could lose a guest's memory, or would switch over by itself. */
   Qmp requireFitToMigrate() throws IOException {
     Qmp qmp = require();
-    Optional<String> objection = qmp.version().objection();
+    Optional<String> objection = qmp.objection();
     if (objection.isPresent()) {
       throw new IOException(vm + " is under " + objection.get());
     }
@@ -150,7 +150,7 @@ final class Monitor {
         throw e;
       }
       opened.ended().thenRun(claim::holds);
-      opened.version().objection().ifPresent(why -> LOG.warn("{} is under {}", vm, why));
+
       line = opened;
       return opened;
     }

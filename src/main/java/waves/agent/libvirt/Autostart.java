@@ -3,6 +3,7 @@ package waves.agent.libvirt;
 import static waves.agent.libvirt.Libvirt.on;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** Whether a host starts a domain when it boots: at every boot, and at the next one. */
 public record Autostart(boolean always, boolean once) {
@@ -10,8 +11,14 @@ public record Autostart(boolean always, boolean once) {
 
   public static Autostart of(Libvirt libvirt, Domain domain) throws IOException {
     return new Autostart(
-        libvirt.call(Procedure.AUTOSTART, on(domain)).integer() != 0,
-        libvirt.call(Procedure.AUTOSTART_ONCE, on(domain)).integer() != 0);
+        libvirt.call(Procedure.AUTOSTART, on(domain)).integer() != 0, startsOnce(libvirt, domain));
+  }
+
+  /** libvirt before 11.2 has no such flag. */
+  private static boolean startsOnce(Libvirt libvirt, Domain domain) throws IOException {
+    Optional<XdrReader> reply =
+        libvirt.unless(Refused.UNKNOWN_CALL, Procedure.AUTOSTART_ONCE, on(domain));
+    return reply.isPresent() && reply.get().integer() != 0;
   }
 
   boolean starts() {

@@ -2,6 +2,7 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.regex.Pattern;
 import org.w3c.dom.Element;
 import org.w3c.dom.NamedNodeMap;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.qemu.QemuFeatures;
 
 /**
  * Refuses a definition that would reach into this host. libvirt does whatever one says, as root, so
@@ -232,11 +234,18 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
 
   private void checkArguments(Element section) throws IOException {
     List<Element> all = Xml.children(section, ANY);
-    Matcher monitor =
-        MONITOR.matcher(
-            String.join("\n", all.stream().map(word -> word.getAttribute("value")).toList()));
-    if (all.size() != MONITOR_ARGUMENTS
-        || !all.stream().allMatch(word -> word.getLocalName().equals("arg"))
+    boolean onlyArguments = all.stream().allMatch(word -> word.getLocalName().equals("arg"));
+    List<String> words =
+        new ArrayList<>(all.stream().map(word -> word.getAttribute("value")).toList());
+    int hold = Collections.indexOfSubList(words, List.of("-global", QemuFeatures.HOLD));
+    if (hold == 0 || hold == MONITOR_ARGUMENTS) {
+      words.subList(hold, hold + 2).clear();
+    }
+    Matcher monitor = MONITOR.matcher(String.join("\n", words));
+    if (words.isEmpty() && onlyArguments) {
+      return;
+    } else if (words.size() != MONITOR_ARGUMENTS
+        || !onlyArguments
         || !monitor.matches()
         || monitor.group(2).matches(OWN_SOCKETS)) {
       judgePart("arguments of its own for QEMU", "commandline", section, "commandline");

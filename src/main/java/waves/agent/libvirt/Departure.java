@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.Libvirt.State;
+import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
@@ -82,7 +83,9 @@ final class Departure implements ReadableByteChannel {
     var launch =
         new Outgoing.Launch() {
           @Override
-          public void begin(boolean mayThrottle) {
+          public void begin(boolean mayThrottle) throws IOException {
+            // A libvirt that does not know the hold leaves it as it is, and any other turns it on.
+            Capabilities.add(libvirt.monitor(domain), Outgoing.HOLD);
             var _ =
                 new Phases(libvirt)
                     .perform(domain, cookie, socket, mayThrottle)

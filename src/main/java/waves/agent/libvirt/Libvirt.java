@@ -39,8 +39,8 @@ public final class Libvirt implements Closeable {
   /** Removes a saved image and a shut-off domain's checkpoints, and keeps NVRAM and TPM files. */
   private static final int UNDEFINE_FLAGS = 1 | 2 | 8 | 16 | 64;
 
-  /** Before this, libvirt is not known to turn on {@code switchover-ack}. */
-  private static final long LEAST_VERSION = 11_003_000;
+  /** The oldest whose ways of ending a migration have been tried. No call tells of those. */
+  private static final long LEAST_VERSION = 9_000_000;
 
   /** What a domain is doing. */
   public enum State {
@@ -98,7 +98,7 @@ public final class Libvirt implements Closeable {
     long own = call(Procedure.LIBVIRT_VERSION, new XdrWriter()).hyper();
     if (own < LEAST_VERSION) {
       return Optional.of(
-          "libvirt %d.%d, which is too old: moving a guest needs libvirt 11.3 or later"
+          "libvirt %d.%d, which is too old: moving a guest needs libvirt 9.0 or later"
               .formatted(own / 1_000_000, own / 1000 % 1000));
     }
     int qemu = (int) call(Procedure.QEMU_VERSION, new XdrWriter()).hyper();

@@ -29,8 +29,8 @@ import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuFeatures;
 import waves.agent.qemu.QemuProcess;
-import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.RunState;
 import waves.agent.storage.Disk;
 
@@ -197,6 +197,7 @@ final class LibvirtGuest implements DrivenGuest {
       var _ = new Phases(client()).dryRun(domain, hasMovableDisks(domain));
       QemuCommands qmp = client().monitor(domain);
       Optional<String> standing = RunState.obstacle(qmp);
+      standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
       return standing.isPresent() ? standing.get() : risks.obstacle(qmp).orElse("");
     } catch (Refused e) {
@@ -248,7 +249,7 @@ final class LibvirtGuest implements DrivenGuest {
     Domain domain = requireRunning();
     // The copy of an agent that has just died lasts until its keeper has looked at the guest.
     var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
-    requireFit(QemuVersion.of(client().monitor(domain).call("query-version")).objection());
+    requireFit(objection(domain));
     risks.forget();
     requireNone(risks.obstacle(client().monitor(domain)));
     requireNone(button.obstacle(domain));
@@ -595,6 +596,16 @@ final class LibvirtGuest implements DrivenGuest {
     if (obstacle.isPresent()) {
       throw new IOException(vm + " cannot move: " + obstacle.get());
     }
+  }
+
+  private Optional<String> objection(Domain domain) throws IOException {
+    return QemuFeatures.objection(
+        client().monitor(domain),
+        () ->
+            Xml.child(Xml.parse(client().xml(domain, 0)), "\\w+:commandline")
+                    instanceof Element options
+                ? Xml.print(options)
+                : "");
   }
 
   private void requireFit(Optional<String> objection) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
  */
 final class Refused extends IOException {
   static final int SYSTEM_ERROR = 38;
+  static final int UNKNOWN_CALL = 39;
   static final int NO_DOMAIN = 42;
   static final int TIMED_OUT = 68;
   static final int NO_METADATA = 80;

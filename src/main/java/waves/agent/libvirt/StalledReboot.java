@@ -47,6 +47,12 @@ final class StalledReboot {
           qmp.call("migrate_cancel");
         } else if (waitsToReboot() && !Polling.holdsWithin(GRACE, performed::isDone)) {
           restart();
+        } else if (hasWoken() && !Polling.holdsWithin(GRACE, performed::isDone)) {
+          // Perform waits for a stop, and then resumes the guest of its failed copy.
+          libvirt.suspend(domain);
+          if (libvirt.state(domain) == State.PAUSED) {
+            libvirt.resume(domain);
+          }
         }
       }
     } catch (IOException e) {
@@ -56,6 +62,13 @@ final class StalledReboot {
 
   /** Returns once no restart is under way. */
   synchronized void awaitRestart() {}
+
+  /**
+   * QEMU before 9.0 wakes a sleeping guest for its final copy, and libvirt then misses its stop.
+   */
+  private boolean hasWoken() throws IOException {
+    return RunState.of(qmp).equals("running") && RunState.isSettled(qmp);
+  }
 
   private boolean waitsToReboot() throws IOException {
     return RunState.of(qmp).equals("shutdown") && libvirt.state(domain) == State.RUNNING;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** QEMU's migration capabilities, which outlast a migration and so are set afresh for each. */
 public final class Capabilities {
@@ -20,6 +21,11 @@ public final class Capabilities {
         .filter(each -> each.path("state").asBoolean())
         .map(each -> each.path("capability").asText())
         .toList();
+  }
+
+  /** Turns these on, and leaves the others as they are. */
+  public static void add(QemuCommands qmp, List<String> wanted) throws IOException {
+    only(qmp, Stream.concat(on(qmp).stream(), wanted.stream()).toList());
   }
 
   /** Turns these on, and every other one off. */

@@ -48,8 +48,8 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
       Files.setPosixFilePermissions(image, PosixFilePermissions.fromString("rw-r--r--"));
       var file = Map.of("driver", "file", "filename", image.toString(), "locking", "off");
       for (int i = 0; i < disks.size(); i++) {
-        qmp.call(
-            "blockdev-add",
+        Disks.add(
+            qmp,
             Map.of(
                 "driver",
                 "qcow2",
@@ -77,7 +77,14 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
    */
   public void deactivateDisks() throws IOException {
     for (String node : disks.stream().flatMap(graph::downTo).distinct().toList()) {
-      qmp.call("blockdev-set-active", Map.of("node-name", node, "active", false));
+      try {
+        qmp.call("blockdev-set-active", Map.of("node-name", node, "active", false));
+      } catch (QemuCommands.Refusal refusal) {
+        if (refusal.reason().endsWith("has not been found")) {
+          return; // Before 10.0, only the migration gives them up.
+        }
+        throw refusal;
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link DiskRepair} needs, and QEMU no longer tells once it has dropped a disk. Nodes are
@@ -24,7 +25,13 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
   private static final Pattern GROUP_IN_NAME =
       Pattern.compile("json:\\{\"" + GROUP + "\": \"([^\"]+)\"");
 
-  record Layer(String name, boolean isImage, boolean encrypted, Map<String, Object> options) {}
+  /** {@code backing} is a place. */
+  record Layer(
+      String name,
+      boolean isImage,
+      boolean encrypted,
+      Map<String, Object> options,
+      @Nullable String backing) {}
 
   public static DiskLayout read(QemuCommands qmp) throws IOException {
     var graph = new BlockGraph(qmp);
@@ -34,7 +41,15 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
       String name = node.path("node-name").asText();
       boolean isImage = Disks.isAtRisk(node);
       if (isImage || FILTERS.contains(node.path("drv").asText())) {
-        var layer = new Layer(name, isImage, node.path("encrypted").asBoolean(), options(node));
+        var layer =
+            new Layer(
+                name,
+                isImage,
+                node.path("encrypted").asBoolean(),
+                options(node),
+                graph.child(name, "backing") instanceof String backing
+                    ? graph.placeOf(backing)
+                    : null);
         if (layers.put(graph.placeOf(name), layer) != null) {
           ambiguous.add(graph.placeOf(name));
         }

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.DiskLayout.Layer;
 
 /**
@@ -22,10 +23,15 @@ import waves.agent.qemu.DiskLayout.Layer;
  * is each image or filter that rests on it, and the device is switched over. That frees the old
  * names, by which libvirt knows the nodes, and a second pass takes them again. An agent may die at
  * any step.
+ *
+ * <p>Before QEMU 10.0 the new image cannot be opened beside the old. So the device first gets a
+ * stand-in of no size, on which all I/O fails.
  */
 public final class DiskRepair {
   private static final Logger LOG = LoggerFactory.getLogger(DiskRepair.class);
   private static final String PREFIX = "waves-disk-";
+  private static final String STAND_IN = PREFIX + "gap";
+  private static final int MOST_PASSES = 4;
 
   private final QemuCommands qmp;
   private final DiskLayout layout;
@@ -43,7 +49,7 @@ public final class DiskRepair {
 
   /** What it cannot mend is left for {@link Disks#requireUsable} to refuse. */
   public static void mend(QemuCommands qmp, DiskLayout layout) throws IOException {
-    for (int pass = 0; pass < 2 && isDue(qmp, layout); pass++) {
+    for (int pass = 0; pass < MOST_PASSES && isDue(qmp, layout); pass++) {
       new DiskRepair(qmp, layout).deleteDoubles(); // An earlier try may have left them.
       new DiskRepair(qmp, layout).replace();
       new DiskRepair(qmp, layout).deleteDoubles();
@@ -70,13 +76,20 @@ public final class DiskRepair {
   private void replace() throws IOException {
     for (String node : graph.nodes) {
       if (layerOf(node) instanceof Layer layer
-          && (isFree(layer.name()) || (layer.isImage() && Disks.isDropped(qmp, node)))) {
+          && (isFree(layer.name())
+              || node.startsWith(STAND_IN)
+              || (layer.isImage() && Disks.isDropped(qmp, node)))) {
         unfit.add(node);
       }
     }
     for (String device : layout.devices().keySet()) {
       String top = topOf(device);
-      if (top != null && isDamaged(top)) {
+      if (top == null || !isDamaged(top)) {
+        continue;
+      }
+      if (!top.startsWith(STAND_IN) && !Disks.hasInactiveNodes(qmp)) {
+        switchOver(device, top, standIn(top));
+      } else {
         switchOver(device, top, reopen(top));
         LOG.warn("opened a dropped disk again in {} device={} was={}", qmp, device, top);
       }
@@ -130,20 +143,48 @@ public final class DiskRepair {
             || isDamaged(graph.child(node, "file")));
   }
 
+  private String standIn(String image) throws IOException {
+    Map<String, @Nullable Object> options = new HashMap<>(Map.of("driver", "raw", "size", 0));
+    String name = unique(STAND_IN);
+    options.put("node-name", name);
+    options.put("file", graph.child(image, "file"));
+    options.put("read-only", Objects.requireNonNull(layerOf(image)).options().get("read-only"));
+    try {
+      Disks.add(qmp, options);
+    } catch (QemuCommands.Refusal refusal) {
+      throw Disks.storageIsAway(image, refusal);
+    }
+    return name;
+  }
+
+  private static String unique(String prefix) {
+    return prefix + Long.toHexString(ThreadLocalRandom.current().nextLong());
+  }
+
+  /** A stand-in has no backing image, but the one that it should have is still open. */
+  private @Nullable String childOf(String node, String role, Layer layer) throws IOException {
+    return node.startsWith(STAND_IN) && role.equals("backing") && layer.backing() != null
+        ? graph.nodes.stream()
+            .filter(other -> graph.placeOf(other).equals(layer.backing()))
+            .findAny()
+            .orElseThrow(() ->
+                new ResumeRefusedException(
+                    "QEMU has closed the backing image of a disk that it dropped; end that QEMU and"
+                        + " boot the guest"))
+        : graph.child(node, role);
+  }
+
   private String reopen(String node) throws IOException {
     if (reopened.get(node) instanceof String done) {
       return done;
     }
     Layer layer = Objects.requireNonNull(layerOf(node));
-    String name =
-        isFree(layer.name())
-            ? layer.name()
-            : PREFIX + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    String name = isFree(layer.name()) ? layer.name() : unique(PREFIX);
     Map<String, @Nullable Object> options = new HashMap<>(layer.options());
     options.putAll(graph.filesOf(node));
     options.putAll(Map.of("node-name", name, "active", false));
     for (String role : layer.isImage() ? List.of("file", "backing") : List.of("file")) {
-      String child = graph.child(node, role);
+      String child = childOf(node, role, layer);
       options.put(role, child != null && isDamaged(child) ? reopen(child) : child);
     }
     try {
@@ -161,13 +202,13 @@ public final class DiskRepair {
         layer.isImage() && layer.encrypted() ? secrets(layer) : List.<String>of()) {
       options.put("encrypt", Map.of("format", "luks", "key-secret", secret));
       try {
-        qmp.call("blockdev-add", options);
+        Disks.add(qmp, options);
         return;
       } catch (QemuCommands.Refusal wrongKeyPerhaps) {
         // If no secret will do, the last refusal is repeated below.
       }
     }
-    qmp.call("blockdev-add", options);
+    Disks.add(qmp, options);
   }
 
   /** Each try takes a second or more, and libvirt names a secret after its node. */

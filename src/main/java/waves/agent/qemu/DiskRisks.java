@@ -59,6 +59,13 @@ public final class DiskRisks {
             .toList();
     Set<String> mendable = new HashSet<>();
     tops.forEach(top -> addMendable(top, graph, layout, mendable));
+    Set<String> lost = new HashSet<>();
+    if (!images.isEmpty() && !Disks.hasInactiveNodes(qmp)) {
+      tops.stream()
+          .filter(top -> !images.containsKey(top) || !outlivesStandIn(top, graph))
+          .flatMap(top -> chain(top, graph))
+          .forEach(lost::add);
+    }
     Set<String> inThreads = images.isEmpty() ? Set.of() : unsafeToOpen(qmp, graph);
     for (Map.Entry<String, JsonNode> image : images.entrySet()) {
       String file = image.getValue().path("file").asText();
@@ -66,6 +73,10 @@ public final class DiskRisks {
         return Optional.of(
             ("its image %s has no device, or lies under a node that the agent cannot make again, so"
                     + " a storage outage in a live move could cost it that disk")
+                .formatted(file));
+      } else if (lost.contains(image.getKey())) {
+        return Optional.of(
+            "its image %s has a filter, a data file or a backing image that is no `-blockdev` of its own, so before QEMU 10.0 a storage outage in a live move could cost it that disk"
                 .formatted(file));
       } else if (inThreads.contains(image.getKey())) {
         return Optional.of(
@@ -110,6 +121,12 @@ public final class DiskRisks {
       }
     }
     return nodes;
+  }
+
+  /** Whether all that an image rests on stays open when a {@link DiskRepair} closes it first. */
+  private static boolean outlivesStandIn(String image, BlockGraph graph) {
+    return graph.filesOf(image).size() == 1
+        && !String.valueOf(graph.child(image, "backing")).startsWith("#");
   }
 
   private static JsonNode property(QemuCommands qmp, String device, String name)

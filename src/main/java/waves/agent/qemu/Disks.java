@@ -1,6 +1,7 @@
 package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,7 +21,12 @@ public final class Disks {
 
   /** Refuses if a {@code cont} would cost the guest a disk, or run it without one. */
   public static void requireUsable(QemuCommands qmp) throws IOException {
-    probeAll(qmp, soundNodes(qmp).valueStream().filter(node -> !isActive(node)).toList());
+    probeAll(
+        qmp,
+        soundNodes(qmp)
+            .valueStream()
+            .filter(node -> !node.path("active").asBoolean(false))
+            .toList());
   }
 
   /** Refuses if any image could not be opened again, whether or not QEMU has given it up. */
@@ -94,7 +100,7 @@ public final class Disks {
   public static boolean anyIsTaken(QemuCommands qmp) throws IOException {
     return nodes(qmp)
         .valueStream()
-        .anyMatch(node -> isActive(node) && !node.path("ro").asBoolean());
+        .anyMatch(node -> node.path("active").asBoolean(true) && !node.path("ro").asBoolean());
   }
 
   /** QEMU refuses this while it has a disk without a driver, or cannot read the bitmaps of one. */
@@ -102,8 +108,19 @@ public final class Disks {
     return qmp.call("query-named-block-nodes", Map.of("flat", true));
   }
 
-  private static boolean isActive(JsonNode node) {
-    return node.path("active").asBoolean(true);
+  /**
+   * Adds a node. QEMU before 10.0 cannot be told whether it is to be active, and always makes it
+   * so.
+   */
+  static void add(QemuCommands qmp, Map<String, ?> options) throws IOException {
+    try {
+      qmp.call("blockdev-add", options);
+    } catch (QemuCommands.Refusal refusal) {
+      if (!refusal.reason().contains("'active' is unexpected")) {
+        throw refusal;
+      }
+      qmp.call("blockdev-add", Maps.filterKeys(options, name -> !name.equals("active")));
+    }
   }
 
   /** Opens the image a second time, read-only, which reads the same tables and risks nothing. */
@@ -141,6 +158,10 @@ public final class Disks {
     }
   }
 
+  static boolean hasInactiveNodes(QemuCommands qmp) throws IOException {
+    return qmp.call("query-commands").findValuesAsText("name").contains("blockdev-set-active");
+  }
+
   private static Map<String, ?> asFormat(String driver, String file) {
     return Map.of(
         "driver", driver, "node-name", PROBE, "file", file, "read-only", true, "active", false);
@@ -158,7 +179,7 @@ public final class Disks {
 
   private static void openOnce(QemuCommands qmp, Map<String, ?> options) throws IOException {
     var _ = delete(qmp, PROBE); // Only an agent that died in mid-probe leaves one.
-    qmp.call("blockdev-add", options);
+    add(qmp, options);
     var _ = delete(qmp, PROBE);
   }
 

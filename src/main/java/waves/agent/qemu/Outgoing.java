@@ -30,6 +30,9 @@ public final class Outgoing implements ReadableByteChannel {
   public static final String AUTO_CONVERGE = "auto-converge";
   public static final String SWITCHOVER_ACK = "switchover-ack";
 
+  /** The capabilities that hold a copy. */
+  public static final List<String> HOLD = List.of("return-path", SWITCHOVER_ACK);
+
   /**
    * A QEMU that has caught up writes thousands of empty sections a second. After a run of reads
    * that each brought less than a page, they are left to gather, so that they cross in one frame.
@@ -39,6 +42,7 @@ public final class Outgoing implements ReadableByteChannel {
   private static final int PAGE_BYTES = 4096;
   private static final int SCRAPS_BEFORE_REST = 8;
 
+  private static final Duration LAUNCH_FAILS = Duration.ofMillis(500);
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
 
   private final QemuCommands qmp;
@@ -130,7 +134,7 @@ public final class Outgoing implements ReadableByteChannel {
 
   /** Begins a held migration, with these capabilities too. */
   static void migrate(QemuCommands qmp, Path path, List<String> capabilities) throws IOException {
-    List<String> wanted = new ArrayList<>(List.of("return-path", SWITCHOVER_ACK));
+    List<String> wanted = new ArrayList<>(HOLD);
     wanted.addAll(capabilities);
     Capabilities.only(qmp, wanted);
     qmp.call("migrate", Map.of("uri", "unix:" + path));
@@ -170,6 +174,14 @@ public final class Outgoing implements ReadableByteChannel {
       List<String> on = Capabilities.on(qmp);
       if (!on.contains(SWITCHOVER_ACK)
           || (outgoing.switchesOver && !on.contains(PreSwitchover.CAPABILITY))) {
+        // A launch that has failed has also turned them off, and is about to say why.
+        var _ =
+            Polling.holdsWithin(
+                LAUNCH_FAILS,
+                () -> {
+                  launch.check();
+                  return false;
+                });
         throw new IOException(qmp + " would switch over by itself: it has only " + on);
       }
       qmp.call("migrate-set-parameters", Map.of("max-bandwidth", 0));

@@ -93,6 +93,10 @@ public record QemuProcess(long pid, List<String> words) {
         .map(part -> part.group().replace(",,", ","));
   }
 
+  static String commandLine(long thread) {
+    return commandLine(PROC.resolve(Long.toString(thread)));
+  }
+
   /** Empty once the process has ended. The JDK would give only its first 4,096 bytes. */
   private static String commandLine(Path folder) {
     try {

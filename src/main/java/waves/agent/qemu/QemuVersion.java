@@ -19,21 +19,32 @@ public record QemuVersion(int major, int minor, int micro) {
         || (major == 10 && (isAtLeast(10, 2, 3) || (minor == 0 && micro >= 10)));
   }
 
-  boolean isAtLeast(int... other) {
+  public boolean isAtLeast(int... other) {
     return Arrays.compare(new int[] {major, minor, micro}, other) >= 0;
   }
 
   /**
-   * Why it may not move guests, if so. An older one has been seen to deliver wrong memory. From
-   * 11.1 it would stop a guest without waiting for the agent.
+   * Why a host that starts this QEMU may take no guest, if so. One that runs is {@linkplain
+   * QemuFeatures asked}.
    */
   public Optional<String> objection() {
-    boolean old = major < 10;
-    if (!old && (major == 10 || (major == 11 && minor == 0))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "QEMU %d.%d.%d, which is too %s: moving a guest needs QEMU 10.0 to 11.0"
-            .formatted(major, minor, micro, old ? "old" : "new"));
+    return isAtLeast(8, 2) ? Optional.empty() : Optional.of(tooOld());
+  }
+
+  /** Before QEMU's commit 03bfc2188f, emulation misses writes in every live migration. */
+  public Optional<String> objectionToEmulation() {
+    return isAtLeast(9)
+        ? Optional.empty()
+        : Optional.of(
+            this + ", whose emulation loses writes in a move: that needs KVM, or QEMU 9.0");
+  }
+
+  String tooOld() {
+    return this + ", which is too old: moving a guest needs QEMU 8.2 or later";
+  }
+
+  @Override
+  public String toString() {
+    return "QEMU %d.%d.%d".formatted(major, minor, micro);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import waves.net.SecureSocket;
 import waves.site.Json;
 
@@ -37,6 +39,7 @@ public final class Qmp implements QemuCommands {
   private final Map<Long, CompletableFuture<JsonNode>> awaited = new ConcurrentHashMap<>();
   private final CompletableFuture<JsonNode> greeting = new CompletableFuture<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private volatile @Nullable String objection;
 
   private Qmp(SocketChannel socket, String label, Duration patience) {
     this.patience = patience;
@@ -101,8 +104,20 @@ public final class Qmp implements QemuCommands {
     return socket.isOpen();
   }
 
-  public QemuVersion version() {
-    return QemuVersion.of(greeting.join().path("version"));
+  /** See {@link QemuFeatures#objection}. QEMU is asked once. */
+  public Optional<String> objection() throws IOException {
+    String known = objection;
+    if (known == null) {
+      known =
+          QemuFeatures.objection(
+                  this,
+                  () ->
+                      QemuProcess.commandLine(
+                          call("query-cpus-fast").path(0).path("thread-id").asLong()))
+              .orElse("");
+      objection = known;
+    }
+    return Optional.of(known).filter(why -> !why.isEmpty());
   }
 
   @Override

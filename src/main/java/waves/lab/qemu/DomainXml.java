@@ -27,7 +27,7 @@ record DomainXml(String vm, long memoryBytes, Path witness) {
     <domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
       <name>%s</name>
       <memory unit='b'>%d</memory>
-      <os><type arch='x86_64' machine='pc'>hvm</type>%s</os>
+      <os><type arch='x86_64' machine='pc-i440fx-8.2'>hvm</type>%s</os>
       <features><acpi/><tcg><tb-cache unit='MiB'>32</tb-cache></tcg></features>
       <on_reboot>destroy</on_reboot>
       <devices>

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import waves.agent.qemu.QemuFeatures;
 import waves.agent.qemu.QemuVersion;
 import waves.site.BadInput;
 import waves.site.Vm;
@@ -70,17 +71,29 @@ public record Emulation(double emptyShare, boolean libvirt, Set<String> linuxVms
       missing.add("--linux needs a kernel that it can read in /boot, with its modules");
     }
     if (missing.isEmpty()) {
-      Matcher said = VERSION.matcher(Programs.run(List.of(QEMU, "--version")));
-      if (said.find()) {
-        new QemuVersion(
-                Integer.parseInt(said.group(1)),
-                Integer.parseInt(said.group(2)),
-                Integer.parseInt(said.group(3)))
-            .objection()
-            .ifPresent(objection -> missing.add(QEMU + " is " + objection));
-      }
+      version()
+          .objectionToEmulation()
+          .ifPresent(objection -> missing.add(QEMU + " is " + objection));
     }
     return missing;
+  }
+
+  /**
+   * What this machine's QEMU must be started with for a copy to be held, whatever the machine type.
+   */
+  static List<String> holdOptions() throws IOException {
+    return version().isAtLeast(11, 1) ? List.of("-global", QemuFeatures.HOLD) : List.of();
+  }
+
+  private static QemuVersion version() throws IOException {
+    Matcher said = VERSION.matcher(Programs.run(List.of(QEMU, "--version")));
+    if (!said.find()) {
+      throw new IOException(QEMU + " does not give its version");
+    }
+    return new QemuVersion(
+        Integer.parseInt(said.group(1)),
+        Integer.parseInt(said.group(2)),
+        Integer.parseInt(said.group(3)));
   }
 
   /** Refuses a world that real guests cannot play. */

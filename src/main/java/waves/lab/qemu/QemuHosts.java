@@ -46,6 +46,7 @@ final class QemuHosts implements RealHosts {
       hostsByFolder.put(Files.createDirectories(folder(root, host)), host);
     }
     Programs.unpack(START, root.resolve(START));
+    Files.writeString(root.resolve("options"), String.join(" ", Emulation.holdOptions()) + "\n");
     Files.write(root.resolve("blank"), new byte[Firmware.IMAGE_BYTES]);
     Files.writeString(root.resolve("witness.pid"), ProcessHandle.current().pid() + "\n");
     Files.createSymbolicLink(root.resolve("qemu.log"), log.toAbsolutePath());

@@ -41,21 +41,42 @@ class QemuDriverTest {
   private volatile long memoryBytes = 4096;
   private final List<JsonNode> ids = new CopyOnWriteArrayList<>();
   private int windows;
+  private volatile boolean kvm;
+  private volatile String machine = "pc-q35-11.1";
 
   @ParameterizedTest
-  @CsvSource({"7,2,'QEMU 7.2.3, which is too old'", "11,1,'QEMU 11.1.3, which is too new'"})
+  @CsvSource({
+    "7,2,'QEMU 7.2.3, which is too old'",
+    "8,2,'QEMU 8.2.3, whose emulation loses writes'",
+    "11,1,'QEMU 11.1.3, which would stop it unasked'"
+  })
   void listsButDoesNotMoveTheGuestOfAnUnfitQemu(int major, int minor, String why)
       throws IOException {
     String vm = "web/1, é";
     try (var _ = pretend(vm, QemuFolder.MONITOR, major, minor);
         var _ = pretend(vm, QemuFolder.FENCE, major, minor);
         Hypervisor host = attach("true")) {
-      String obstacle = "it is under %s: moving a guest needs QEMU 10.0 to 11.0".formatted(why);
+      String obstacle = host.guests().getFirst().obstacle();
+      assertThat(obstacle).startsWith("it is under " + why);
       assertThat(host.guests())
           .containsExactly(new Guest(vm, Guest.State.RUNNING, 4096, 0, 2, obstacle));
       assertThatIOException()
           .isThrownBy(() -> host.startSending(vm, 1))
           .withMessageStartingWith(vm + " is under " + why);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8,2,true,pc-q35-8.2", "9,0,false,microvm", "11,2,false,pc-q35-11.0"})
+  void findsNoObstacleInAQemuThatCanHoldACopy(int major, int minor, boolean underKvm, String type)
+      throws IOException {
+    kvm = underKvm;
+    machine = type;
+    try (var _ = pretend("web", QemuFolder.MONITOR, major, minor);
+        var _ = pretend("web", QemuFolder.FENCE, major, minor);
+        Hypervisor host = attach("true")) {
+      assertThat(host.guests())
+          .containsExactly(new Guest("web", Guest.State.RUNNING, 4096, 0, 2, ""));
     }
   }
 
@@ -166,11 +187,23 @@ class QemuDriverTest {
               case "query-status" -> "{\"status\":\"" + runState + "\"}";
               case "query-memory-size-summary" -> "{\"base-memory\":%d}".formatted(memoryBytes);
               case "query-cpus-fast" -> "[{},{}]";
+              case "query-version" ->
+                  "{\"qemu\":{\"major\":%d,\"minor\":%d,\"micro\":3}}".formatted(major, minor);
+              case "query-kvm" -> "{\"enabled\":%b}".formatted(kvm);
+              case "query-migrate-parameters" ->
+                  major < 8 ? "{}" : "{\"avail-switchover-bandwidth\":0}";
+              case "qom-get" -> "\"%s-machine\"".formatted(machine);
+              case "qom-list-properties" ->
+                  major < 11 ? "[]" : "[{\"name\":\"switchover-ack-legacy\"}]";
+              case "query-machines" ->
+                  "[{'name':'pc-q35-11.0','compat-props':[{'qom-type':'migration','property':'switchover-ack-legacy','value':'on'}]}]"
+                      .replace('\'', '"');
               case "calc-dirty-rate" -> String.valueOf(++windows);
               case "query-dirty-rate" -> "{\"dirty-rate\":%d}".formatted(10 * windows);
               default -> "{}";
             };
-        String kind = command.path("execute").asText().equals("qom-get") ? "error" : "return";
+        String kind =
+            command.at("/arguments/path").asText().startsWith("/objects/") ? "error" : "return";
         out.printf("{\"%s\":%s,\"id\":%s}%n", kind, answer, command.path("id"));
       }
     } catch (IOException e) {

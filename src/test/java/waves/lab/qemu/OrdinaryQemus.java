@@ -78,9 +78,9 @@ abstract class OrdinaryQemus {
             bytes=$2
             shift 2
             exec qemu-system-x86_64 -readconfig "%s.cfg" -m "${bytes}B" -display none -nodefaults \\
-              -serial null -qmp "unix:%s.look,server=on,wait=off" "$@" $(cat "%s.late")
+              -serial null -qmp "unix:%s.look,server=on,wait=off" "$@" $(cat "%s.late") %s
             """
-                .formatted(folder, folder, folder));
+                .formatted(folder, folder, folder, String.join(" ", Emulation.holdOptions())));
     assertThat(start.toFile().setExecutable(true)).isTrue();
     return reattach(host);
   }

@@ -1,0 +1,69 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Asks a QEMU whether it has all that a move needs. Distributions backport, so its number would not
+ * tell.
+ */
+public final class QemuFeatures {
+  /**
+   * From 11.1, only with this does QEMU wait for an acknowledgement that no device has asked for.
+   */
+  public static final String HOLD = "migration.switchover-ack-legacy=on";
+
+  /** By QEMU's build and machine type. The list of machine types is long. */
+  private static final Map<String, Boolean> HOLDS = new ConcurrentHashMap<>();
+
+  private QemuFeatures() {}
+
+  /** Any text that has the options with which a QEMU was started. */
+  public interface Options {
+    String read() throws IOException;
+  }
+
+  /** Why this QEMU may not move its guest, if so, as the end of "it is under". */
+  public static Optional<String> objection(QemuCommands qmp, Options options) throws IOException {
+    JsonNode build = qmp.call("query-version");
+    QemuVersion version = QemuVersion.of(build);
+    if (!qmp.call("query-migrate-parameters").has("avail-switchover-bandwidth")) {
+      return Optional.of(version.tooOld());
+    } else if (!qmp.call("query-kvm").path("enabled").asBoolean()
+        && version.objectionToEmulation().isPresent()) {
+      return version.objectionToEmulation();
+    } else if (holdsByItself(qmp, build) || options.read().contains(HOLD)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s, which would stop it unasked: boot it with a machine type up to 11.0, or with `-global %s`"
+            .formatted(version, HOLD));
+  }
+
+  private static boolean holdsByItself(QemuCommands qmp, JsonNode build) throws IOException {
+    String machine = qmp.call("qom-get", Map.of("path", "/machine", "property", "type")).asText();
+    Boolean holds = HOLDS.get(build + machine);
+    if (holds == null) {
+      holds =
+          !qmp.call("qom-list-properties", Map.of("typename", "migration"))
+                  .findValuesAsText("name")
+                  .contains("switchover-ack-legacy")
+              || qmp.call("query-machines", Map.of("compat-props", true))
+                  .valueStream()
+                  .filter(type -> machine.equals(type.path("name").asText() + "-machine"))
+                  .flatMap(type -> type.path("compat-props").valueStream())
+                  .map(set ->
+                      "%s.%s=%s"
+                          .formatted(
+                              set.path("qom-type").asText(),
+                              set.path("property").asText(),
+                              set.path("value").asText()))
+                  .anyMatch(HOLD::equals);
+      HOLDS.put(build + machine, holds);
+    }
+    return holds;
+  }
+}
