@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static waves.agent.libvirt.Libvirt.on;
 
 import java.io.IOException;
@@ -79,12 +80,24 @@ record Phases(Libvirt libvirt) {
             on(domain)
                 .optional(null)
                 .parameters(Map.of("migrate_uri", uri(socket)))
-                .opaque(cookie)
+                .opaque(withHold(cookie))
                 .integer(JOB | (mayThrottle ? AUTO_CONVERGE : 0)))
         .thenCompose(performed ->
             performed.isOk()
                 ? endJob(domain).thenApply(ended -> ended.isOk() ? performed : ended)
                 : CompletableFuture.completedFuture(performed));
+  }
+
+  /**
+   * libvirt turns the hold off if the destination's daemon does not know it, though only the source
+   * needs it.
+   */
+  private static byte[] withHold(byte[] cookie) {
+    String text = new String(cookie, UTF_8);
+    return text.contains("'switchover-ack'")
+        ? cookie
+        : text.replace("</capabilities>", "<cap name='switchover-ack' auto='no'/></capabilities>")
+            .getBytes(UTF_8);
   }
 
   /** Cancelling an offline migration neither resumes nor kills the guest. */
