@@ -27,10 +27,12 @@ import waves.site.Problems.Place;
 
 /** Reads the operator's four files. It never opens {@code lab/}. */
 public final class SiteReader {
+  private static final int MOST_OVERCOMMIT = 10;
+
   static final Table HOSTS =
       new Table(
           List.of("host", "hall", "rack", "memory_gib", "cores", "migration_gbps"),
-          List.of("migration_cores", "labels", "disk_gib", "disk_mb_s"));
+          List.of("migration_cores", "labels", "disk_gib", "disk_mb_s", "memory_overcommit"));
   static final Table VMS =
       new Table(
           List.of("vm", "host", "memory_gib", "vcpus"),
@@ -259,13 +261,27 @@ public final class SiteReader {
         row.text("host"),
         row.text("hall"),
         row.text("rack"),
-        Math.round(row.number("memory_gib") * GIB),
+        Math.round(row.number("memory_gib") * overcommit(row) * GIB),
         row.number("cores"),
         row.number("migration_gbps") * GBPS,
         row.number("migration_cores", defaults.migrationCores()),
         words(row, "labels"),
         new HostDisks(
             diskBytes == null ? null : Math.round(diskBytes), row.optional("disk_mb_s", MB)));
+  }
+
+  private static double overcommit(Row row) {
+    double ratio = row.number("memory_overcommit", 1);
+    return row.parsed(
+        "memory_overcommit",
+        _ -> {
+          if (ratio < 1 || ratio > MOST_OVERCOMMIT) {
+            throw new BadInput(
+                "must be a ratio from 1 to %d, such as 1.5".formatted(MOST_OVERCOMMIT));
+          }
+          return ratio;
+        },
+        1.0);
   }
 
   private static Vm vm(Row row, Limits defaults, Spellings apps) {

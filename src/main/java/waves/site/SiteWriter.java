@@ -42,7 +42,8 @@ public final class SiteWriter {
         host.migrationCores() == defaults.migrationCores() ? "" : host.migrationCores(),
         String.join(" ", host.labels()),
         host.disks().bytes() instanceof Long bytes ? bytes / GIB : "",
-        host.disks().bytesPerS() instanceof Double rate ? rate / MB : "");
+        host.disks().bytesPerS() instanceof Double rate ? rate / MB : "",
+        "");
   }
 
   private static List<?> cells(Vm vm, Limits defaults) {

@@ -351,6 +351,22 @@ class SiteReaderTest {
     assertThat(file).hasContent("from,to,mbps\na,b,1\n");
   }
 
+  @Test
+  void aHostsMemoryCountsAsOftenAsItMayBeOvercommitted() throws IOException {
+    Files.writeString(
+        folder.resolve("hosts.csv"),
+        """
+        host,hall,rack,memory_gib,cores,migration_gbps,memory_overcommit
+        a-1,hall-a,r,64,8,10,
+        b-1,hall-b,r,64,8,10,1.5
+        """);
+    assertThat(vms(HEADER).hosts())
+        .extracting(Host::memoryBytes)
+        .containsExactly(64L << 30, 96L << 30);
+    edit("hosts.csv", "1.5", "150");
+    assertThatThrownBy(() -> vms(HEADER)).hasMessageContaining("must be a ratio from 1 to 10");
+  }
+
   private Site vms(String content) throws IOException {
     Files.writeString(folder.resolve("vms.csv"), content);
     return SiteReader.read(folder);
