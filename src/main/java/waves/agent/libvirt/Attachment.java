@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
@@ -28,6 +30,9 @@ final class Attachment implements Closeable {
   private static final Duration CLAIM_POLL = Duration.ofMillis(250);
 
   final Notes notes;
+
+  /** By VM, what is set aside for it until its arrival is over. */
+  final Map<String, Allotment> arriving = new ConcurrentHashMap<>();
 
   /** For the calls that concern no one guest. Its end is the daemon's. */
   final Libvirt daemon;
@@ -91,7 +96,8 @@ final class Attachment implements Closeable {
 
   /** This host as it is now, to be asked on that connection. */
   Need.Host host(Libvirt libvirt) throws IOException {
-    return new Need.Host(libvirt, new Places(folder, Mounts.OWN), volumes);
+    return new Need.Host(
+        libvirt, new Allotments(libvirt, notes, arriving), new Places(folder, Mounts.OWN), volumes);
   }
 
   StreamKeeper keep(Outgoing copy, String vm) throws IOException {

@@ -4,6 +4,7 @@ import static waves.agent.libvirt.Libvirt.on;
 
 import java.io.IOException;
 import java.util.Optional;
+import waves.agent.hypervisor.GuestRefusedException;
 
 /** Whether a host starts a domain when it boots: at every boot, and at the next one. */
 public record Autostart(boolean always, boolean once) {
@@ -19,6 +20,17 @@ public record Autostart(boolean always, boolean once) {
     Optional<XdrReader> reply =
         libvirt.unless(Refused.UNKNOWN_CALL, Procedure.AUTOSTART_ONCE, on(domain));
     return reply.isPresent() && reply.get().integer() != 0;
+  }
+
+  /** For a destination, which would find only after the commit that it cannot turn this on. */
+  void requireKnownTo(Libvirt libvirt, Domain domain) throws IOException {
+    try {
+      if (once) {
+        var _ = libvirt.unless(Refused.NO_DOMAIN, Procedure.AUTOSTART_ONCE, on(domain));
+      }
+    } catch (Refused unknown) {
+      throw GuestRefusedException.because(domain.name(), "its libvirt has no `autostart --once`");
+    }
   }
 
   boolean starts() {

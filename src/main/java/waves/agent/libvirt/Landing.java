@@ -1,7 +1,6 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
-import java.util.List;
 import org.w3c.dom.Element;
 
 /**
@@ -19,7 +18,7 @@ record Landing(long attempt, Domain domain, String digest) {
       Definition edit,
       Libvirt libvirt,
       DefinitionCheck check,
-      List<Need> needs,
+      Fitting fitting,
       Relocation relocation)
       throws IOException {
     Element xml = relocation.admit(Mark.strip(edit.xml()), check);
@@ -28,7 +27,7 @@ record Landing(long attempt, Domain domain, String digest) {
     } else if (digest.isEmpty() || !equals(of(attempt, domain, libvirt))) {
       throw new IOException("the definition has been changed here too");
     }
-    ListenAddress.fit(xml, needs);
+    fitting.apply(xml);
     new Definitions(libvirt).takeEdit(domain, xml, edit.autostart());
     return of(attempt, domain, libvirt);
   }

@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.InvalidPathException;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
@@ -66,7 +68,8 @@ final class LibvirtGuest implements DrivenGuest {
   private @Nullable Departure ended;
   private volatile @Nullable Arrival arrival;
   private volatile @Nullable Landing landing;
-  private volatile List<Need> arrivedNeeds = List.of();
+  private volatile Fitting fitting = new Fitting(List.of(), Map.of());
+  private volatile Stopwatch arrivalAge = Stopwatch.createUnstarted();
   private volatile Relocation relocation = Relocation.NONE;
   private volatile boolean preparing;
   private volatile @Nullable Instant turnedAt;
@@ -367,7 +370,8 @@ final class LibvirtGuest implements DrivenGuest {
     var reception =
         new Reception(vm, attempt, description, diskMoves.arriving(attempt), libvirt, attachment);
     relocation = reception.relocation;
-    arrivedNeeds = reception.needs;
+    fitting = reception.fitting;
+    arrivalAge = Stopwatch.createStarted();
     Path socket = attachment.streamSocket();
     preparing = true;
     try {
@@ -407,6 +411,8 @@ final class LibvirtGuest implements DrivenGuest {
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
     if (arrives) {
       noteLanding(attempt, domain);
+      Duration move = arrivalAge.elapsed();
+      Thread.startVirtualThread(() -> GuestClock.catchUp(attachment, domain, move));
     }
   }
 
@@ -442,7 +448,7 @@ final class LibvirtGuest implements DrivenGuest {
             edit,
             client(),
             new DefinitionCheck(vm, attachment.host(client()).places(), client()::pool),
-            arrivedNeeds,
+            fitting,
             relocation);
   }
 
@@ -518,6 +524,9 @@ final class LibvirtGuest implements DrivenGuest {
         over.copy.disarm(client().monitor(over.domain));
       }
       ended = null;
+      if (notes.read(vm).map(note -> note.attempt() == attempt).orElse(true)) {
+        attachment.arriving.remove(vm);
+      }
       custody().settle(attempt, ending);
     } finally {
       jobs.unlock();

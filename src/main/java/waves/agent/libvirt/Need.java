@@ -13,15 +13,16 @@ import waves.agent.storage.Volumes;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, defaultImpl = Cpu.class)
 @JsonSubTypes({
+  @Type(Allotment.class),
   @Type(Cpu.class),
   @Type(Reach.class),
   @Type(Resource.class),
   @Type(SameVolume.class),
   @Type(ListenAddress.class)
 })
-sealed interface Need permits Cpu, Reach, Resource, SameVolume, ListenAddress {
+sealed interface Need permits Allotment, Cpu, Reach, Resource, SameVolume, ListenAddress {
   /** The host that is asked. */
-  record Host(Libvirt libvirt, Places places, Volumes volumes) {}
+  record Host(Libvirt libvirt, Allotments allotments, Places places, Volumes volumes) {}
 
   /** For people, as in "the bridge br7". */
   String words();

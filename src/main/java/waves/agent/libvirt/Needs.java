@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.w3c.dom.Element;
 import waves.agent.disk.Folders;
@@ -41,6 +42,9 @@ record Needs(Need.Host source, Domain domain) {
       var _ = check.admit(Xml.print(definition));
     }
     needs.addAll(Resource.of(definitions.getFirst()));
+    Optional.of(Allotment.of(definitions.getFirst()))
+        .filter(Allotment::holdsAny)
+        .ifPresent(needs::add);
     needs.addAll(known(definitions, true, movable));
     return needs;
   }

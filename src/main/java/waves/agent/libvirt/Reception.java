@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.w3c.dom.Element;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
@@ -20,8 +21,9 @@ import waves.agent.storage.Disk;
 final class Reception {
   private static final String TRIAL_MEMORY_KIB = "16384";
 
-  /** Those that only the source knows. */
-  final List<Need> needs;
+  Fitting fitting;
+
+  private final List<Need> needs;
 
   final Relocation relocation;
 
@@ -61,6 +63,7 @@ final class Reception {
     }
     described = definition;
     needs = known;
+    fitting = new Fitting(needs, Map.of());
     relocation = Relocation.of(requireNonNullElse(description.chains(), List.of()), copies);
     Element live = relocation.admit(description.begun().xml(), check);
     expected = new Domain(vm, Xml.uuid(live), -1);
@@ -71,6 +74,11 @@ final class Reception {
       requireHarmless(present);
     }
     found = present != null && definitions.isHostsOwn(present);
+    try {
+      fitting = new Fitting(needs, host.allotments().reserve(vm, live));
+    } catch (GuestRefusedException noRoom) {
+      throw GuestRefusedException.because(vm, String.valueOf(noRoom.getMessage()));
+    }
   }
 
   /** Starts a QEMU that listens there, and returns Prepare's cookie. */
@@ -148,6 +156,7 @@ final class Reception {
     if (!definition.checkpoints().equals(described.checkpoints())) {
       throw new IOException("the checkpoints of " + vm + " were changed during its copy");
     }
+    definition.autostart().requireKnownTo(libvirt, expected);
     boolean isTransient = definition.xml().isEmpty();
     if ((stored && definition.equals(described)) || (found && isTransient)) {
       return;
@@ -166,7 +175,7 @@ final class Reception {
     if (!Xml.uuid(xml).equals(expected.uuid())) {
       throw new IOException("the definition that came with %s is another guest's".formatted(vm));
     }
-    ListenAddress.fit(xml, needs);
+    fitting.apply(xml);
     return xml;
   }
 

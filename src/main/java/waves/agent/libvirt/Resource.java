@@ -6,8 +6,7 @@ import static waves.agent.libvirt.Xml.children;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +28,7 @@ record Resource(Kind kind, String name) implements Need {
     /** Its name is a UUID, or else a kind of usage and a name. */
     SECRET("libvirt secret"),
     FILE("file"),
-    /** Its name is their size in KiB, or empty for any. */
-    HUGE_PAGES("huge pages"),
+
     CPUS("CPU of the set"),
     NODES("NUMA node of the set");
 
@@ -70,12 +68,11 @@ record Resource(Kind kind, String name) implements Need {
     for (Element binding : children(child(domain, "numatune"), "memory|memnode")) {
       all.add(new Resource(Kind.NODES, binding.getAttribute("nodeset")));
     }
-    all.removeIf(resource -> resource.name.isEmpty());
-    if (child(child(domain, "memoryBacking"), "hugepages") instanceof Element huge) {
-      all.add(new Resource(Kind.HUGE_PAGES, ""));
-      children(huge, "page")
-          .forEach(page -> all.add(new Resource(Kind.HUGE_PAGES, page.getAttribute("size"))));
-    }
+    Set<Integer> ownCpus = Allotment.of(domain).cpus(); // Others can be given in their place.
+    all.removeIf(resource ->
+        resource.name.isEmpty()
+            || (resource.kind == Kind.CPUS
+                && ownCpus.containsAll(Topology.numbers(resource.name))));
     return all;
   }
 
@@ -90,9 +87,7 @@ record Resource(Kind kind, String name) implements Need {
 
   @Override
   public String words() {
-    return kind == Kind.HUGE_PAGES
-        ? kind.noun + (name.isEmpty() ? "" : " of " + name + " KiB")
-        : kind.noun + " " + name;
+    return kind.noun + " " + name;
   }
 
   @Override
@@ -111,9 +106,9 @@ record Resource(Kind kind, String name) implements Need {
       case FILTER -> finds(libvirt, Procedure.FILTER_LOOK_UP, new XdrWriter().string(name));
       case SECRET -> findsSecret(libvirt);
       case FILE -> !name.startsWith("/") || !Files.notExists(RealPath.parse(name));
-      case HUGE_PAGES -> hasHugePages();
-      case CPUS -> numbers(name).intersects(online("cpu"));
-      case NODES -> numbers(name).intersects(online("node"));
+
+      case CPUS -> !Collections.disjoint(Topology.numbers(name), Topology.OWN.cpus());
+      case NODES -> !Collections.disjoint(Topology.numbers(name), Topology.OWN.nodes());
     };
   }
 
@@ -131,44 +126,5 @@ record Resource(Kind kind, String name) implements Need {
       throws IOException {
     libvirt.call(lookUp, which);
     return true;
-  }
-
-  private boolean hasHugePages() throws IOException {
-    Path sizes = Path.of("/sys/kernel/mm/hugepages");
-    if (!Files.isDirectory(sizes)) {
-      return false;
-    }
-    try (var pools = Files.newDirectoryStream(sizes)) {
-      for (Path pool : pools) {
-        if ((name.isEmpty() || pool.endsWith("hugepages-" + name + "kB"))
-            && !(isZero(pool, "nr_hugepages") && isZero(pool, "nr_overcommit_hugepages"))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private static boolean isZero(Path pool, String count) throws IOException {
-    return Files.readString(pool.resolve(count)).strip().equals("0");
-  }
-
-  /** A kernel without NUMA has no list of nodes, and counts as node 0. */
-  private static BitSet online(String what) throws IOException {
-    Path list = Path.of("/sys/devices/system", what, "online");
-    return numbers(Files.exists(list) ? Files.readString(list) : "0");
-  }
-
-  /** Reads a set such as {@code 0-3,8}, as libvirt and the kernel print them. */
-  private static BitSet numbers(String set) {
-    var numbers = new BitSet();
-    for (String range : Splitter.on(',').trimResults().split(set)) {
-      if (range.matches("\\d{1,5}(-\\d{1,5})?")) {
-        List<Integer> ends =
-            Splitter.on('-').splitToStream(range).map(Integer::valueOf).sorted().toList();
-        numbers.set(ends.getFirst(), ends.getLast() + 1);
-      }
-    }
-    return numbers;
   }
 }

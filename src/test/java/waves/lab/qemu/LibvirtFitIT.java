@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
 import static waves.agent.hypervisor.Capable.handshake;
 
@@ -270,6 +271,37 @@ final class LibvirtFitIT {
       var _ = libvirt.define(xml("off"));
     }
     assertThat(source.capability(Storage.class).orElseThrow().shutOff()).containsExactly("off");
+  }
+
+  @Test
+  void guestsThatArriveTogetherAreNotPinnedToOneCpu() throws IOException {
+    String online = Files.readString(Path.of("/sys/devices/system/cpu/online")).strip();
+    // The second is given one of the last core's, which a container may not allow.
+    assumeTrue(
+        online.matches("0-\\d+")
+            && Programs.run(
+                    List.of(
+                        "taskset", "-c", online, "grep", "Cpus_allowed_list", "/proc/self/status"))
+                .endsWith("\t" + online));
+    String pin =
+        "cpuset='%s'"
+            .formatted(
+                Files.readString(Path.of("/proc/self/stat"))
+                    .replaceFirst(".*\\) ", "")
+                    .split(" ", -1)[36]);
+    List<String> vms = List.of("pinned-1", "pinned-2");
+    attempt++;
+    for (String vm : vms) {
+      boot(vm, "<features>", "<vcpu %s>1</vcpu><features>".formatted(pin));
+      assertThat(objections(terms(vm))).isEmpty();
+      var _ = handshake(destination).prepare(vm, attempt, handshake(source).describe(vm));
+    }
+    Path stored = hosts.daemon("b").home.resolve("etc/libvirt/qemu");
+    assertThat(stored.resolve("pinned-1.xml")).content().contains(pin);
+    assertThat(stored.resolve("pinned-2.xml")).content().contains("cpuset=").doesNotContain(pin);
+    destination.destroy("pinned-1", attempt);
+    destination.settle("pinned-1", attempt, Ending.TURNED_BACK);
+    turnBack("pinned-2");
   }
 
   private void assertTaken(String vm) throws IOException {

@@ -1,0 +1,170 @@
+package waves.agent.libvirt;
+
+import static waves.agent.libvirt.Topology.numbers;
+import static waves.agent.libvirt.Xml.child;
+import static waves.agent.libvirt.Xml.children;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.w3c.dom.Element;
+import waves.agent.hypervisor.GuestRefusedException;
+
+/**
+ * The parts of a host that a guest has to itself.
+ *
+ * @param cpus those that it is pinned to, unless they are more than its vCPUs, and so a pool that
+ *     guests share
+ */
+record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
+  private static final long USUAL_HUGE_PAGE_KIB = 2048;
+  private static final long SMALL_PAGE_KIB = 4;
+
+  /**
+   * Memory that must be in huge pages, or on certain nodes.
+   *
+   * @param pageKib 0 for ordinary pages
+   * @param nodes empty for any
+   */
+  record Pool(long pageKib, SortedSet<Integer> nodes, long kib) {
+    boolean covers(Pool other) {
+      return pageKib == other.pageKib
+          && (nodes.isEmpty() || (!other.nodes.isEmpty() && nodes.containsAll(other.nodes)));
+    }
+
+    String words() {
+      return (pageKib > 0 ? "huge pages of %d KiB".formatted(pageKib) : "memory")
+          + (nodes.isEmpty() ? "" : " on NUMA node " + Joiner.on(',').join(nodes));
+    }
+  }
+
+  static Allotment of(Element domain) {
+    long vcpus = number(Xml.text(domain, "vcpu"));
+    List<Element> pins = children(child(domain, "cputune"), "vcpupin");
+    SortedSet<Integer> cpus =
+        numbers(pins.size() < vcpus ? Xml.attribute(domain, "vcpu", "cpuset") : "");
+    pins.forEach(pin -> cpus.addAll(numbers(pin.getAttribute("cpuset"))));
+    List<Pool> memory = new ArrayList<>();
+    for (Element cell : children(child(child(domain, "cpu"), "numa"), "cell")) {
+      memory.add(
+          pool(domain, (int) number(cell.getAttribute("id")), number(cell.getAttribute("memory"))));
+    }
+    if (memory.isEmpty()) {
+      memory.add(pool(domain, 0, number(Xml.text(domain, "memory"))));
+    }
+    memory.removeIf(pool -> pool.pageKib == 0 && pool.nodes.isEmpty());
+    return new Allotment(cpus.size() <= vcpus ? cpus : new TreeSet<>(), memory);
+  }
+
+  boolean holdsAny() {
+    return !cpus.isEmpty() || !memory.isEmpty();
+  }
+
+  @Override
+  public String words() {
+    List<String> words = new ArrayList<>(cpus.isEmpty() ? List.of() : List.of("CPUs of its own"));
+    memory.forEach(pool -> words.add("%d MiB of %s".formatted(pool.kib >> 10, pool.words())));
+    return String.join(" and ", words);
+  }
+
+  @Override
+  public Optional<String> objection(Host host) throws IOException {
+    try {
+      var _ = fit(Topology.OWN, host.allotments().ofGuests());
+      return Optional.empty();
+    } catch (GuestRefusedException refusal) {
+      return Optional.ofNullable(refusal.getMessage());
+    }
+  }
+
+  /**
+   * Returns a free CPU of the same node for each of its own that is taken or missing. It throws if
+   * there is no room.
+   */
+  Map<Integer, Integer> fit(Topology host, Collection<Allotment> others) throws IOException {
+    for (Pool pool : memory) {
+      long freeKib =
+          host.sizeKib(pool) - others.stream().mapToLong(other -> other.kibIn(pool)).sum();
+      if (freeKib < kibIn(pool)) {
+        throw new GuestRefusedException(
+            "it has %d MiB of %s left, and not %d"
+                .formatted(Math.max(0, freeKib) >> 10, pool.words(), kibIn(pool) >> 10));
+      }
+    }
+    Set<Integer> free = new TreeSet<>(host.cpus());
+    others.forEach(other -> free.removeAll(other.cpus));
+    List<Integer> spare =
+        host.byCore(Sets.difference(Sets.intersection(free, host.guestCpus()), cpus));
+    Map<Integer, Integer> instead = new TreeMap<>();
+    for (int cpu : host.byCore(Sets.difference(cpus, free))) {
+      Integer other =
+          spare.stream()
+              .filter(host.near(cpu)::contains)
+              .findFirst()
+              .orElseThrow(() ->
+                  new GuestRefusedException("it has no free CPU to pin in place of CPU " + cpu));
+      spare.remove(other);
+      instead.put(cpu, other);
+    }
+    return instead;
+  }
+
+  /**
+   * Pins a definition to the CPUs that {@link #fit} chose, wherever it names its own and no others.
+   */
+  static void repin(Element domain, Map<Integer, Integer> instead) {
+    Set<Integer> own = of(domain).cpus;
+    for (Element part : Xml.descendants(domain)) {
+      Set<Integer> named = numbers(part.getAttribute("cpuset"));
+      if (own.containsAll(named) && named.stream().anyMatch(instead::containsKey)) {
+        part.setAttribute(
+            "cpuset",
+            Joiner.on(',')
+                .join(named.stream().map(cpu -> instead.getOrDefault(cpu, cpu)).sorted().toList()));
+      }
+    }
+  }
+
+  private long kibIn(Pool pool) {
+    return memory.stream().filter(pool::covers).mapToLong(Pool::kib).sum();
+  }
+
+  /** A setting for one of the guest's own nodes outranks one for all. */
+  private static Pool pool(Element domain, int cell, long kib) {
+    Element huge = child(child(domain, "memoryBacking"), "hugepages");
+    long pageKib = huge != null && child(huge, "page") == null ? USUAL_HUGE_PAGE_KIB : 0;
+    for (Element page : children(huge, "page")) {
+      if (page.hasAttribute("nodeset")
+          ? numbers(page.getAttribute("nodeset")).contains(cell)
+          : pageKib == 0) {
+        pageKib = number(page.getAttribute("size"));
+      }
+    }
+    Element tuning = child(domain, "numatune");
+    Element binding =
+        children(tuning, "memnode").stream()
+            .filter(node -> number(node.getAttribute("cellid")) == cell)
+            .findAny()
+            .orElse(child(tuning, "memory"));
+    boolean bound = binding != null && binding.getAttribute("mode").matches("|strict|restrictive");
+    return new Pool(
+        pageKib > SMALL_PAGE_KIB ? pageKib : 0,
+        numbers(binding != null && bound ? binding.getAttribute("nodeset") : ""),
+        kib);
+  }
+
+  private static long number(String text) {
+    return Objects.requireNonNullElse(Longs.tryParse(text.strip()), 0L);
+  }
+}

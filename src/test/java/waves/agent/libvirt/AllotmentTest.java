@@ -1,0 +1,108 @@
+package waves.agent.libvirt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Element;
+
+/** The host has two nodes, each with two cores of two threads, 4 GiB, and 1 GiB in huge pages. */
+final class AllotmentTest {
+  private static final String HUGE =
+      "<memoryBacking><hugepages><page size='2048'/></hugepages></memoryBacking>";
+  private static final String BOUND = "<numatune><memory mode='%s' nodeset='%d'/></numatune>";
+
+  @TempDir Path sys;
+
+  @BeforeEach
+  void describeHost() throws IOException {
+    write("devices/system/cpu/online", "0-7");
+    write("devices/system/node/online", "0-1");
+    write("kernel/mm/hugepages/hugepages-2048kB/nr_hugepages", "1024");
+    for (int cpu = 0; cpu < 8; cpu++) {
+      write(
+          "devices/system/cpu/cpu" + cpu + "/topology/thread_siblings_list",
+          cpu % 4 + "," + (cpu % 4 + 4));
+    }
+    for (int node = 0; node < 2; node++) {
+      String folder = "devices/system/node/node" + node;
+      write(folder + "/cpulist", node == 0 ? "0-1,4-5" : "2-3,6-7");
+      write(folder + "/meminfo", "Node 1 MemTotal:  4194304 kB\nNode 1 MemFree: 7 kB");
+      write(folder + "/hugepages/hugepages-2048kB/nr_hugepages", "512");
+    }
+  }
+
+  @Test
+  void aTakenCoreIsReplacedByAWholeCoreOfItsNode() throws IOException {
+    Element guest =
+        domain(
+            1,
+            "<vcpu>2</vcpu><cputune><vcpupin vcpu='0' cpuset='1'/><vcpupin vcpu='1'"
+                + " cpuset='5'/><emulatorpin cpuset='0-1'/></cputune>");
+    Allotment own = Allotment.of(guest);
+    assertThat(fit(own)).isEmpty();
+    assertThat(fit(own, own)).isEqualTo(Map.of(1, 0, 5, 4));
+    Allotment.repin(guest, fit(own, own));
+    assertThat(Allotment.of(guest).cpus()).containsExactly(0, 4);
+    assertThat(Xml.print(guest)).contains("0-1");
+    assertThatIOException()
+        .isThrownBy(() -> fit(own, own, Allotment.of(guest)))
+        .withMessageContaining("no free CPU");
+  }
+
+  @Test
+  void aMissingCpuIsReplacedByAnIsolatedOne() throws IOException {
+    write("devices/system/cpu/isolated", "2");
+    assertThat(fit(Allotment.of(domain(1, "<vcpu cpuset='40'>1</vcpu>")))).isEqualTo(Map.of(40, 2));
+  }
+
+  @Test
+  void whatGuestsShareIsNotCounted() throws IOException {
+    assertThat(
+            Allotment.of(domain(1, "<vcpu cpuset='2-7'>2</vcpu>" + BOUND.formatted("preferred", 0)))
+                .holdsAny())
+        .isFalse();
+  }
+
+  @Test
+  void hugePagesAreCountedForTheHostAndForEachNode() throws IOException {
+    Allotment anywhere = Allotment.of(domain(1, HUGE));
+    Allotment onFirst = Allotment.of(domain(1, HUGE + BOUND.formatted("strict", 0)));
+    Allotment onSecond = Allotment.of(domain(1, HUGE + BOUND.formatted("strict", 1)));
+    assertThat(fit(onFirst, onSecond)).isEmpty();
+    assertThatIOException()
+        .isThrownBy(() -> fit(onFirst, onFirst))
+        .withMessage("it has 0 MiB of huge pages of 2048 KiB on NUMA node 0 left, and not 1024");
+    assertThatIOException().isThrownBy(() -> fit(anywhere, onFirst, onSecond));
+  }
+
+  @Test
+  void theMemoryOfANodeIsCounted() throws IOException {
+    Allotment large = Allotment.of(domain(3, BOUND.formatted("strict", 1)));
+    assertThat(fit(large)).isEmpty();
+    assertThatIOException()
+        .isThrownBy(() -> fit(large, large))
+        .withMessageContaining("1024 MiB of memory on NUMA node 1");
+  }
+
+  private Map<Integer, Integer> fit(Allotment wanted, Allotment... others) throws IOException {
+    return wanted.fit(new Topology(sys), List.of(others));
+  }
+
+  private static Element domain(int gib, String rest) throws IOException {
+    return Xml.parse("<domain><memory>%d</memory>%s</domain>".formatted(gib << 20, rest));
+  }
+
+  private void write(String file, String text) throws IOException {
+    MoreFiles.createParentDirectories(sys.resolve(file));
+    Files.writeString(sys.resolve(file), text + "\n");
+  }
+}
