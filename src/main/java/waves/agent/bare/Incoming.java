@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
+import waves.agent.qemu.Disks;
 import waves.agent.qemu.Qmp;
 import waves.net.SecureSocket;
 
@@ -41,6 +42,11 @@ final class Incoming implements WritableByteChannel {
   void open(Path path) throws IOException {
     try {
       Capabilities.only(qmp, CAPABILITIES);
+      // Before 10.0 it would take the disks' locks before the commit, and so keep the source from
+      // resuming.
+      if (!Disks.hasInactiveNodes(qmp)) {
+        Capabilities.add(qmp, List.of("late-block-activate"));
+      }
       qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
       socket.connect(UnixDomainSocketAddress.of(path));
     } catch (IOException e) {

@@ -14,20 +14,23 @@ record QemuLog(Path file) {
   private static final int LINES = 3;
 
   private static final int MOST_BYTES = 600;
+  private static final int READ_BYTES = 8192;
 
   /** Its end on one line, short enough for the log and for a status. */
   String lastWords() throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      in.skipNBytes(Math.max(0, Files.size(file) - MOST_BYTES));
+      in.skipNBytes(Math.max(0, Files.size(file) - READ_BYTES));
       List<String> lines =
-          new String(in.readNBytes(MOST_BYTES), UTF_8)
+          new String(in.readNBytes(READ_BYTES), UTF_8)
               .lines()
               .map(line -> line.replaceFirst("^qemu-system-\\w+: ", "").strip())
-              .filter(line -> !line.isEmpty())
+              .filter(line -> !line.isEmpty() && !line.matches(".*warning: .* is deprecated.*"))
               .toList();
-      return lines.isEmpty()
-          ? "it printed nothing to " + file
-          : String.join("; ", lines.subList(Math.max(0, lines.size() - LINES), lines.size()));
+      String words =
+          lines.isEmpty()
+              ? "it printed nothing to " + file
+              : String.join("; ", lines.subList(Math.max(0, lines.size() - LINES), lines.size()));
+      return words.substring(Math.max(0, words.length() - MOST_BYTES));
     }
   }
 }

@@ -69,6 +69,11 @@ public final class BlockGraph {
     return child(node, "file") instanceof String file ? "^" + placeOf(file) : node;
   }
 
+  /** From now on, takes a node to be directly above the file of that place. */
+  void regardAsAt(String node, String place) {
+    children.put(node, Map.of("file", place.replace("^", "")));
+  }
+
   /** The nodes that hold an image's tables and its data, by the option that names each. */
   Map<String, String> filesOf(String image) {
     Map<String, String> files = new HashMap<>(children.getOrDefault(image, Map.of()));

@@ -25,7 +25,7 @@ import waves.agent.qemu.DiskLayout.Layer;
  * any step.
  *
  * <p>Before QEMU 10.0 the new image cannot be opened beside the old. So the device first gets a
- * stand-in of no size, on which all I/O fails.
+ * stand-in, on which all I/O fails.
  */
 public final class DiskRepair {
   private static final Logger LOG = LoggerFactory.getLogger(DiskRepair.class);
@@ -45,6 +45,11 @@ public final class DiskRepair {
     this.qmp = qmp;
     this.layout = layout;
     graph = new BlockGraph(qmp);
+    for (Map.Entry<String, String> device : layout.devices().entrySet()) {
+      if (nodeOf(device.getKey()) instanceof String top && top.startsWith(STAND_IN)) {
+        graph.regardAsAt(top, device.getValue());
+      }
+    }
   }
 
   /** What it cannot mend is left for {@link Disks#requireUsable} to refuse. */
@@ -121,14 +126,18 @@ public final class DiskRepair {
 
   /** Null if the device has been unplugged, or is on another image by now. */
   private @Nullable String topOf(String device) throws IOException {
+    String top = nodeOf(device);
+    return top != null && graph.placeOf(top).equals(layout.devices().get(device)) ? top : null;
+  }
+
+  private @Nullable String nodeOf(String device) throws IOException {
     String drive;
     try {
       drive = qmp.call("qom-get", Map.of("path", device, "property", "drive")).asText();
     } catch (QemuCommands.Refusal unplugged) {
       return null;
     }
-    String top = graph.nodes.contains(drive) ? drive : graph.child(drive, "root");
-    return top != null && graph.placeOf(top).equals(layout.devices().get(device)) ? top : null;
+    return graph.nodes.contains(drive) ? drive : graph.child(drive, "root");
   }
 
   private @Nullable Layer layerOf(String node) {
@@ -143,11 +152,14 @@ public final class DiskRepair {
             || isDamaged(graph.child(node, "file")));
   }
 
+  /** It rests on the image's file only if QEMU would otherwise close that. */
   private String standIn(String image) throws IOException {
-    Map<String, @Nullable Object> options = new HashMap<>(Map.of("driver", "raw", "size", 0));
+    String file = Objects.requireNonNull(graph.child(image, "file"));
     String name = unique(STAND_IN);
-    options.put("node-name", name);
-    options.put("file", graph.child(image, "file"));
+    Map<String, @Nullable Object> options =
+        new HashMap<>(Map.of("driver", "blkdebug", "node-name", name));
+    options.put("inject-error", List.of(Map.of("event", "none")));
+    options.put("image", file.startsWith("#") ? file : Map.of("driver", "null-co"));
     options.put("read-only", Objects.requireNonNull(layerOf(image)).options().get("read-only"));
     try {
       Disks.add(qmp, options);
@@ -233,8 +245,9 @@ public final class DiskRepair {
       again = false;
       for (String node : graph.nodes) {
         again |=
-            layerOf(node) != null
-                && Collections.frequency(places, graph.placeOf(node)) > 1
+            (node.startsWith(STAND_IN)
+                    || (layerOf(node) != null
+                        && Collections.frequency(places, graph.placeOf(node)) > 1))
                 && Disks.delete(qmp, node);
       }
     }

@@ -158,7 +158,7 @@ public final class Disks {
     }
   }
 
-  static boolean hasInactiveNodes(QemuCommands qmp) throws IOException {
+  public static boolean hasInactiveNodes(QemuCommands qmp) throws IOException {
     return qmp.call("query-commands").findValuesAsText("name").contains("blockdev-set-active");
   }
 
@@ -179,7 +179,14 @@ public final class Disks {
 
   private static void openOnce(QemuCommands qmp, Map<String, ?> options) throws IOException {
     var _ = delete(qmp, PROBE); // Only an agent that died in mid-probe leaves one.
-    add(qmp, options);
+    try {
+      add(qmp, options);
+    } catch (QemuCommands.Refusal refusal) {
+      // So QEMU before 10.0 tells that the image is active, and will not be opened again.
+      if (!refusal.reason().startsWith("Permission conflict")) {
+        throw refusal;
+      }
+    }
     var _ = delete(qmp, PROBE);
   }
 
