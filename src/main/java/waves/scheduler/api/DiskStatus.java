@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public record DiskStatus(
     COPYING,
     /** The seed was given up, and a host has yet to clear it away. */
     CLEARING,
+    @JsonEnumDefaultValue
     WAITING,
     SEEDED,
     MOVED
