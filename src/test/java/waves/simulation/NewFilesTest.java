@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
@@ -165,5 +166,18 @@ class NewFilesTest {
 
   private Assessment plan(Site files) {
     return drill.whatIf().ofHall(files);
+  }
+
+  @Test
+  void aVmThatMayYetBeRevertedJoinsNoCancelledGroup() {
+    var drill = new Drill(Drill.hall(2)).evacuate();
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("vm1")));
+    drill.at(Fault.Step.RESUME, move -> drill.fault(Fault.Action.PAUSE, move.getDestination(), 10));
+    drill.untilSeen(Event.Stopped.class).pass(1);
+    var files =
+        Command.newBuilder().setSurvey(Inventories.encode(Drill.hall(2, Drill::inGroup).site()));
+
+    assertThat(drill.ask(files).getMessage()).contains("with vm1, which is cancelled");
+    assertThat(drill.pass(20).ask(files).getResult()).isEqualTo(Reply.Result.ACCEPTED);
   }
 }

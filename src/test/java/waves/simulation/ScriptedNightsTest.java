@@ -10,6 +10,7 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
@@ -99,5 +100,18 @@ class ScriptedNightsTest {
 
     assertThat(drill.judge().findings().get("safe-racks"))
         .anyMatch(one -> one.contains("called b2 empty"));
+  }
+
+  @Test
+  void aGroupLeavesAHallThatIsDrainedWholeThoughItIsNamedAsATarget() {
+    World hall = Drill.hall(2, Drill::inGroup);
+    var drill = new Drill(hall.withSite(hall.site().withEvacuation(Evacuation.NONE)));
+    drill.simulation.begin(
+        Command.newBuilder().setSurvey(Inventories.encode(drill.simulation.scene.world.site())));
+    drill.ask(
+        Command.newBuilder()
+            .setDrain(AskDrain.newBuilder().setHall("a").addToHalls("a").addToHalls("b")));
+
+    assertThat(drill.finish().drains().getFirst().moved()).isEqualTo(2);
   }
 }

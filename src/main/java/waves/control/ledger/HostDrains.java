@@ -116,6 +116,8 @@ public final class HostDrains {
             .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(other.getAsked(), hall))
             .map(other -> other.getAsked().getToHallsList());
     return Stream.concat(Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall)), others)
+        .map(halls ->
+            halls.stream().filter(to -> !to.equals(hall) || !emptiesAll(asked, hall)).toList())
         .filter(halls -> !halls.isEmpty())
         .findFirst()
         .orElse(List.of(hall));

@@ -124,7 +124,10 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
     }
   }
 
-  /** The group would be excluded as one, and so stay split if the switchover were reverted. */
+  /**
+   * The group would be excluded or cancelled as one, and so be held back if the switchover were
+   * reverted.
+   */
   private void requireNoneHeldBack(String group, List<VmState> members) throws Refusal {
     Optional<VmState> excluded = members.stream().filter(VmState::excluded).findFirst();
     for (VmState vm : members) {
@@ -132,6 +135,10 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
         throw new Refusal(
             "the files put %s, which is switching over, in group %s with %s, which is excluded; give them again once it runs"
                 .formatted(vm.name(), group, excluded.get().name()));
+      } else if (vm.requested() && ledger.attempts().mayRevert(vm.name())) {
+        for (VmState mate : members) {
+          requireAlike(group, vm, mate);
+        }
       }
     }
   }
