@@ -92,7 +92,8 @@ final class AffinityCheck {
             && other.from.equals(one.from)
             && !other.to.equals(one.to)
             && night.hall(other.member.hostAt(one.atS)).equals(other.to)
-            && !other.member.wasDead(other.atS, one.atS)) {
+            && !other.member.wasDead(other.atS, one.atS)
+            && night.unitOf(one.member, other.atS, one.atS).contains(other.member)) {
           findings.breach(
               "by %.3f s %s had been sent to both %s and %s",
               night.since(one.atS), group, other.to, one.to);

@@ -121,6 +121,10 @@ final class ProgressCheck {
           .filter(drain -> drain.mayHold(mate.host(), endS, endS))
           .forEach(drain -> wishes.add(drains.possibleHalls(drain, night.hall(mate.host()), endS)));
     }
+    String here = night.hall(guest.host());
+    if (unit.size() > 1 && wishes.stream().allMatch(halls -> halls.contains(here))) {
+      wishes.add(Set.of(here)); // A group that may stay in its hall does.
+    }
     boolean plain =
         due
             || (unit.stream().noneMatch(mate -> mate.vm().rules().hasWindow())

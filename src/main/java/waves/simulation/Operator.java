@@ -208,7 +208,7 @@ final class Operator {
         continue;
       }
       Standing standing;
-      if (!tracked.due() && tracked.goal() == null) {
+      if (!tracked.due() && tracked.goal() == null && tracked.heldBy() == null) {
         boolean across = scene.world.site().evacuation().targets().contains(tracked.host().hall());
         standing = across ? Standing.MOVED : Standing.UNREQUESTED;
       } else if (blocked.containsKey(vm)) {

@@ -239,7 +239,8 @@ public final class Simulation {
         && !script.hasCommandsLeft()
         && !script.awaitsDrains()
         && !ledger.fleet().hasWork()
-        && ledger.attempts().all().isEmpty()) {
+        && ledger.attempts().all().isEmpty()
+        && ledger.fleet().all().stream().allMatch(vm -> vm.heldBy() == null)) {
       return true;
     } else if (scene.nightS() < lastOpeningS || script.hasCommandsLeft()) {
       switchedAtS = nowS;

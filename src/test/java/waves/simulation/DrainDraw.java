@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.SteerDrain;
+import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Site;
 import waves.world.Script;
@@ -28,6 +29,17 @@ record DrainDraw(Site site, SplittableRandom random) {
       while (random.nextBoolean()) {
         commands.add(at(random.nextDouble(atS, endS), change(drain, host), null));
       }
+    }
+    if (random.nextInt(4) == 0) {
+      double atS = random.nextDouble(0.8 * endS);
+      SteerDrain.Builder night = SteerDrain.newBuilder().setName(Goal.EVACUATION);
+      commands.add(
+          at(atS, Command.newBuilder().setSteerDrain(night.setPause("to look at a guest")), null));
+      commands.add(
+          at(
+              random.nextDouble(atS, endS),
+              Command.newBuilder().setSteerDrain(night.setResume(true)),
+              null));
     }
     commands.sort(Comparator.comparingDouble(command -> command.line().atS()));
     return commands;
