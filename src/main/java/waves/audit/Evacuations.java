@@ -1,5 +1,6 @@
 package waves.audit;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +18,7 @@ import waves.site.Vm;
 
 /**
  * Cuts a run into its evacuations, where the operator changed the halls. The cluster takes such a
- * change only with no move under way, so each evacuation begins with every guest on one host.
+ * change only with none of the evacuation's moves under way. A drain's may go on.
  */
 final class Evacuations {
   private static final Set<Action> BEGINS =
@@ -104,6 +105,7 @@ final class Evacuations {
       boolean closedWindow = back && vm.rules().closedBefore((long) (1000 * change.atS()));
       vms.add(closedWindow ? vm.withRules(vm.rules().withWindow(null, null)) : vm);
       events.addAll(guest.state());
+      events.addAll(drainsMoveUnderWay(before, guest));
     }
     Evacuation own = run.site.evacuation();
     String from = change.names().getFirst();
@@ -157,6 +159,31 @@ final class Evacuations {
       }
     }
     return new Night(run.world.withSite(site), List.of(events), run, closed);
+  }
+
+  /** Its beginning, and its stop if it has had one. */
+  private static List<Event> drainsMoveUnderWay(Night before, GuestHistory guest) {
+    Event.Receiving start = Iterables.getLast(guest.receivings, null);
+    var drains = new Drains(before);
+    if (start == null
+        || guest.runs.isEmpty()
+        || guest.died()
+        || start.atS() < guest.runs.getLast().start.atS()
+        || !(drains.mayUndo(guest, start.host(), start.atS(), start.atS())
+            || drains
+                .mayAsk(guest, guest.host(), start.host(), start.atS(), start.atS())
+                .findAny()
+                .isPresent())) {
+      return List.of();
+    }
+    List<Event> events = new ArrayList<>(List.of(start));
+    if (guest.runs.getLast().end instanceof Event.Stopped stop) {
+      events.add(stop);
+    }
+    guest.stays.stream()
+        .filter(stay -> stay.fromS == start.atS() && Double.isFinite(stay.toS))
+        .forEach(stay -> events.add(new Event.Destroyed(stay.toS, start.vm(), stay.host)));
+    return events;
   }
 
   /**

@@ -103,6 +103,14 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aDrainsMoveMayOutlastAChangeOfHalls() {
+    History night =
+        asked().move("one", "b1", "b3", 40, 0.25).ask(40.05, Action.HALLS, 0, "c", "a").racks(50);
+    holds(night.read(40.1, "one", "b3", Standing.MOVING));
+    breaks("durable", "status put one on b2", night.read(40.1, "one", "b2", Standing.MOVING));
+  }
+
+  @Test
   void noGuestGoesToAHostThatIsOut() {
     breaks(
         "durable",
