@@ -577,7 +577,11 @@ final class Rehearsal implements StartRule {
             .orElseThrow();
     List<Bound> bounds = new ArrayList<>();
     if (!linkBytes.isEmpty()) {
-      LinkRates mean = links.topology().rates(hop -> offeredBytes.getOrDefault(hop, 0.0) / nowS);
+      // No time passes where every move has already sent all that it had.
+      LinkRates mean =
+          nowS == 0
+              ? links.usable()
+              : links.topology().rates(hop -> offeredBytes.getOrDefault(hop, 0.0) / nowS);
       double bytes = linkBytes.values().stream().mapToDouble(Double::doubleValue).sum();
       bounds.add(new Bound(Kind.LINKS, "", bytes, mean.timeS(linkBytes)));
     }

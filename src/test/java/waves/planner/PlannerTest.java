@@ -15,8 +15,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.site.Hop;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 import waves.world.Chatter;
 import waves.world.World;
 import waves.world.generate.Generator;
@@ -402,6 +404,18 @@ class PlannerTest {
 
   private static Plan plan(Site site) {
     return Planner.plan(Backlog.of(site, 0), Map.of(), Map.of());
+  }
+
+  @Test
+  void aLastMoveThatHasSentAllItsMemoryLeavesNoTimeToPlay() {
+    Hall hall = Hall.of(1, 1);
+    hall.vms.add(
+        Hall.vm("vm", "a0", 8, 2, "", "")
+            .withRules(new VmRules(List.of(), false, "", null, Moment.after(600))));
+    var sent = new Progress(Map.of(), Map.of("vm", 0.0), Map.of(), Set.of());
+    assertThat(
+            Planner.replan(Backlog.of(hall.site(), 1), Map.of(), Map.of(), sent).forecast().timeS())
+        .isZero();
   }
 
   private static List<String> names(Plan plan) {
