@@ -153,6 +153,11 @@ public interface ClusterView {
     return null;
   }
 
+  /** Whether commits are too slow just now for a guest with the site's pause limit to stop. */
+  default boolean isLogSlow(double nowS) {
+    return false;
+  }
+
   /** Runs slow, self-contained work elsewhere, and hands back its result between other events. */
   <T> void background(Supplier<T> work, Consumer<T> then);
 

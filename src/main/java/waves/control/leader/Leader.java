@@ -550,8 +550,7 @@ public final class Leader {
       return null;
     }
     LinkRates usable = leases.review(link -> rooms.getOrDefault(link, 0.0), nowS);
-    boolean backedUp = gate.isBackedUp(ledger.fleet().site().limits().maxDowntimeS(), nowS);
-    boolean mayAdmit = steering.mayAdmit() && !rightOfWay.isTaken() && !backedUp;
+    boolean mayAdmit = steering.mayAdmit() && !rightOfWay.isTaken();
     return planner.ask(dispatcher -> dispatcher.steer(flights.undecided(), usable, mayAdmit, nowS));
   }
 }

@@ -152,6 +152,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public boolean isLogSlow(double nowS) {
+    return flights.gate().isLogSlow(inventory().limits().maxDowntimeS(), nowS);
+  }
+
+  @Override
   public boolean reachable(String host) {
     return registry.reachable(host);
   }

@@ -1,12 +1,10 @@
 package waves.control.leader;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import waves.planner.PauseBudget;
 
@@ -47,12 +45,6 @@ final class StopGate {
   /** The final copy always keeps this share of a pause limit. */
   private static final double LEAST_COPY_SHARE = 0.5;
 
-  /** The pace of switchovers is counted over this time. */
-  private static final double PACE_S = 1;
-
-  /** So many units may wait whatever the pace, so that a short slow spell idles no link. */
-  private static final int MOST_WAITING = WIDEST_WINDOW;
-
   /** What a hold was taken for. It releases the hold once it is through. */
   interface Work {
     void run(Hold hold, double nowS);
@@ -75,15 +67,10 @@ final class StopGate {
 
   private record Turn(double atS, double limitS, double copyS, boolean filled) {}
 
-  /** A unit was last turned away at this time. */
-  private record Wait(double limitS, double atS) {}
-
   private final Collection<Flight> undecided;
   private final LogSpeed log;
   private final Peak slowestLanding = new Peak(LANDING_MEMORY_S);
   private final Map<Flight, Turn> turns = new LinkedHashMap<>();
-  private final Map<Flight, Wait> waiting = new LinkedHashMap<>();
-  private final Queue<Double> passedAtS = new ArrayDeque<>();
   private final List<Hold> holds = new ArrayList<>();
   private int window = 1;
 
@@ -99,38 +86,11 @@ final class StopGate {
       narrow();
     }
     if (!holds.isEmpty() || turns.size() >= window || isLogSlow(limitS, nowS)) {
-      waiting.put(unit.getFirst(), new Wait(limitS, nowS));
       return false;
     }
-    unit.forEach(waiting::remove);
-    passedAtS.add(nowS);
     var turn = new Turn(nowS, limitS, copyS, turns.size() + unit.size() >= window);
     unit.forEach(flight -> turns.put(flight, turn));
     return true;
-  }
-
-  /**
-   * Whether more units wait here than have lately gone through. No move should then be admitted.
-   * Each that waits costs its hosts and the schedulers work, which is what keeps commits slow.
-   *
-   * @param usualLimitS units that wait only because their own limit is shorter hold up nobody
-   */
-  boolean isBackedUp(double usualLimitS, double nowS) {
-    waiting
-        .entrySet()
-        .removeIf(unit -> nowS - unit.getValue().atS > PACE_S || !unit.getKey().undecided());
-    while (!passedAtS.isEmpty() && nowS - passedAtS.element() > PACE_S) {
-      passedAtS.remove();
-    }
-    int most = Math.max(MOST_WAITING, passedAtS.size());
-    if (waiting.size() <= most) {
-      return false;
-    }
-    boolean slowForAll = isLogSlow(usualLimitS, nowS);
-    return waiting.values().stream()
-            .filter(unit -> slowForAll || !isLogSlow(unit.limitS, nowS))
-            .count()
-        > most;
   }
 
   private static boolean isOver(Flight flight, Turn turn, double nowS) {

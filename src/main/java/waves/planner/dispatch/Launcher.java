@@ -64,6 +64,7 @@ final class Launcher {
 
   // For one round.
 
+  private int mayBegin;
   private boolean launched;
   private boolean clearing;
   private final List<CommitGroup> inTheWay = new ArrayList<>();
@@ -107,7 +108,8 @@ final class Launcher {
   }
 
   /** Returns whether it launched anything. */
-  boolean launch(Current plan, double nowS) {
+  boolean launch(Current plan, int vacant, double nowS) {
+    mayBegin = vacant;
     launched = false;
     clearing = false;
     bringBack(plan, nowS);
@@ -170,7 +172,7 @@ final class Launcher {
   private void launchPressing(List<QueueEntry> pressing, Current plan, double nowS) {
     for (QueueEntry entry : pressing) {
       boolean free = queue.isReady(entry) || (entry.awaitsQuiet && queue.isAside(entry));
-      if (!free || !mayMove(entry.line)) {
+      if (!free || !mayMove(entry.line) || (mayBegin <= 0 && !entry.isPressed())) {
         continue;
       }
       vacancies.reckonFor(entry.precedence.priority());
@@ -266,7 +268,7 @@ final class Launcher {
         looks.add(new Look(line.first(), all ? Integer.MAX_VALUE : LOOKAHEAD, 0));
       }
     }
-    while (looks.poll() instanceof Look(QueueEntry entry, int passes, int passed)) {
+    while (mayBegin > 0 && looks.poll() instanceof Look(QueueEntry entry, int passes, int passed)) {
       HallPair halls = entry.unit.halls();
       vacancies.reckonFor(entry.precedence.priority());
       if (!vacancies.wantsMore(halls) && !criticalPaths.of(halls).isPortBound()) {
@@ -336,6 +338,7 @@ final class Launcher {
       return false;
     }
     launched = true;
+    mayBegin--;
     queue.remove(entry);
 
     // A window binds only the first commit, and the smallest is the quickest to take back.

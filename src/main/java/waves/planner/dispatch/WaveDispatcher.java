@@ -65,6 +65,7 @@ public final class WaveDispatcher implements Dispatcher {
   private final Struggles struggles = new Struggles();
   private final HallReview halls;
 
+  private final AdmissionWindow admissions = new AdmissionWindow();
   private final RateScheduler rates;
   private final CommitGroups groups;
   private final Windows windows;
@@ -260,7 +261,9 @@ public final class WaveDispatcher implements Dispatcher {
     }
     rates.share(groups.all(), directives.paces, nowS);
     if (current != null) {
-      if (stuck < MOST_STUCK && launcher.launch(current, nowS)) {
+      admissions.review(groups.underWay(), cluster.isLogSlow(nowS), nowS);
+      if (stuck < MOST_STUCK
+          && launcher.launch(current, admissions.vacant(groups.underWay()), nowS)) {
         directives.paces.clear();
         rates.share(groups.all(), directives.paces, nowS);
       }
@@ -354,6 +357,7 @@ public final class WaveDispatcher implements Dispatcher {
       }
     }
     if (ending == Ending.COMMITTED) {
+      admissions.committed(nowS);
       queue.crossed(name, member -> cluster.goal(member.name()) == null);
     }
     if (ending == Ending.REVERTED) {
