@@ -30,7 +30,7 @@ What still fails of the drivers' tests, which are written for 10.0.2 and 11.3:
 | --- | --- | --- |
 | libvirt 9.0 | those with a disk or `autostart --once` | see above |
 | 8.2 | those whose disks are now listed as cold there | One, a qcow2 disk on a SCSI controller's I/O thread, aborts that QEMU if it is probed. |
-| 8.2 | a sleeping guest stays asleep; a block job is refused in a bare pause | It is woken. The job is begun. |
+| 8.2 | a sleeping guest stays asleep; a block job is refused in a bare pause | It is woken. The job is begun. The agent is then meant to cancel the copy, which has not been run. |
 | 8.2, 11.2 | those that expect certain words, or a trace event | They differ. |
 | 11.2 | libvirt resumes a guest without its disk | It does not resume it. |
 | 11.2 | an overlay that somebody has run without its dropped base is mended | QEMU refuses the device the new node. Not traced. The guest stays stopped. |

@@ -72,6 +72,10 @@ public final class Outgoing implements ReadableByteChannel {
   private volatile CompletableFuture<Boolean> passed = CompletableFuture.completedFuture(true);
 
   private volatile boolean disksAtRisk;
+
+  /** Before QEMU 10.0, one can be begun even after the stop. */
+  private volatile boolean hasBlockJob;
+
   private int scraps;
   private volatile int throttlePct;
 
@@ -278,7 +282,7 @@ public final class Outgoing implements ReadableByteChannel {
 
   private boolean pass() {
     try {
-      PreSwitchover.pass(qmp);
+      PreSwitchover.pass(qmp, () -> hasBlockJob);
       return true;
     } catch (IOException e) {
       abandon(String.valueOf(e.getMessage()));
@@ -296,6 +300,7 @@ public final class Outgoing implements ReadableByteChannel {
       abandon("the guest was stopped during its copy");
     } else if (name.equals("JOB_STATUS_CHANGE")
         && event.at("/data/status").asText().equals("created")) {
+      hasBlockJob = true;
       abandon("a block job was begun during its copy");
     }
   }

@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers a migration that has {@code pause-before-switchover}. QEMU waits there with its guest
@@ -23,8 +24,13 @@ final class PreSwitchover {
   private PreSwitchover() {}
 
   /** Lets the final copy begin, once QEMU is there. */
-  static void pass(QemuCommands qmp) throws IOException {
-    if (isReached(qmp)) {
+  static void pass(QemuCommands qmp, BooleanSupplier hasBlockJob) throws IOException {
+    if (!isReached(qmp)) {
+      return;
+    }
+    if (hasBlockJob.getAsBoolean()) { // To give the disks up under it can crash QEMU.
+      qmp.call("migrate_cancel");
+    } else {
       qmp.call("migrate-continue", Map.of("state", STATUS));
     }
   }
