@@ -28,10 +28,14 @@ Only the chosen ones were built, but for the two orders below.
 | --- | --- | ---: | ---: | ---: |
 | `--prepare 10h` | seeded after 8.70 h; 436 TB | 8,047 s | 0.467 | 3.1 TB |
 | unprepared, each VM follows its seed | | 54,934 s | 3.188 | 426.5 TB |
+| unprepared, VMs that talk wait | | 39,292 s | 2.281 | 433.0 TB |
+
+The disks and the memory, each once and compressed, need about 38,000 s. So the last run is 3.4% over that. It had 33 aborted attempts, which were not traced, and its
+99th percentile pause was 146 ms, against 54 ms when prepared. The prepared run was made before VMs waited.
 
 ## What went wrong
 
-**Each VM following its own seed was 43% slower than its bytes need.** The 2,669 VMs whose disks stay left in the first half hour, and their
+**Each VM following its own seed was 45% slower than its bytes need.** The 2,669 VMs whose disks stay left in the first half hour, and their
 chatter with those that waited took up to 2.1 of each link's 5 GB/s, for hours. I had expected the plan's order to hold them back. But a unit
 that cannot start is passed over, so the order meant nothing.
 
