@@ -194,7 +194,10 @@ final class SeedingTest {
         hall(2)
             .withDefects(
                 new Defects(Map.of(new Defects.Defect(Defects.Kind.BAD_DISK, "a0"), 60.0)));
-    Drill drill = new Drill(world).evacuate().pass(50);
+    Drill drill = new Drill(world).evacuate().pass(3);
+    assertThat(requireNonNull(drill.look(reader -> reader.vm("vm0")).disks()).bytesPerS())
+        .isBetween(1.0, 0.2 * Units.GBPS);
+    drill.pass(47);
     VmStatus stuck = drill.look(reader -> reader.vm("vm0"));
     assertThat(stuck.state()).isEqualTo(VmStatus.State.BLOCKED);
     assertThat(stuck.reason()).contains("a0", "no space left");

@@ -95,7 +95,7 @@ final class Seed {
     return nowS - failingSinceS < FAILING_S
         ? null
         : new Obstacle(
-            "its disks cannot be copied to %s: %s; the copy goes on once that is mended; to follow it"
+            "its disks cannot be copied to %s: %s; the copy goes on once that is mended"
                 .formatted(transfer.getDestination(), report.getFailure()),
             "waves disks");
   }

@@ -143,9 +143,11 @@ final class SeedLease {
     return flight.compresses() ? packed : 1;
   }
 
-  /** The most that it is worth leasing, by what it has carried. */
-  double mostBytesPerS() {
-    return mostBytesPerS;
+  /**
+   * The most that it is worth leasing, by what it has carried, or to try again if it is failing.
+   */
+  double mostBytesPerS(Seed seed) {
+    return seed.hasFailed() ? LEAST_SHARE * flight.lease.streamLimitBytesPerS() : mostBytesPerS;
   }
 
   /** Whether it has sent all that the copies lacked when it began. */

@@ -328,7 +328,7 @@ final class SeedScheduler {
     Host from = ledger.fleet().host(transfer.getSource());
     Host to = ledger.fleet().host(transfer.getDestination());
     return seed.lease instanceof SeedLease lease
-        ? rates.take(transfer, from, to, lease.packed(), lease.mostBytesPerS())
+        ? rates.take(transfer, from, to, lease.packed(), lease.mostBytesPerS(seed))
         : rates.take(transfer, from, to, seed.packed(), Double.POSITIVE_INFINITY);
   }
 
