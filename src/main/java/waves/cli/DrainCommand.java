@@ -60,6 +60,12 @@ final class DrainCommand extends SteeringCommand {
               + " failure pauses the drain. It may run twice for a host.")
   @Nullable String program;
 
+  @Option(
+      names = "--redundant-storage",
+      description =
+          "Call a host empty though it serves guests' disks, as their storage survives its loss.")
+  boolean redundantStorage;
+
   @Option(names = "--watch", description = "Follow it until it is done. Leaving changes nothing.")
   boolean watch;
 
@@ -160,6 +166,7 @@ final class DrainCommand extends SteeringCommand {
             .setWithinS(within == null ? 0 : Times.seconds(within))
             .setRunner(program == null ? "" : WhenEmpty.runner())
             .setPriority(priority)
+            .setRedundantStorage(redundantStorage)
             .setAtOnce(atOnce == null ? 0 : atOnce);
     if (within != null && drain.getWithinS() <= 0) {
       throw new BadInput("--within must be above 0.");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Guest;
@@ -13,6 +14,8 @@ import waves.control.proto.Listing;
 import waves.control.proto.ToScheduler;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
+import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.view.StatusReader;
@@ -25,6 +28,7 @@ import waves.world.World;
 class ServedDisksTest {
   private static final String A1 = "10.0.0.1";
 
+  private String servingHost = "a1";
   private boolean serving = true;
   private boolean traced = true;
   private String server = A1;
@@ -123,6 +127,64 @@ class ServedDisksTest {
         .containsExactly("store nfs serves the disks of vm0");
   }
 
+  @Test
+  void aDrainCallsNoHostEmptyThatServesADiskUnlessTheStorageIsRedundant() {
+    for (String host : List.of("a1", "b1")) {
+      servingHost = host;
+      Drill drill = servedByA1();
+      DrainStatus drain = drained(drill, AskDrain.newBuilder().addHosts(host));
+      assertThat(drain.hostsAt(Stage.EMPTY)).isEmpty();
+      assertThat(drain.state()).as("%s", drain).isEqualTo(DrainStatus.State.BLOCKED);
+      assertThat(drain.reason()).startsWith(host + " serves the disks of vm0");
+
+      drain = drained(drill, AskDrain.newBuilder().addHosts(host).setRedundantStorage(true));
+      assertThat(drain.hostsAt(Stage.EMPTY)).containsExactly(host);
+    }
+  }
+
+  @Test
+  void norOneThatMayServeADiskWhichCannotBeTraced() {
+    server = Store.ANYWHERE;
+    DrainStatus drain = drained(servedByA1(), AskDrain.newBuilder().addHosts("b1"));
+    assertThat(drain.hostsAt(Stage.EMPTY)).isEmpty();
+    assertThat(drain.reason()).contains("which machines serve the disks of vm0");
+  }
+
+  @Test
+  void aStoreCountsOnlyForADrainOfItsWholeRack() {
+    World world = Drill.hall(2, vm -> vm.withStore("nfs"));
+    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r2"), 0, "")));
+    DrainStatus drain =
+        drained(new Drill(world.withSite(site)), site, AskDrain.newBuilder().addHosts("a2"));
+    assertThat(drain.hostsAt(Stage.EMPTY)).containsExactly("a2");
+    drain =
+        drained(
+            new Drill(world.withSite(site)),
+            site,
+            AskDrain.newBuilder().setHall("a").addRacks("r2"));
+    assertThat(drain.hostsAt(Stage.EMPTY)).isEmpty();
+    assertThat(drain.reason()).startsWith("store nfs serves the disks of vm0");
+  }
+
+  @Test
+  void aDrainNamesTheVmsThatAreShutOffOnItsHosts() {
+    Drill drill = listing((_, listing) -> listing.addShutOff("old"));
+    assertThat(drained(drill, AskDrain.newBuilder().addHosts("b1")).hostWords())
+        .isEqualTo("empty: b1; shut off, and so left behind: old on b1");
+  }
+
+  private static DrainStatus drained(Drill drill, AskDrain.Builder asked) {
+    return drained(drill, Drill.hall(2).site(), asked);
+  }
+
+  private static DrainStatus drained(Drill drill, Site site, AskDrain.Builder asked) {
+    if (!drill.ledger().hasInventory()) {
+      drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    }
+    drill.pass(10).ask(Command.newBuilder().setDrain(asked));
+    return drill.pass(30).lookAtRacks().status().drains().getFirst();
+  }
+
   /** Reads and events agree. */
   private static void assertSafe(Drill drill, String... racks) {
     var read = drill.lookAtRacks();
@@ -133,7 +195,7 @@ class ServedDisksTest {
 
   private Drill servedByA1() {
     return listing((host, listing) -> {
-      if (host.equals("a1") && serving) {
+      if (host.equals(servingHost) && serving) {
         listing.addServesAt(A1);
       }
       for (Guest.Builder guest : listing.getGuestsBuilderList()) {

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.LinkedHashMultimap;
@@ -8,9 +9,13 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Fleet;
@@ -23,10 +28,9 @@ import waves.site.Host;
 import waves.site.Store;
 
 /**
- * Which guests would lose a disk if a host of the hall that is being emptied lost its power. The
- * log has each VM's store and its disks' servers, so a guest counts while its own host is silent.
- * Only the leader knows of strays' disks, and a failover forgets those until their hosts list them
- * again.
+ * Which guests would lose a disk if a host that is being emptied lost its power. The log has each
+ * VM's store and its disks' servers, so a guest counts while its own host is silent. Only the
+ * leader knows of strays' disks, and a failover forgets those until their hosts list them again.
  */
 final class DiskDependents {
   private static final int MOST_NAMED = 3;
@@ -81,49 +85,100 @@ final class DiskDependents {
     if (logged.isEmpty() && vmsByStore.isEmpty()) {
       return reasons;
     }
-    Map<Store, String> stores = new HashMap<>();
-    for (Store store : fleet.site().stores()) {
-      stores.put(store, names(vmsByStore.get(store.name()).stream().filter(this::mayRun)));
-    }
+    Map<Store, String> stores = storesInUse();
     for (Host host : fleet.racksToEmpty().values()) {
-      for (Store store : fleet.site().stores()) {
-        String users = stores.getOrDefault(store, "");
-        if (!users.isEmpty() && store.standsIn(host.hall(), host.rack())) {
-          reasons.putIfAbsent(
-              host.name(), "store %s serves the disks of %s".formatted(store.name(), users));
+      stores.forEach((store, served) -> {
+        if (store.standsIn(host.hall(), host.rack())) {
+          reasons.putIfAbsent(host.name(), served);
         }
-      }
-      if (listings.get(host.name()) instanceof Listing own && !isOff(host.name())) {
-        String users = names(own.getServesAtList().stream().flatMap(this::usersOf));
-        if (!users.isEmpty()) {
-          reasons.put(host.name(), "%s serves the disks of %s".formatted(host.name(), users));
-        }
+      });
+      if (servedBy(host.name()) instanceof String served) {
+        reasons.put(host.name(), served);
       }
     }
     return reasons;
   }
 
+  /**
+   * By vacant host that a drain has out, why guests may lose disks if it goes down. A store in its
+   * rack counts if the drain takes that down too, or for disks that no agent can trace.
+   */
+  Map<String, String> atRisk() {
+    Fleet fleet = ledger.fleet();
+    index(fleet);
+    Map<String, String> reasons = new HashMap<>();
+    Map<List<String>, Optional<String>> doubts = new HashMap<>();
+    Supplier<Map<Store, String>> stores = Suppliers.memoize(this::storesInUse);
+    for (String name : ledger.controls().emptied()) {
+      if (fleet.findHost(name) instanceof Host host
+          && fleet.residents(name).isEmpty()
+          && !isOff(name)) {
+        List<String> beside =
+            fleet.site().stores().stream()
+                .filter(store -> store.standsIn(host.hall(), host.rack()))
+                .map(Store::name)
+                .toList();
+        Optional.ofNullable(servedBy(name))
+            .or(() ->
+                stores.get().entrySet().stream()
+                    .filter(each -> fleet.hostDrains().takeDown(host, each.getKey()))
+                    .map(Map.Entry::getValue)
+                    .findFirst())
+            .or(() -> doubts.computeIfAbsent(beside, _ -> Optional.ofNullable(doubt(beside))))
+            .ifPresent(reason -> reasons.put(name, reason));
+      }
+    }
+    return reasons;
+  }
+
+  private Map<Store, String> storesInUse() {
+    Map<Store, String> reasons = new LinkedHashMap<>();
+    for (Store store : ledger.fleet().site().stores()) {
+      String users = names(vmsByStore.get(store.name()).stream().filter(this::mayRun));
+      if (!users.isEmpty()) {
+        reasons.put(store, "store %s serves the disks of %s".formatted(store.name(), users));
+      }
+    }
+    return reasons;
+  }
+
+  private @Nullable String servedBy(String host) {
+    if (!(listings.get(host) instanceof Listing own) || isOff(host)) {
+      return null;
+    }
+    String users = names(own.getServesAtList().stream().flatMap(this::usersOf));
+    return users.isEmpty() ? null : "%s serves the disks of %s".formatted(host, users);
+  }
+
   /** Why any rack may be serving a guest, or null. */
   @Nullable String doubt() {
+    return doubt(List.of());
+  }
+
+  /** Of the VMs that have no store, or one of these. */
+  private @Nullable String doubt(List<String> stores) {
+    Predicate<String> counts = vm -> storeOf(vm).isEmpty() || stores.contains(storeOf(vm));
     for (var each : untraced.entrySet()) {
       for (String vm : isOff(each.getKey()) ? List.<String>of() : each.getValue()) {
-        if (hasNoStore(vm)) {
-          return ("%s cannot tell where the disks of %s are served from; mend its storage, or give"
-                  + " that VM a store in vms.csv")
-              .formatted(each.getKey(), vm);
+        if (counts.test(vm)) {
+          return "%s cannot tell where the disks of %s are served from; mend its storage%s"
+              .formatted(
+                  each.getKey(),
+                  vm,
+                  stores.isEmpty() ? ", or give that VM a store in vms.csv" : "");
         }
       }
     }
     index(ledger.fleet());
-    String hidden = names(usersOf(Store.ANYWHERE).filter(this::hasNoStore));
+    String hidden = names(usersOf(Store.ANYWHERE).filter(counts));
     return hidden.isEmpty()
         ? null
-        : "no agent can tell which machines serve the disks of %s; give each a store in vms.csv"
-            .formatted(hidden);
+        : "no agent can tell which machines serve the disks of %s%s"
+            .formatted(hidden, stores.isEmpty() ? "; give each a store in vms.csv" : "");
   }
 
-  private boolean hasNoStore(String vm) {
-    return !(ledger.fleet().find(vm) instanceof VmState known) || known.vm().store().isEmpty();
+  private String storeOf(String vm) {
+    return ledger.fleet().find(vm) instanceof VmState known ? known.vm().store() : "";
   }
 
   private void index(Fleet fleet) {

@@ -205,6 +205,11 @@ public final class LeaderView {
     return registry.dependents.serving();
   }
 
+  /** By vacant host that a drain has out, why guests may lose disks if it goes down. */
+  public Map<String, String> disksAtRisk() {
+    return registry.dependents.atRisk();
+  }
+
   /**
    * Takes what a check of the guests' needs has found. Unlike the rest, it may be called after the
    * read, on the core's thread.

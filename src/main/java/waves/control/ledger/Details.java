@@ -115,6 +115,7 @@ final class Details {
         + only(asked.getWithinS() > 0, " --within " + number(asked.getWithinS()) + "s")
         + only(asked.getPriority() != 0, " --priority " + asked.getPriority())
         + only(asked.getAtOnce() != 0, " --at-once " + asked.getAtOnce())
+        + only(asked.getRedundantStorage(), " --redundant-storage")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
   }

@@ -62,7 +62,7 @@ public record DiskRules(
   }
 
   /** A rolling drain, or one of single hosts, leaves every rack its power. */
-  private static boolean takesDown(AskDrain drain, Store store) {
+  static boolean takesDown(AskDrain drain, Store store) {
     return HostDrains.emptiesAll(drain, store.hall())
         || (drain.getAtOnce() == 0
             && drain.getHall().equals(store.hall())

@@ -84,6 +84,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
           "the inventory has no such host, rack or hall: " + String.join(", ", unknown));
     } else if (inRacks.stream().map(Host::hall).distinct().count() > 1) {
       throw new Refusal("those racks are in several halls; name one with --hall");
+    } else if (racks.isEmpty()
+        && !given.getHall().isEmpty()
+        && given.getHostsList().stream()
+            .anyMatch(host -> !ledger.fleet().host(host).hall().equals(given.getHall()))) {
+      throw new Refusal(
+          "not all those hosts are in %s; drain a hall by itself".formatted(given.getHall()));
     } else if (name.equals(Goal.EVACUATION) || name.equals(Goal.MOVES)) {
       throw new Refusal("the name %s is taken; give another with --name".formatted(name));
     }
@@ -133,7 +139,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
   private static AskDrain repeated(HostDrain known, AskDrain asked) throws Refusal {
     AskDrain was = known.getAsked();
     String runner = asked.getRunner().isEmpty() ? was.getRunner() : asked.getRunner();
-    AskDrain next = was.toBuilder().setPriority(asked.getPriority()).setRunner(runner).build();
+    AskDrain next =
+        was.toBuilder()
+            .setPriority(asked.getPriority())
+            .setRedundantStorage(asked.getRedundantStorage())
+            .setRunner(runner)
+            .build();
     if (!next.equals(asked.toBuilder().setRunner(runner).build())) {
       throw new Refusal(
           "`%s` is open; repeat it as it is, end it, or give this one another --name"

@@ -22,6 +22,7 @@ import waves.control.proto.HostDrain;
 import waves.planner.Controls;
 import waves.planner.DrainTerms;
 import waves.site.Host;
+import waves.site.Store;
 
 /**
  * The drains of hosts. Each claims the VMs that are on the hosts which it has out, so any number
@@ -93,6 +94,13 @@ public final class HostDrains {
 
   List<HostDrain> havingOut(String host) {
     return byOutHost.get(host).stream().map(this::get).toList();
+  }
+
+  /** Whether the store stands beside the host, and goes down with it by one of its drains. */
+  public boolean takeDown(Host host, Store store) {
+    return store.standsIn(host.hall(), host.rack())
+        && havingOut(host.name()).stream()
+            .anyMatch(drain -> DiskRules.takesDown(drain.getAsked(), store));
   }
 
   /** Oldest first, those on a VM of this host. */

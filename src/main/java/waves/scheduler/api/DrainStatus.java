@@ -62,8 +62,11 @@ public record DrainStatus(
    * A host of a drain.
    *
    * @param reason what keeps a host that is being emptied from being empty
+   * @param shutOff while it is out, the VMs that are defined on it and do not run. They are not
+   *     moved
    */
-  public record DrainedHost(String host, Stage stage, @Nullable String reason) {}
+  public record DrainedHost(
+      String host, Stage stage, @Nullable String reason, List<String> shutOff) {}
 
   /** Where a host of a drain stands. */
   public enum Stage {
@@ -88,12 +91,18 @@ public record DrainStatus(
     return state.name().toLowerCase(Locale.ROOT) + (late ? ", late" : "");
   }
 
-  /** Its hosts by stage, in one line. */
+  /** Its hosts by stage, and the VMs that are shut off on them, in one line. */
   public String hostWords() {
+    List<String> shutOff =
+        hosts.stream()
+            .flatMap(one -> one.shutOff().stream().map(vm -> vm + " on " + one.host()))
+            .toList();
     return Stream.of(Stage.values())
-        .filter(stage -> !hostsAt(stage).isEmpty())
-        .map(stage -> stage.name().toLowerCase(Locale.ROOT) + ": " + Notice.names(hostsAt(stage)))
-        .collect(Collectors.joining("; "));
+            .filter(stage -> !hostsAt(stage).isEmpty())
+            .map(stage ->
+                stage.name().toLowerCase(Locale.ROOT) + ": " + Notice.names(hostsAt(stage)))
+            .collect(Collectors.joining("; "))
+        + (shutOff.isEmpty() ? "" : "; shut off, and so left behind: " + Notice.names(shutOff));
   }
 
   /** The names of the hosts at this stage. */

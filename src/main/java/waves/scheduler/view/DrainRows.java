@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ final class DrainRows {
   private final StatusSnapshot.Facts facts;
   private final VmRows rows;
   private final Map<String, HostStatus> hosts;
-  private final Map<String, String> doubts = new HashMap<>();
+  private final Map<String, HostFacts> known = new HashMap<>();
   private final ListMultimap<Long, VmState> wanted = ArrayListMultimap.create();
 
   DrainRows(StatusSnapshot.Facts facts, List<HostStatus> allHosts) {
@@ -43,18 +45,19 @@ final class DrainRows {
     hosts = Maps.uniqueIndex(anyOpen ? allHosts : List.of(), HostStatus::host);
     if (anyOpen) {
       facts.vms().forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
-      for (HostFacts host : facts.hosts()) {
-        if (host.doubt() instanceof String doubt) {
-          doubts.put(host.host().name(), doubt);
-        }
-      }
+      facts.hosts().forEach(host -> known.put(host.host().name(), host));
     }
   }
 
   DrainStatus row(HostDrain drain) {
     List<VmState> vms = wanted.get(drain.getId());
     List<VmState> stuck = vms.stream().filter(this::isStuck).toList();
-    List<DrainedHost> out = drain.getOutList().stream().map(this::judge).toList();
+    List<DrainedHost> out = drain.getOutList().stream().map(host -> judge(drain, host)).toList();
+    List<String> risks =
+        drain.getOutList().stream()
+            .map(host -> risk(drain, host))
+            .filter(Objects::nonNull)
+            .toList();
     long empty = out.stream().filter(host -> host.stage() == Stage.EMPTY).count();
     int later =
         drain.getWaitingList().stream()
@@ -62,7 +65,8 @@ final class DrainRows {
             .sum();
     int left = vms.size() + later;
     boolean rolls = drain.getWaitingCount() > 0;
-    String reason = stuck.isEmpty() ? null : words(rows.row(stuck.getFirst()));
+    String reason =
+        stuck.isEmpty() ? Iterables.getFirst(risks, null) : words(rows.row(stuck.getFirst()));
     State state = State.RUNNING;
     if (drain.getEndedEpochMs() != 0) {
       state = State.ENDED;
@@ -76,7 +80,7 @@ final class DrainRows {
           drain.getPaused().isEmpty() ? "all moves wait for `waves resume`" : drain.getPaused();
     } else if (left == 0 && !rolls && empty == out.size()) {
       state = State.DONE;
-    } else if (!stuck.isEmpty() && stuck.size() == vms.size() && !(rolls && empty > 0)) {
+    } else if (reason != null && stuck.size() == vms.size() && !(rolls && empty > 0)) {
       state = State.BLOCKED;
     }
     Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
@@ -96,7 +100,7 @@ final class DrainRows {
         VmRows.orNull(drain.getLastSwitchEpochMs()),
         forecast,
         VmRows.orNull(deadline),
-        deadline != 0 && (endMs > deadline || !stuck.isEmpty()),
+        deadline != 0 && (endMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
         List.copyOf(drain.getAsked().getToHallsList()),
         drain.getAsked().getAtOnce(),
         Stream.of(
@@ -115,17 +119,32 @@ final class DrainRows {
   }
 
   private static List<DrainedHost> at(Stage stage, List<String> names) {
-    return names.stream().map(host -> new DrainedHost(host, stage, null)).toList();
+    return names.stream().map(host -> new DrainedHost(host, stage, null, List.of())).toList();
   }
 
-  /** A host is judged as for powering off its rack, but for the disks that it may serve. */
-  private DrainedHost judge(String name) {
-    HostStatus host = hosts.get(name);
-    String reason = host == null ? "the inventory no longer has " + name : host.reason();
-    if (host != null && (reason == null || reason.equals(host.serves()))) {
-      reason = doubts.get(name);
+  /** A host is judged as for powering off its rack, but for stores that the drain leaves on. */
+  private DrainedHost judge(HostDrain drain, String name) {
+    if (!(hosts.get(name) instanceof HostStatus host)) {
+      return new DrainedHost(
+          name, Stage.EMPTYING, "the inventory no longer has " + name, List.of());
     }
-    return new DrainedHost(name, reason == null ? Stage.EMPTY : Stage.EMPTYING, reason);
+    String reason = host.reason();
+    if (reason == null || reason.equals(host.serves())) {
+      reason =
+          risk(drain, name) instanceof String risk ? risk : requireNonNull(known.get(name)).doubt();
+    }
+    return new DrainedHost(
+        name, reason == null ? Stage.EMPTY : Stage.EMPTYING, reason, host.shutOff());
+  }
+
+  private @Nullable String risk(HostDrain drain, String name) {
+    return !drain.getAsked().getRedundantStorage()
+            && known.get(name) instanceof HostFacts host
+            && host.disksAtRisk() instanceof String risk
+        ? risk
+            + ". If the storage survives the loss of this host, repeat the drain with"
+            + " --redundant-storage"
+        : null;
   }
 
   private @Nullable Long forecastEpochMs(HostDrain drain, List<VmState> vms) {

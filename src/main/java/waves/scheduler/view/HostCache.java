@@ -61,14 +61,16 @@ final class HostCache {
     return facts;
   }
 
-  /** The same, with one read's doubts and the disks that are served now, both by host. */
-  List<HostFacts> facts(Map<String, String> doubts, Map<String, String> served) {
-    if (doubts.isEmpty() && served.isEmpty()) {
+  /** The same, with one read's doubts and the disks that are served or at risk now, all by host. */
+  List<HostFacts> facts(
+      Map<String, String> doubts, Map<String, String> served, Map<String, String> atRisk) {
+    if (doubts.isEmpty() && served.isEmpty() && atRisk.isEmpty()) {
       return facts;
     }
     List<HostFacts> read = new ArrayList<>(facts);
     doubts.forEach((host, why) -> change(read, host, known -> known.withDoubt(why)));
     served.forEach((host, whom) -> change(read, host, known -> known.serving(whom)));
+    atRisk.forEach((host, why) -> change(read, host, known -> known.withDisksAtRisk(why)));
     return read;
   }
 
@@ -173,6 +175,7 @@ final class HostCache {
         listing,
         strays,
         found.size(),
+        null,
         null,
         null,
         listing == null ? List.of() : Census.shutOff(ledger, name, listing));

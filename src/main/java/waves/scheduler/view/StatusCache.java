@@ -65,7 +65,7 @@ public final class StatusCache {
     return new LeaderFacts(
         outlook,
         waits,
-        hosts.facts(view.rackDoubts(), view.disksServed()),
+        hosts.facts(view.rackDoubts(), view.disksServed(), view.disksAtRisk()),
         hosts.silent(),
         hosts.unlisted());
   }

@@ -228,6 +228,7 @@ class HostDrainsTest {
     assertRefused(drain(of()), "name hosts");
     assertRefused(drain(of("a9").addToHalls("z")), "a9, z");
     assertRefused(drain(of().setHall("a")), "--to", "--at-once");
+    assertRefused(drain(of("a1").setHall("b")), "not all those hosts are in b");
     drain(of("a1"));
     assertRefused(drain(of("a1").addToHalls("b")), "is open");
   }
