@@ -432,11 +432,17 @@ final class SurveyCommand extends SteeringCommand {
 
   private static void describe(Survey survey, Site site, PrintWriter out) {
     Measurements measured = survey.measurements();
-    out.printf("Measured %,d of %,d guests.%n", fresh(measured), measured.wanted());
+    if (site.hasEvacuation()) {
+      out.printf("Measured %,d of %,d guests.%n", fresh(measured), measured.wanted());
+    } else {
+      out.println("Guests are measured once a drain asks for them.");
+    }
     Paths paths = survey.paths();
     out.printf(
-        "%,d of %,d paths between the halls are open.%n",
-        paths.tried() - paths.failures().size(), paths.tried());
+        "%,d of %,d paths %s the halls are open.%n",
+        paths.tried() - paths.failures().size(),
+        paths.tried(),
+        site.hasEvacuation() ? "between" : "within and between");
     if (survey.cpus().checked() > 0) {
       out.printf(
           "The destinations were asked about the processors and definitions of %,d guests.%n",

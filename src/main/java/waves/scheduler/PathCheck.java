@@ -1,5 +1,7 @@
 package waves.scheduler;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,9 +22,9 @@ import waves.site.LinkPath;
 import waves.site.Site;
 
 /**
- * Has agents try the evacuation's paths, or with none those within each hall. Every host is tried
- * on every link, but not every pair of hosts. One check runs at a time. Its methods are for the
- * loop.
+ * Has agents try the evacuation's paths, or with none all within and between halls. Every host is
+ * tried on every link, but not every pair of hosts. One check runs at a time. Its methods are for
+ * the loop.
  */
 final class PathCheck {
   private static final int MOST_FROM_A_HOST = 64;
@@ -64,10 +66,23 @@ final class PathCheck {
   private static Map<String, List<Path>> paths(LeaderView view) {
     Site site = view.ledger().fleet().site();
     Map<String, List<Path>> bySource = new LinkedHashMap<>();
-    for (String to : site.hasEvacuation() ? site.evacuation().targets() : site.halls()) {
-      addPaths(view, site.hasEvacuation() ? site.evacuation().from() : to, to, bySource);
-    }
+    ways(site).forEach((from, to) -> addPaths(view, from, to, bySource));
     return bySource;
+  }
+
+  /** By hall, those that its hosts try. */
+  static Multimap<String, String> ways(Site site) {
+    Multimap<String, String> ways = LinkedHashMultimap.create();
+    if (site.hasEvacuation()) {
+      ways.putAll(site.evacuation().from(), site.evacuation().targets());
+    } else {
+      site.halls().forEach(hall -> ways.put(hall, hall));
+      for (LinkPath path : site.allPaths()) {
+        ways.put(path.from(), path.to());
+        ways.put(path.to(), path.from());
+      }
+    }
+    return ways;
   }
 
   private static void addPaths(

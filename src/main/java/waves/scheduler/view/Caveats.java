@@ -18,6 +18,7 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.Verdict.Caveat;
 import waves.scheduler.api.Verdict.Kind;
+import waves.site.Site;
 import waves.site.Store;
 
 /**
@@ -74,7 +75,7 @@ final class Caveats {
 
   private void ofVms(int givenUp, List<Status.Split> splits) {
     add(Kind.CANCELLED, givenUp, "VM", "cancelled", false, List.of());
-    if (state != State.IDLE) {
+    if (state != State.IDLE && !isReturn()) {
       String where = state == State.DONE ? "still in the hall" : "to stay in the hall";
       add(Kind.STAYING, vms.staying() - givenUp, "VM", where, false, List.of());
     }
@@ -87,6 +88,17 @@ final class Caveats {
     add(Kind.UNKNOWN, vms.unknown(), "VM", "unknown", true, List.of());
     add(Kind.GONE, vms.gone(), "VM", "gone", false, List.of());
     add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());
+  }
+
+  /** A return from several halls does not swap them, so its VMs are meant to be in the hall. */
+  private boolean isReturn() {
+    return facts.site() instanceof Site site
+        && site.evacuation().targets().size() > 1
+        && !facts.emptying().getWholeHall()
+        && facts.emptying().getHostsCount() == 0
+        && facts.vms().stream()
+            .filter(vm -> vm.present() && !vm.askedHall().isEmpty())
+            .allMatch(vm -> isInHall(vm.askedHall()) && (vm.due() || isInHall(vm.host().hall())));
   }
 
   private void ofHosts() {
