@@ -137,7 +137,7 @@ class ServedDisksTest {
       assertThat(drain.state()).as("%s", drain).isEqualTo(DrainStatus.State.BLOCKED);
       assertThat(drain.reason()).startsWith(host + " serves the disks of vm0");
 
-      drain = drained(drill, AskDrain.newBuilder().addHosts(host).setRedundantStorage(true));
+      drain = after(drill, AskDrain.newBuilder().addHosts(host).setRedundantStorage(true));
       assertThat(drain.hostsAt(Stage.EMPTY)).containsExactly(host);
     }
   }
@@ -178,9 +178,11 @@ class ServedDisksTest {
   }
 
   private static DrainStatus drained(Drill drill, Site site, AskDrain.Builder asked) {
-    if (!drill.ledger().hasInventory()) {
-      drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
-    }
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    return after(drill, asked);
+  }
+
+  private static DrainStatus after(Drill drill, AskDrain.Builder asked) {
     drill.pass(10).ask(Command.newBuilder().setDrain(asked));
     return drill.pass(30).lookAtRacks().status().drains().getFirst();
   }
