@@ -67,7 +67,7 @@ final class DiskSending {
     if (news.getStream() != number || !letter.getHost().equals(destination)) {
       return;
     } else if (news.hasClosed()) {
-      onFailure.accept(new IOException(destination + ": " + news.getClosed()));
+      onFailure.accept(new IOException(news.getClosed()));
     } else if (news.getState().getSeq() > heardSeq) {
       boolean first = heardSeq == 0;
       heardSeq = news.getState().getSeq();

@@ -58,7 +58,7 @@ final class SeedDestination {
       next.received(letter);
       host.commands().aside(() -> open(next), cause -> failed(next, cause));
     } else if (!news.hasClosed()) {
-      next.refuse("its agent has been restarted");
+      next.refuse("the destination's agent has been restarted");
     }
   }
 

@@ -52,7 +52,6 @@ final class DiskReceiver implements Inflow {
   /** When the copies were last written, once nothing of this stream can write them. */
   final CompletableFuture<List<FileTime>> closedAt = new CompletableFuture<>();
 
-  private final String vm;
   private final Consumer<CopyState> onState;
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
   private final Demultiplexer records = new Demultiplexer(this::take);
@@ -77,7 +76,6 @@ final class DiskReceiver implements Inflow {
     this.transfer = transfer.getId();
     this.attempt = attempt;
     this.onState = onState;
-    vm = transfer.getVm();
     var started = new CompletableFuture<Boolean>();
     Workers.start(
         "disk-flusher",
@@ -174,9 +172,8 @@ final class DiskReceiver implements Inflow {
     }
   }
 
-  private IOException refusal(Throwable cause) {
-    return GuestRefusedException.because(
-        vm, "its disks cannot be written: " + Workers.words(cause));
+  private static IOException refusal(Throwable cause) {
+    return new GuestRefusedException("a write at the destination failed: " + Workers.words(cause));
   }
 
   private void obey(DiskRecord kind, ByteBuffer body) throws IOException {
