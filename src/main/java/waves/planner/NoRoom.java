@@ -76,7 +76,11 @@ final class NoRoom {
         byShape.computeIfAbsent(Map.entry(hall, Shape.of(misfit)), _ -> count(capacities, misfit));
     String needs = String.join(" ", misfit.rules().needs());
     String where = needs.isEmpty() ? hall : hall + " with the labels " + needs;
-    if (hosts.suitable == 0) {
+    if (capacities.stream()
+        .allMatch(free -> misfit.rules().emptiedHosts().contains(free.host.name()))) {
+      return "every host of %s that takes VMs is being evacuated; send it elsewhere, or repeat its move back"
+          .formatted(hall);
+    } else if (hosts.suitable == 0) {
       return "%s needs the labels %s, and no host that takes VMs in %s has them all; add or label one, or change its needs"
           .formatted(who, needs, hall);
     }

@@ -114,4 +114,18 @@ class ScriptedNightsTest {
 
     assertThat(drill.finish().drains().getFirst().moved()).isEqualTo(2);
   }
+
+  @Test
+  void aPauseHoldsAMoveWithinAHallThoughItsGroupIsSplit() {
+    var drill =
+        new Drill(Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm)));
+    drill.simulation.begin(
+        Command.newBuilder().setSurvey(Inventories.encode(drill.simulation.scene.world.site())));
+    drill.pass(30).ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("b1")));
+    assertThat(drill.pass(30).events(Event.Receiving.class)).isEmpty();
+
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    assertThat(drill.pass(30).runs("vm1")).hasSize(2);
+  }
 }

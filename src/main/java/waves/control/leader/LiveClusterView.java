@@ -146,7 +146,8 @@ final class LiveClusterView implements ClusterView {
   public Collection<Split> splits() {
     return ledger.fleet().splits().stream()
         .filter(split ->
-            !flights.holds(ledger.fleet().get(members(split.getGroup()).getFirst()), epochMs()))
+            members(split.getGroup()).stream()
+                .anyMatch(vm -> !flights.holds(ledger.fleet().get(vm), epochMs())))
         .map(split -> new Split(split.getGroup(), split.getSinceEpochMs(), split.getRetreating()))
         .toList();
   }

@@ -295,12 +295,13 @@ public final class Ledger {
 
   /**
    * Whether a pause or the start time keeps this VM and its group from moving. No pause holds a
-   * group that is seen to be split, and nothing holds one that moves have split. While a split is
-   * suspended it is held, and goes on by itself if its member runs again.
+   * group that is seen to be split from crossing, and nothing holds one that moves have split.
+   * While a split is suspended it is held, and goes on by itself if its member runs again.
    */
   public boolean holds(VmState vm, long epochMs) {
     return !fleet.groups().of(vm.group()).mustGoOn()
-        && (epochMs < startEpochMs(vm) || (settings.getPaused() && !isSeenSplit(vm.group())));
+        && (epochMs < startEpochMs(vm)
+            || (settings.getPaused() && (vm.staysInHall() || !isSeenSplit(vm.group()))));
   }
 
   /** The same, were its group whole. */
