@@ -105,7 +105,7 @@ final class Evacuations {
       boolean closedWindow = back && vm.rules().closedBefore((long) (1000 * change.atS()));
       vms.add(closedWindow ? vm.withRules(vm.rules().withWindow(null, null)) : vm);
       events.addAll(guest.state());
-      events.addAll(drainsMoveUnderWay(before, guest));
+      events.addAll(run.drains.isEmpty() ? List.of() : moveUnderWay(guest));
     }
     Evacuation own = run.site.evacuation();
     String from = change.names().getFirst();
@@ -158,22 +158,19 @@ final class Evacuations {
         }
       }
     }
-    return new Night(run.world.withSite(site), List.of(events), run, closed);
+    var night = new Night(run.world.withSite(site), List.of(events), run, closed);
+    night.changedS = cutS;
+    return night;
   }
 
   /** Its beginning, and its stop if it has had one. */
-  private static List<Event> drainsMoveUnderWay(Night before, GuestHistory guest) {
+  private static List<Event> moveUnderWay(GuestHistory guest) {
     Event.Receiving start = Iterables.getLast(guest.receivings, null);
-    var drains = new Drains(before);
+
     if (start == null
         || guest.runs.isEmpty()
         || guest.died()
-        || start.atS() < guest.runs.getLast().start.atS()
-        || !(drains.mayUndo(guest, start.host(), start.atS(), start.atS())
-            || drains
-                .mayAsk(guest, guest.host(), start.host(), start.atS(), start.atS())
-                .findAny()
-                .isPresent())) {
+        || start.atS() < guest.runs.getLast().start.atS()) {
       return List.of();
     }
     List<Event> events = new ArrayList<>(List.of(start));

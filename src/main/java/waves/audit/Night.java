@@ -81,6 +81,9 @@ public final class Night {
   final double spareShare;
   int peakMoves;
 
+  /** When the halls became its own. What began before was judged in the last evacuation. */
+  double changedS = Double.NEGATIVE_INFINITY;
+
   private final Map<String, GuestHistory> guests = new LinkedHashMap<>();
   private final Map<String, Host> hosts = new HashMap<>();
   private final ListMultimap<String, Event> linkEvents = ArrayListMultimap.create();

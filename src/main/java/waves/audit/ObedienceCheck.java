@@ -21,7 +21,8 @@ final class ObedienceCheck {
     Vm vm = guest.vm();
     for (Event.Receiving start : guest.receivings) {
       double sinceS = admittedSinceS(night, start);
-      if (!guest.diedAt(start.atS())
+      if (start.atS() >= night.changedS
+          && !guest.diedAt(start.atS())
           && against(night, guest, start.host(), sinceS, start.atS(), start.atS())
               instanceof String command) {
         findings.lack(
@@ -82,7 +83,9 @@ final class ObedienceCheck {
       return "a drain had its destination out";
     } else if (!drained && !asked && !(mayTurnRound && out + back > 0)) {
       return "it was cancelled or never asked for";
-    } else if (splits.isEmpty() && steering.paused().least(fromS, toS) > 0) {
+    } else if ((splits.isEmpty()
+            || sources.stream().allMatch(from -> night.hall(from).equals(night.hall(to))))
+        && steering.paused().least(fromS, toS) > 0) {
       return "the evacuation was paused";
     } else if (!drained && isBeforeStart(night, fromS, toS)) {
       return "the start time had not come";

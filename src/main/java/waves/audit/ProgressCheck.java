@@ -121,10 +121,15 @@ final class ProgressCheck {
           .filter(drain -> drain.mayHold(mate.host(), endS, endS))
           .forEach(drain -> wishes.add(drains.possibleHalls(drain, night.hall(mate.host()), endS)));
     }
-    String here = night.hall(guest.host());
-    if (unit.size() > 1 && wishes.stream().allMatch(halls -> halls.contains(here))) {
-      wishes.add(Set.of(here)); // A group that may stay in its hall does.
-    }
+    // A group stays in a hall that it may be in, and its other members come there.
+    Set<String> allowed = wishes.stream().reduce(Sets::intersection).orElseThrow();
+    List<String> joined =
+        unit.stream()
+            .filter(mate -> unit.size() > 1 && !mate.died())
+            .map(mate -> night.hall(mate.host()))
+            .filter(allowed::contains)
+            .distinct()
+            .toList();
     boolean plain =
         due
             || (unit.stream().noneMatch(mate -> mate.vm().rules().hasWindow())
@@ -133,9 +138,7 @@ final class ProgressCheck {
                         !drain.toHalls.isEmpty()
                             || drains.possibleHalls(drain, night.hall(guest.host()), endS).size()
                                 == 1));
-    return plain
-        ? List.copyOf(wishes.stream().reduce(Sets::intersection).orElseThrow())
-        : List.of();
+    return !plain ? List.of() : joined.isEmpty() ? List.copyOf(allowed) : joined;
   }
 
   /** Since when, in the last hour, nothing from outside can have ended an attempt. */
