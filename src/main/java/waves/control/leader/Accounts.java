@@ -49,6 +49,7 @@ final class Accounts {
           known.computeIfAbsent(hop, _ -> new LinkAccount(hop, outages(hop.link().name())));
       account.hop = hop;
       account.budgetBytesPerS = (long) controls.budgetBytesPerS(now, hop.link());
+      account.usualBudgetBytesPerS = (long) now.budgetBytesPerS(hop.link());
       links.put(hop, account);
     }
   }

@@ -41,6 +41,10 @@ final class LinkAccount extends Gauge {
   final Outages outages;
   Hop hop;
   long budgetBytesPerS;
+
+  /** The site's own. A budget above it does not lengthen the bursts that tenants must bear. */
+  long usualBudgetBytesPerS = Long.MAX_VALUE;
+
   long heldAllowanceBytes;
   long wantedAllowanceBytes;
 
@@ -119,8 +123,8 @@ final class LinkAccount extends Gauge {
    * whole second of its room.
    */
   private double wayForStrandedBytesPerS(double roomBytesPerS) {
-    double strandedS = strandedBytes / Math.max(1.0, (double) budgetBytesPerS);
-    double forBurst = budgetBytesPerS * burstShare(strandedS);
+    double bytesPerS = (double) Math.min(budgetBytesPerS, usualBudgetBytesPerS);
+    double forBurst = bytesPerS * burstShare(strandedBytes / Math.max(1, bytesPerS));
     return Math.min(
         forBurst, Math.max(MOST_STRANDED_SHARE * roomBytesPerS, (double) strandedBytes));
   }

@@ -59,4 +59,15 @@ class LinkAccountTest {
     account.review(700, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);
     assertThat(account.limitBytesPerS).isBetween(300L, 700L - 240);
   }
+
+  @Test
+  void aRaisedBudgetMakesTenantsBearNoLargerBurst() {
+    var account =
+        new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
+    account.usualBudgetBytesPerS = 7000;
+    account.budgetBytesPerS = 10_000;
+    account.strandedBytes = 189;
+    account.review(5000, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);
+    assertThat(account.limitBytesPerS).isBetween(4719L, 4720L);
+  }
 }
