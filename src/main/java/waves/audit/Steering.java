@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import waves.audit.Groups.Grouping;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
@@ -41,6 +42,7 @@ final class Steering {
   private final Faults faults;
   private final Set<String> behind;
   private final List<Request> toAll = new ArrayList<>();
+  private final List<Request> intoHall = new ArrayList<>();
   private final List<Request> ofHosts = new ArrayList<>();
   private final ListMultimap<String, Request> byName = ArrayListMultimap.create();
 
@@ -88,6 +90,9 @@ final class Steering {
       }
       if (request.action() == Action.EVACUATE_HOSTS) {
         ofHosts.add(request);
+      } else if (request.action() == Action.DRAIN_TO
+          && request.names().lastIndexOf(site.evacuation().from()) > 0) {
+        intoHall.add(request);
       }
       Map<String, Request> touched = new LinkedHashMap<>();
       subjects(request, guests)
@@ -272,6 +277,16 @@ final class Steering {
             .filter(later -> later.atS() >= request.sentS() && mayBeBoundFor(vm, later))
             .forEach(later -> changes.add(change(later, false, 1)));
       }
+    }
+    for (Request drain : intoHall) {
+      // A drain that brings it into the hall outranks the request that took it out.
+      Stream.ofNullable(guests.get(vm.name()))
+          .flatMap(guest -> guest.pauses.stream())
+          .filter(move ->
+              move.stopS() > drain.sentS()
+                  && behind.contains(move.to())
+                  && !behind.contains(move.from()))
+          .forEach(move -> changes.add(new Setting.Change(move.stopS(), move.resumeS(), false, 0)));
     }
     return new Setting(0, changes);
   }
