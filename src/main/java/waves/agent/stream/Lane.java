@@ -30,6 +30,11 @@ final class Lane {
   /** The first answers wait for handshakes and for code to load, and say little of the path. */
   private static final int TELLING_ANSWERS = 8;
 
+  /** A busy host can make that many take this long, so a shorter path must be shown by more. */
+  private static final double SURELY_LONG_S = 0.01;
+
+  private static final int SURE_ANSWERS = 256;
+
   private static final int MOST_CONNECTIONS = 32;
 
   /** How far a connection's queue may be longer than the shortest of its lane. */
@@ -79,7 +84,8 @@ final class Lane {
   private void openStrands() {
     double bytesPerS = Math.min(pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
     double forCores = Math.min(bytesPerS / BYTES_PER_S_A_PUMP, Pumps.MOST_A_STREAM);
-    double pathS = answers < TELLING_ANSWERS ? 0 : quickestAnswerS;
+    int enough = quickestAnswerS >= SURELY_LONG_S ? TELLING_ANSWERS : SURE_ANSWERS;
+    double pathS = answers < enough ? 0 : quickestAnswerS;
     double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
     double needed = Math.ceil(Math.max(forCores, forBuffers));
     while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
@@ -91,7 +97,8 @@ final class Lane {
   void answered(double sentAtS) {
     double nowS = stream.settings.nowS();
     quickestAnswerS = Math.min(quickestAnswerS, nowS - sentAtS);
-    if (++answers == TELLING_ANSWERS && !closed) {
+    answers++;
+    if ((answers == TELLING_ANSWERS || answers == SURE_ANSWERS) && !closed) {
       openStrands();
     }
     double beforeS = pacer.roundTrip().seconds();
