@@ -9,7 +9,7 @@ Thirty VMs were planned at 55 s, and took 140 s. The plan said that switchovers 
 A switchover in the simulator takes 12.5 ms give or take 2.5, so at such limits each is a matter of luck, and one that is given up costs
 its whole copy. At 15 ms a fifth of the links' time also goes to guests that wait for a quick commit. Each row is 24 seeds.
 
-| limit | switchovers given up | the night: least, median, most | the plan now |
+| limit | switchovers given up | the night: least, median, most | the first plan |
 | --- | ---: | --- | ---: |
 | 15 ms | 39% | 123, 138, 161 s | 140 s |
 | 16 ms | 40% | 87, 107, 126 s | 100 s |
@@ -19,7 +19,7 @@ its whole copy. At 15 ms a fifth of the links' time also goes to guests that wai
 | 20 ms | 3% | 56, 59, 64 s | 55 s |
 
 **Fix.** `PauseBudget.expectedTries` is a curve fitted to those medians, and the last moves get time for their retries. So it holds for the simulator's
-delays, and is only a guide for real hosts. No forecast can be within 5% of each single night, since they differ by more from each other. The range covers them: it has half as many retries at one end, and half
+delays, and is only a guide for real hosts. No forecast can be within 5% of each single night, since they differ by more from each other. The fit was a tenth short at 16 and 17 ms, so its power is now 1.25. The range covers them: it has half as many retries at one end, and half
 as many again at the other. At first the bytes counted the wait for the log as if it were copying: 2.26 times the memory at 15 ms, where 15 seeds sent 1.41 to 1.86. They now count at most 40% of switchovers as given up, which makes 1.7. Such a hall still does
 not fit. Blocking every limit under 20 ms would have made plan and night agree, by leaving VMs that can move.
 

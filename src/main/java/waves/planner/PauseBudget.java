@@ -28,7 +28,7 @@ public final class PauseBudget {
    */
   private static final double MOST_GIVEN_UP = 0.4;
 
-  private static final double LOST_POWER = 1.5;
+  private static final double LOST_POWER = 1.25;
 
   /** A unit that has failed five times is left alone. */
   private static final double MOST_TRIES = 5;
@@ -135,7 +135,7 @@ public final class PauseBudget {
   static double aimS(Vm vm, double load, double bytesPerS, int members, double windowS) {
     double aimS = SHORT_COPY_S;
     if (members > 1) {
-      aimS *= Math.min(load > CHEAP_LOAD ? MOST_GROUP_STRETCH : 2, 1 + members / 4.0);
+      aimS *= Math.min(load > CHEAP_LOAD ? MOST_GROUP_STRETCH : 2, stretch(members));
     } else if (load > CHEAP_LOAD) {
       aimS *= (1 - CHEAP_LOAD) / (1 - Math.min(load, PreCopy.MOST_LOAD));
     }
@@ -147,7 +147,7 @@ public final class PauseBudget {
    * path that they all share stays for those that are not ready.
    */
   public static WireRate leastMemberRate(Vm vm, WireRate top, int members, Encoding encoding) {
-    var enough = new MemoryRate(leastFinalBytes(vm) / (MOST_GROUP_STRETCH * SHORT_COPY_S));
+    var enough = new MemoryRate(leastFinalBytes(vm) / (stretch(members) * SHORT_COPY_S));
     return new WireRate(
         Math.min(top.bytesPerS() / (2 * members), encoding.wire(enough).bytesPerS()));
   }
@@ -163,6 +163,10 @@ public final class PauseBudget {
    */
   static double likelyLeftS(double aimS, double load) {
     return aimS * (NEAR_AIM + (1 - NEAR_AIM) * Math.min(1, load));
+  }
+
+  private static double stretch(int members) {
+    return Math.min(MOST_GROUP_STRETCH, 1 + members / 4.0);
   }
 
   private static double leastFinalBytes(Vm vm) {

@@ -63,7 +63,7 @@ class PlannerTest {
         .hasSize(3)
         .allSatisfy(move ->
             assertThat(move.pauseS())
-                .isCloseTo(move.vm().equals("calm") ? 0.066 : 0.09, within(1e-9)));
+                .isCloseTo(move.vm().equals("calm") ? 0.066 : 0.074, within(1e-9)));
   }
 
   @Test
@@ -78,7 +78,7 @@ class PlannerTest {
         .hasSize(3)
         .allSatisfy(move ->
             assertThat(move.pauseS())
-                .isCloseTo(move.vm().equals("calm") ? 0.057 : 0.09, within(1e-9)));
+                .isCloseTo(move.vm().equals("calm") ? 0.057 : 0.074, within(1e-9)));
   }
 
   private static Hall oneAloneAndAPair() {
