@@ -52,7 +52,7 @@ and none of the three without it.
 
 ## For the redesign
 
-These are from a profile of the release, on eight cores.
+[Long frames](long-frames.md) tells what came of this. These are from a profile of the release, on eight cores.
 
 - Sockets and TLS cost both agents 1.2 CPU seconds a GiB, or 0.9 with Corretto's native cipher and large buffers. They took
   3.7 to 10.5. About half was wake-ups, at nine packets and eleven sleeps a frame, and under a tenth was copies.

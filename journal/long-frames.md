@@ -1,0 +1,46 @@
+# Long frames, and a native TLS
+
+## The problem
+
+Real agents carried 3 to 9 Gbps of a lease of 10, on 3.7 to 10.5 CPU seconds a GiB. Half of that was wake-ups, at eleven for each
+frame of 65 KB ([real rates](real-rates.md)). All guests here were emulated, and every byte was compared.
+
+## What was changed
+
+| change | why |
+| --- | --- |
+| A fast lane's frame is 1.2 ms of its rate, up to 2 MiB | Each frame costs a timer, an answer and a wake-up of the reader. Lanes under 54 MB/s, and scaled ones, keep their frames. |
+| It is sealed and written in parts of 256 KiB | Long frames had lost twice before, when each was encrypted whole and left the cache. The lease is checked before each part. |
+| One connection up to 12 Gbps, and at most two pumps a stream | A long path's 18 connections had a thread each. |
+| 2 MiB of socket towards the destination's QEMU | A batch then fits. |
+| Conscrypt, on buffers outside the heap | It saves four copies, and the JDK's slow decryption in place. |
+| `SO_RCVLOWAT` for the rest of a frame | No packet before the last can be answered. |
+
+The pacer, the allowance and the format did not change. The first four went in together and were not measured apart.
+
+| CPU seconds a GiB, in a loop | to seal | to open |
+| --- | ---: | ---: |
+| the JDK, AES-256: its first GiB; its fourth | 0.49; 0.14 | 0.59; 0.28 |
+| the JDK with Corretto's cipher, AES-256 | 0.11 to 0.19 | 0.11 to 0.19 |
+| Conscrypt 2.9.0, AES-128, outside the heap | 0.11 to 0.19 | 0.13 to 0.22 |
+
+Corretto's was as quick, but wants arrays, and has one jar for each processor. Conscrypt 2.5.2 had been twice as slow.
+
+| one guest of 3 GiB, five cores of a busy machine, three moves, profiled | Gbps | both agents' CPU |
+| --- | --- | --- |
+| the first four changes | 8.0, 8.5, 9.8 | 2.5, 2.5, 2.2 |
+| and Conscrypt | 6.4, 9.7, 9.8 | 2.5, 2.0, 1.7 |
+| and `SO_RCVLOWAT`, with tests running on the same cores | 4.2, 4.5, 9.0 | 2.8, 2.8, 2.4 |
+
+So the last change has no clean figure. Waking the receiver fell from 27% to 20% of the sending pump's time in the kernel.
+The usual compiler thresholds with a young generation of 16 MB showed no gain on 32 cores.
+
+## What is left
+
+The roofline was put too low. In the second row's profile the kernel alone takes 1.0 s a GiB in the agents, the cipher 0.26, and the two QEMUs
+0.65. That is 1.9, where multifd with TLS took 2.4 on those cores. Half of that cannot be reached while each byte crosses three sockets and QEMU's only one.
+
+- The source's QEMU has a socket buffer of 208 KiB, so it and the reader wake each other about that often. Only a socket that the agent made and
+  passed in could be larger. What it held would count in the pause of a slow stream. It was not built.
+- The reader and the writer each hand their bytes to another core. One thread for both would need hypervisors' channels that never block.
+- A first move is still slow, and four guests under a budget of 28 Gbps go as three and then one, at its stream's 10.
