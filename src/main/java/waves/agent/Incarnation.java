@@ -403,6 +403,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void joined() {
+    seeds.joined();
     guests.settleEarlierArrivals();
     watches.add(autostarts.watch());
   }

@@ -3,9 +3,12 @@ package waves.agent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.control.host.HostAgent;
@@ -26,6 +29,7 @@ final class Seeds implements TransferEffects {
   private final Predicate<String> isMoving;
   private final Map<Long, SeedSource> sources = new HashMap<>();
   private final Map<Long, SeedDestination> destinations = new HashMap<>();
+  private final Set<Long> heardOf = ConcurrentHashMap.newKeySet();
 
   Seeds(
       String name,
@@ -40,8 +44,16 @@ final class Seeds implements TransferEffects {
     this.isMoving = isMoving;
   }
 
+  /** The log has now named every transfer that it has for this host. */
+  void joined() {
+    host.hypervisor()
+        .capability(DiskMoves.class)
+        .ifPresent(moves -> moves.recognise(heardOf::contains));
+  }
+
   @Override
   public void begin(Transfer transfer) {
+    heardOf.add(transfer.getId());
     if (transfer.getSource().equals(name)) {
       sources.put(transfer.getId(), new SeedSource(transfer, host, settings));
     } else {

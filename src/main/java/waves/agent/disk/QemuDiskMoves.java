@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
+  private volatile LongPredicate known = _ -> true;
 
   public QemuDiskMoves(Folders folders, Qemus qemus) {
     this.folders = folders;
@@ -126,6 +128,11 @@ public final class QemuDiskMoves implements DiskMoves {
     return all.build();
   }
 
+  @Override
+  public void recognise(LongPredicate transfers) {
+    known = transfers;
+  }
+
   private Listing look(String store) throws IOException {
     FileStore fileSystem = Files.getFileStore(folders.of(store));
     long step = Math.max(1, fileSystem.getTotalSpace() / FREE_STEPS);
@@ -135,7 +142,7 @@ public final class QemuDiskMoves implements DiskMoves {
                 .setStore(store)
                 .setSizeBytes(fileSystem.getTotalSpace())
                 .setFreeBytes(fileSystem.getUsableSpace() / step * step))
-        .addAllSetAside(shelf.list(store))
+        .addAllSetAside(shelf.list(store, known))
         .build();
   }
 
@@ -227,7 +234,7 @@ public final class QemuDiskMoves implements DiskMoves {
       }
       moved.add(new MovedDisk(disk.getDisk().getPath(), place, disk.getDisk().getFormat()));
     }
-    Seed seed = Seed.open(transfer, offered, folders);
+    Seed seed = Seed.open(transfer, offered, folders, known);
     if (attempt != NO_ATTEMPT) {
       seed = seed.lend(file, attempt, moved.stream().map(MovedDisk::to).toList());
       arriving.put(attempt, moved);
@@ -375,7 +382,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public void deleteSetAside(DeleteDisks order) throws IOException {
-    runLocked(order.getVm(), () -> shelf.delete(order.getVm(), order.getAttempt()));
+    runLocked(order.getVm(), () -> shelf.delete(order.getVm(), order.getAttempt(), known));
   }
 
   private QemuCommands monitor(String vm) throws IOException {

@@ -7,10 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
@@ -28,9 +33,14 @@ import waves.site.Json;
 record Seed(
     List<Image> images, String checkpoint, long filledTo, long lentTo, List<String> places) {
   /** One disk's copy. */
-  record Image(String file, String store, String format, long sizeBytes) {
+  record Image(String vm, long transfer, String file, String store, String format, long sizeBytes) {
     Path path() {
       return Path.of(file);
+    }
+
+    boolean couldBe(Image other) {
+      return equals(
+          new Image(other.vm, transfer, file, other.store, other.format, other.sizeBytes));
     }
   }
 
@@ -51,8 +61,24 @@ record Seed(
     }
   }
 
-  /** Finds a transfer's seed, or makes empty copies if there is none that fits these disks. */
-  static Seed open(Transfer transfer, List<OfferedDisk> offered, Folders folders)
+  /** By their notes, the seeds in a folder whose transfers the log does not know. */
+  static Map<Path, Seed> forgotten(Folders folders, String store, LongPredicate known)
+      throws IOException {
+    Map<Path, Seed> seeds = new TreeMap<>();
+    for (Path file : folders.hiddenFiles(store, "seed-*.json")) {
+      read(file)
+          .filter(seed -> seed.images.stream().anyMatch(image -> !known.test(image.transfer)))
+          .ifPresent(seed -> seeds.put(file, seed));
+    }
+    return seeds;
+  }
+
+  /**
+   * Finds a transfer's seed, or else takes over a forgotten one that was not lent, which is then
+   * checked by hashes. It makes empty copies if neither fits these disks.
+   */
+  static Seed open(
+      Transfer transfer, List<OfferedDisk> offered, Folders folders, LongPredicate known)
       throws IOException {
     List<Image> images = new ArrayList<>();
     for (int i = 0; i < offered.size(); i++) {
@@ -62,7 +88,14 @@ record Seed(
         throw new IOException("it makes no images of the format " + disk.getFormat());
       }
       Path image = folders.makeHidden(store).resolve(prefix(transfer) + i);
-      images.add(new Image(image.toString(), store, disk.getFormat(), disk.getSizeBytes()));
+      images.add(
+          new Image(
+              transfer.getVm(),
+              transfer.getId(),
+              image.toString(),
+              store,
+              disk.getFormat(),
+              disk.getSizeBytes()));
     }
     Path file = file(transfer, folders);
     if (read(file).orElse(null) instanceof Seed found
@@ -72,11 +105,29 @@ record Seed(
     }
     // The note goes first and comes last, so that it never speaks for half-made images.
     Folders.save(file, new Seed(List.of(), "", 0, 0, List.of()));
+    for (var entry : forgotten(folders, images.getFirst().store, known).entrySet()) {
+      Seed old = entry.getValue();
+      if (old.lentTo == 0 && old.couldBe(images)) {
+        for (int i = 0; i < images.size(); i++) {
+          Files.move(
+              old.images.get(i).path(), images.get(i).path(), StandardCopyOption.ATOMIC_MOVE);
+        }
+        Files.delete(entry.getKey());
+        return new Seed(images, "", old.filledTo, 0, List.of()).saved(file);
+      }
+    }
     for (Image image : images) {
       Files.deleteIfExists(image.path());
       ImageServer.create(image);
     }
     return new Seed(images, "", 0, 0, List.of()).saved(file);
+  }
+
+  private boolean couldBe(List<Image> wanted) {
+    return images.size() == wanted.size()
+        && IntStream.range(0, images.size())
+            .allMatch(
+                i -> images.get(i).couldBe(wanted.get(i)) && Files.exists(images.get(i).path()));
   }
 
   @CanIgnoreReturnValue

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.proto.SetAside;
@@ -32,6 +33,9 @@ record Shelf(Folders folders) {
   /** It changes no image. */
   void expect(String vm, long attempt, int index, String store, Path image) throws IOException {
     Path to = folders.makeHidden(store).resolve(prefix(vm, attempt) + index);
+    while (Files.exists(to, LinkOption.NOFOLLOW_LINKS)) { // Wiped schedulers count from 1 again.
+      to = Path.of(to + "+");
+    }
     Folders.save(
         Path.of(to + NOTE),
         new Entry(vm, attempt, store, image.toString(), inode(image), to.toString()));
@@ -61,7 +65,19 @@ record Shelf(Folders folders) {
   }
 
   /** An image that is only expected is left, and so is its note. */
-  void delete(String vm, long attempt) throws IOException {
+  void delete(String vm, long attempt, LongPredicate known) throws IOException {
+    for (String store : folders.byStore().keySet()) {
+      for (var seed : Seed.forgotten(folders, store, known).entrySet()) {
+        List<Seed.Image> images = seed.getValue().images();
+        if (images.getFirst().vm().equals(vm) && images.getFirst().transfer() == attempt) {
+          for (Seed.Image image : images) {
+            Files.deleteIfExists(image.path());
+            LOG.info("deleted vm={} transfer={} image={}", vm, attempt, image.file());
+          }
+          Files.delete(seed.getKey());
+        }
+      }
+    }
     for (Entry entry : entries(vm, attempt)) {
       if (Files.deleteIfExists(Path.of(entry.to))) {
         Files.delete(Path.of(entry.to + NOTE));
@@ -70,9 +86,17 @@ record Shelf(Folders folders) {
     }
   }
 
-  List<SetAside> list(String store) throws IOException {
+  /** A forgotten seed is listed too, with its transfer in place of an attempt. */
+  List<SetAside> list(String store, LongPredicate known) throws IOException {
+    List<Entry> entries = entriesIn(store, "aside-");
+    for (Seed seed : Seed.forgotten(folders, store, known).values()) {
+      seed.images()
+          .forEach(image ->
+              entries.add(
+                  new Entry(image.vm(), image.transfer(), image.store(), "", 0, image.file())));
+    }
     List<SetAside> all = new ArrayList<>();
-    for (Entry entry : entriesIn(store, "aside-")) {
+    for (Entry entry : entries) {
       if (Files.exists(Path.of(entry.to))) {
         all.add(
             SetAside.newBuilder()

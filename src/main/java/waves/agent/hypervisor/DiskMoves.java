@@ -5,6 +5,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
 import waves.control.proto.DeleteDisks;
@@ -73,6 +74,12 @@ public interface DiskMoves extends Capability {
 
   /** A listing with only the disk folders, and the images that are set aside. */
   Listing folders();
+
+  /**
+   * Says, without blocking, how to tell the transfers that the log knows. The copies of any other,
+   * which wiped or restored schedulers have forgotten, count as set aside.
+   */
+  default void recognise(LongPredicate transfers) {}
 
   /** Ends the VM's earlier stream from this host, and begins another. It does not block. */
   Outflow send(Transfer transfer, long attempt);

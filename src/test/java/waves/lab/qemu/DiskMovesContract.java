@@ -184,6 +184,26 @@ abstract class DiskMovesContract {
   }
 
   @Test
+  void aSeedThatTheLogForgotIsListedUntilItIsUsedAgainOrDeleted() throws IOException {
+    var _ = seed();
+    assertThat(setAside("b")).isEmpty();
+    leader.forget(transfer);
+    assertThat(until(() -> setAside("b"), found -> !found.isEmpty())).hasSize(2);
+    leader.delete("b", DeleteDisks.newBuilder().setVm(vm).setAttempt(transfer.getId()));
+    until(() -> setAside("b"), List::isEmpty);
+
+    begin("a", "b", "");
+    assertThat(seed().getProgress().getSentBytes()).isGreaterThan(DATA_MIB * MIB);
+    leader.forget(transfer);
+    write("a");
+    begin("a", "b", "");
+    assertThat(seed().getProgress().getSentBytes()).isLessThan(2 * MIB);
+    land(ready());
+    assertWhole("b");
+    assertThat(seedFiles()).isEmpty();
+  }
+
+  @Test
   void aCopyThatHasRunIsSetAsideAndNotSeededFrom() throws IOException {
     Attempt attempt = ready();
     leader.log(attempt, Outcome.COMMITTED);

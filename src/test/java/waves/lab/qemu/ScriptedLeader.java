@@ -159,6 +159,15 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
     tellAll();
   }
 
+  /** Loses a transfer as a wiped log does, after which both agents join anew. */
+  void forget(Transfer transfer) throws IOException {
+    synchronized (this) {
+      List.of(transfers, orders).forEach(table -> table.remove(transfer.getId()));
+    }
+    restart(transfer.getSource());
+    restart(transfer.getDestination());
+  }
+
   synchronized Attempt admit(long id, Transfer disks, long memoryBytes) {
     return log(
         Attempt.newBuilder()
