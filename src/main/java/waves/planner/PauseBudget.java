@@ -21,14 +21,14 @@ public final class PauseBudget {
    * The share of a copy that is lost at the least limit, to switchovers that are given up and to
    * waits for a quick log. journal/bugs/plan-is-short-on-small-halls.md has the measurements.
    */
-  private static final double LOST_AT_LEAST_LIMIT = 0.55;
+  private static final double LOST_AT_LEAST_LIMIT = 0.64;
 
   /**
    * No greater share of switchovers is given up, since guests then wait for a quick log instead.
    */
   private static final double MOST_GIVEN_UP = 0.4;
 
-  private static final double LOST_POWER = 1.25;
+  private static final double LOST_POWER = 1.35;
 
   /** A unit that has failed five times is left alone. */
   private static final double MOST_TRIES = 5;

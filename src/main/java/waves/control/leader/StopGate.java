@@ -74,6 +74,9 @@ final class StopGate {
   private final List<Hold> holds = new ArrayList<>();
   private int window = 1;
 
+  /** The mean of the last few. Unlike the slowest, it does not fade in a quiet spell. */
+  private double usualLandingS;
+
   /** {@code undecided} is a live view. */
   StopGate(Collection<Flight> undecided, LogSpeed log) {
     this.undecided = undecided;
@@ -99,7 +102,9 @@ final class StopGate {
 
   /** The guest runs at its destination. */
   void landed(Flight flight, double decidedAtS, double resumedAtS, double nowS) {
-    slowestLanding.note(Math.min(resumedAtS - decidedAtS, SLOWEST_LANDING_S), nowS);
+    double landingS = Math.min(resumedAtS - decidedAtS, SLOWEST_LANDING_S);
+    slowestLanding.note(landingS, nowS);
+    usualLandingS += (landingS - usualLandingS) / 4;
     Turn turn = turns.remove(flight);
     if (turn != null) {
       double slackShare = (resumedAtS - turn.atS - turn.copyS) / (turn.limitS - turn.copyS);
@@ -136,7 +141,7 @@ final class StopGate {
   /** As {@link PauseBudget#giveUpS}, or sooner while commits or resumes are slow. */
   double giveUpS(double limitS, double nowS) {
     double landingS = Math.max(slowestLanding.at(nowS), log.commitS(nowS));
-    return giveUpLeavingS(limitS, LANDING_MARGIN * landingS);
+    return giveUpLeavingS(limitS, Math.max(LANDING_MARGIN * landingS, usualLandingS));
   }
 
   /**

@@ -1,0 +1,21 @@
+# A pause limit of 15 ms was passed by under a millisecond
+
+**Found by** a simulated hall of 150 such VMs, once shorter TLS records had shifted its timing. One guest passed its limit with no fault. `plan` says that such a hall does not fit.
+
+**Cause.** `StopGate` keeps one and a half times the slowest recent landing, and that figure fades. After 37 s with no switchover it kept 5.3 ms, where the commit and the resume then took 7.4.
+
+| option | outcome |
+| --- | --- |
+| always keep 1.5 ms for the resume, beside the commit | It never binds. |
+| never keep less than one and a half times the quickest landing | No long pause, but the night takes 1,276 s, where 428 are planned. |
+| never keep less than the mean landing | No long pause, and 930 s. Ten seeds of 30 VMs take 129 to 306 s, where fifteen had taken 125 to 161. |
+| **never keep less than the mean of the last few, with no margin** | No long pause in 8 halls of 30 to 190 VMs. Their nights are up to 30% longer at 15 ms, and the same from 16 ms on. |
+| 1.1 or 1.2 times that mean | Nights at 15 ms take up to five or six times as long. |
+
+**Fix.** The row in bold. The forecast's curve was fitted again, on seven halls that its test does not use, where nights at 15, 16 and 17 ms
+had taken 1.29, 1.15 and 1.13 times the plan. At 18 ms the plan is 13% long.
+
+**What is left.** A switchover takes 12.5 ms give or take 2.5 in the simulator, so the slowest commit after the latest confirmation can still
+pass 15 ms. That is why such a hall is said not to fit.
+
+**Test.** `PlanAndNightTest.switchoversThatWillBeGivenUpAreForecast`, which found it.
