@@ -175,9 +175,14 @@ record DrainCommands(Ledger ledger, long epochMs) {
       Fleet fleet = ledger.fleet();
       List<String> hosts =
           Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream()).toList();
-      for (VmState vm : fleet.withMatesOn(hosts)) {
-        if (vm.request().getCancelledThrough() >= drain.getId()) {
-          fleet.request(vm.name(), row -> row.setCancelledThrough(drain.getId() - 1));
+      for (VmState vm : fleet.copyOfAll()) {
+        List<Long> held = vm.request().getCancelledDrainsList();
+        if (held.contains(drain.getId())) {
+          fleet.request(
+              vm.name(),
+              row ->
+                  row.clearCancelledDrains()
+                      .addAllCancelledDrains(Iterables.filter(held, id -> id != drain.getId())));
         }
       }
       FailedChecks.accept(ledger, drain.getId());

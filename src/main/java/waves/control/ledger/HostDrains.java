@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,14 +105,14 @@ public final class HostDrains {
   }
 
   /** Oldest first, those on a VM of this host. */
-  List<Claim> claims(Host host, long cancelledThrough) {
+  List<Claim> claims(Host host, Collection<Long> cancelled) {
     if (!byOutHost.containsKey(host.name())) {
       return List.of();
     }
     return havingOut(host.name()).stream()
         .map(drain -> {
           List<String> halls = halls(drain.getAsked(), host.hall());
-          boolean active = drain.getPaused().isEmpty() && drain.getId() > cancelledThrough;
+          boolean active = drain.getPaused().isEmpty() && !cancelled.contains(drain.getId());
           return new Claim(drain.getId(), halls, !halls.contains(host.hall()), active);
         })
         .toList();

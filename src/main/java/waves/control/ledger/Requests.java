@@ -14,6 +14,7 @@ import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Cancel;
 import waves.control.proto.Drain;
 import waves.control.proto.Exclude;
+import waves.control.proto.HostDrain;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
@@ -221,13 +222,15 @@ record Requests(Ledger ledger, Fleet fleet) {
       fleet.drains().stopEmptying();
       fleet.followScopes();
     }
-    long through = request.getEverything() ? 0 : fleet.hostDrains().lastId();
+    List<Long> open = fleet.hostDrains().open().stream().map(HostDrain::getId).toList();
     for (VmState vm : named) {
+      List<Long> held = request.getEverything() ? vm.request().getCancelledDrainsList() : open;
       fleet.request(
           vm.name(),
           row ->
               row.clearUndo()
-                  .setCancelledThrough(Math.max(through, row.getCancelledThrough()))
+                  .clearCancelledDrains()
+                  .addAllCancelledDrains(held)
                   .getAssignmentBuilder()
                   .setCancelled(true));
     }

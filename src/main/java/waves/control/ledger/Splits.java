@@ -193,8 +193,8 @@ final class Splits {
   /** The record lapses once the group is whole, or is apart only by a member that no move left. */
   GroupState derive(String group, @Nullable SplitState split) {
     List<VmState> members = fleet.get(fleet.members(group));
-    long cancelled =
-        members.stream().mapToLong(vm -> vm.request().getCancelledThrough()).max().orElse(0);
+    Set<Long> cancelled = new TreeSet<>();
+    members.forEach(vm -> cancelled.addAll(vm.request().getCancelledDrainsList()));
     Map<String, Absentee> absentees = new TreeMap<>();
     Set<String> halls = new TreeSet<>();
     Set<Claim> claims = new TreeSet<>(comparingLong(Claim::drain).thenComparing(Claim::crosses));

@@ -72,7 +72,7 @@ final class VmStates {
     }
     boolean present = observed.getPresence() == Presence.PRESENT;
     List<Claim> own =
-        present ? fleet.hostDrains().claims(host, request.getCancelledThrough()) : List.of();
+        present ? fleet.hostDrains().claims(host, request.getCancelledDrainsList()) : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
     List<Long> wanting =
         claims.isEmpty()

@@ -97,7 +97,7 @@ record VmRows(
     } else if (vm.due() || vm.drainsOnly() || vm.heldBy() != null || isRetreating(vm)) {
       return obstacle(vm) != null ? State.BLOCKED : State.WAITING;
     } else if (!vm.drains().isEmpty() && !vm.excluded()) {
-      return vm.drains().getLast() <= vm.request().getCancelledThrough()
+      return vm.request().getCancelledDrainsList().containsAll(vm.drains())
           ? State.CANCELLED
           : State.WAITING;
     }

@@ -206,6 +206,28 @@ class HostDrainsTest {
   }
 
   @Test
+  void resumingOneDrainLeavesACancelStandingAgainstAnother() {
+    drain(of("a1").setName("earlier"));
+    drain(of("a1").setName("later").addToHalls("b"));
+    log.cancel("lone");
+    steer(named("earlier").setResume(true));
+    assertThat(goal("lone")).isEqualTo("earlier[a]");
+    steer(named("earlier").setEnd(true));
+    assertThat(goal("lone")).isEmpty();
+  }
+
+  @Test
+  void aResumeAlsoFreesAVmThatOnlyLaterLandsOnItsHosts() {
+    drain(of("b1", "b2").setName("patch").setAtOnce(1));
+    log.cancel("lone");
+    log.move("lone", false);
+    steer(named("patch").setResume(true));
+    log.cross("lone", "b2", false);
+    steer(named("patch").setSkip("b1"));
+    assertThat(goal("lone")).isEqualTo("patch[b]");
+  }
+
+  @Test
   void aNightIntoTwoHallsIsReturnedFromBothAndCanBeRepeated() {
     log = surveyed(INTO_TWO);
     for (int night = 0; night < 2; night++) {
