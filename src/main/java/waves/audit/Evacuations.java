@@ -33,7 +33,7 @@ final class Evacuations {
     boolean returning = false;
     for (Request asked : requests) {
       Request request =
-          asked.action() == Action.RETURN && !returning
+          asked.action() == Action.RETURN && !returning && site.evacuation().targets().size() == 1
               ? as(asked, Action.HALLS, halls.reversed(), asked.outcome())
               : asked;
       if (request.action() != Action.HALLS || request.names().equals(halls)) {
@@ -48,6 +48,27 @@ final class Evacuations {
       }
     }
     return changes;
+  }
+
+  /**
+   * The request with what it stands for. A return from several halls swaps none: it ends the
+   * emptying, and moves back all that left.
+   */
+  static Stream<Request> spelledOut(Night night, Request asked) {
+    if (asked.action() != Action.RETURN || night.site.evacuation().targets().size() <= 1) {
+      return Stream.of(asked);
+    }
+    List<String> left =
+        night.guests().stream()
+            .filter(guest ->
+                guest.stays.stream()
+                    .anyMatch(stay -> stay.fromS <= asked.atS() && night.behind(stay.host)))
+            .map(guest -> guest.vm().name())
+            .toList();
+    return Stream.of(
+        asked,
+        as(asked, Action.CANCEL, List.of(), asked.outcome()),
+        as(asked, Action.MOVE_BACK, left, asked.outcome()));
   }
 
   /** One night before the first change, and one after each. The events are in time order. */

@@ -109,7 +109,10 @@ public final class Night {
 
     List<Event.Run> runs = only(Event.Run.class, events);
     List<Event.FaultBegan> began = only(Event.FaultBegan.class, events);
-    requests = only(Event.Request.class, events);
+    requests =
+        only(Event.Request.class, events).stream()
+            .flatMap(asked -> Evacuations.spelledOut(this, asked))
+            .toList();
     racksReads = only(Event.RacksRead.class, events);
     images = only(Event.Image.class, events);
     diskStreams = only(Event.DiskSent.class, events);

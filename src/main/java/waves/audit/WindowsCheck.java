@@ -116,6 +116,13 @@ final class WindowsCheck {
                         && one.stopsDuring(asked.sentS(), asked.atS()).isEmpty()
                         && night.steering.wanted(one.vm()).least(asked.sentS(), asked.atS()) > 0))
         .forEach(asked -> clocks.add(Range.closed(asked.sentS(), asked.atS())));
+    // A return from several halls starts the clock afresh, within its evacuation.
+    night.requests.stream()
+        .filter(back ->
+            back.action() == Action.RETURN
+                && back.outcome() != Outcome.REFUSED
+                && back.sentS() < move.resumeS())
+        .forEach(back -> clocks.add(Range.closed(back.sentS(), back.atS())));
     return clocks;
   }
 

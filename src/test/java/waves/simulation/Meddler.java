@@ -157,14 +157,16 @@ final class Meddler {
 
   /** Every later inventory depends on the answer, so the operator waits for it. */
   private void swapHalls() {
-    if (site.evacuation().targets().size() > 1) {
-      return;
-    }
+
     if (random.nextBoolean()) {
       ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
     }
     awaitAnswers();
     simulation.pass(random.nextDouble(1));
+    if (site.evacuation().targets().size() > 1) {
+      insist(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+      return;
+    }
     files.swapHalls();
     files.giveUpMisreported();
     Ledger ledger = simulation.ledger();

@@ -22,5 +22,6 @@ class ReturnFromHallsTest {
     assertThat(drill.runs("mail")).hasSizeGreaterThan(1).endsWith("a-1");
     assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.DONE);
     assertThat(verdict.caveats()).isEmpty();
+    drill.finish();
   }
 }
