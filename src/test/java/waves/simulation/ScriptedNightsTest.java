@@ -14,6 +14,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.Cordon;
 import waves.site.Evacuation;
 import waves.world.Script;
 import waves.world.World;
@@ -127,5 +128,18 @@ class ScriptedNightsTest {
 
     drill.ask(Command.newBuilder().setSetPaused(false));
     assertThat(drill.pass(30).runs("vm1")).hasSize(2);
+  }
+
+  @Test
+  void aSplitGroupThatCannotGoOnTurnsBackToHostsThatADrainHasOut() {
+    Drill drill = new Drill(Drill.groupToStage()).evacuate();
+    drill.until(() -> drill.events(Event.Running.class).size() > 5);
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("a")));
+    for (int i = 0; i <= 5; i++) {
+      drill.ask(
+          Command.newBuilder().setCordon(Cordon.newBuilder().setHost("b" + i).setCordoned(true)));
+    }
+
+    assertThat(drill.finish().moved()).isZero();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,13 +31,14 @@ final class Backlogs {
     Map<String, Transfer> seeds = ledger.transfers().copyOfSeeds();
     List<VmState> all = ledger.fleet().copyOfAll();
     Site site = SeedRoom.left(ledger, asAgentsHaveIt(ledger));
-    Controls controls = ledger.controls();
+
     SiteIndex files = ledger.fleet().files();
     Set<String> retreating =
         ledger.fleet().splits().stream()
             .filter(SplitState::getRetreating)
             .map(SplitState::getGroup)
             .collect(toSet());
+    Controls controls = withWaysBack(ledger, retreating);
     Scope emptying = ledger.emptying();
     Map<String, String> inFlight = new LinkedHashMap<>();
     ledger.attempts().undecided().forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
@@ -77,6 +79,26 @@ final class Backlogs {
       return new Backlog(without(reserved, site).withVms(vms), goals, inFlight, controls, epochMs)
           .withDisks(disks);
     };
+  }
+
+  /** No drain closes a host to the group that turns back to it. Admission keeps all others off. */
+  private static Controls withWaysBack(Ledger ledger, Set<String> retreating) {
+    Controls controls = ledger.controls();
+    Set<String> hosts =
+        controls.emptied().stream()
+            .filter(host ->
+                ledger
+                    .fleet()
+                    .groups()
+                    .awayFrom(host)
+                    .anyMatch(vm -> retreating.contains(vm.group())))
+            .collect(toSet());
+    return hosts.isEmpty()
+        ? controls
+        : controls.withDrains(
+            controls.drains(),
+            Set.copyOf(Sets.difference(controls.emptied(), hosts)),
+            Set.copyOf(Sets.union(controls.emptiedLater(), hosts)));
   }
 
   /** The site without the room that seeds hold for VMs which the plan does not move. */

@@ -44,6 +44,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
       // They may also have put such a host in another hall.
       boolean movedOut =
           vm.hasLeftAHost()
+              && vm.journey().getSwitchedEpochMs() > 0
               && vm.leftHost().equals(vm.home())
               && vm.host().hall().equals(out.getToHall());
       if (left || movedOut) {

@@ -62,7 +62,8 @@ final class SplitWays {
         boolean welcome =
             home != null
                 && cluster.reachable(left)
-                && cluster.controls().takesVms(left)
+                && !cluster.controls().cordoned().contains(left)
+                && !cluster.controls().off().contains(left)
                 && cluster.mayEnter(name, left);
         backIsOpen &=
             cluster.reachable(vm.host()) && !cluster.isImpeded(name) && (welcome || canLeave(vm));
