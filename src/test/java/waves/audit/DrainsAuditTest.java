@@ -7,6 +7,8 @@ import org.junit.jupiter.api.Test;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Standing;
+import waves.site.Moment;
+import waves.site.VmRules;
 
 /**
  * Each promise is broken on purpose for a drain, and beside it stands the nearest night that keeps
@@ -108,6 +110,15 @@ class DrainsAuditTest {
         asked().move("one", "b1", "b3", 40, 0.25).ask(40.05, Action.HALLS, 0, "c", "a").racks(50);
     holds(night.read(40.1, "one", "b3", Standing.MOVING));
     breaks("durable", "status put one on b2", night.read(40.1, "one", "b2", Standing.MOVING));
+  }
+
+  @Test
+  void aDrainsMoveKeepsItsVmsWindowWhichCountsFromTheDrainOnceTheNightIsOver() {
+    holds(drained().rules("one", VmRules.NONE.withWindow(null, Moment.after(11))));
+    breaks(
+        "windows",
+        "one switched over",
+        drained().rules("one", VmRules.NONE.withWindow(null, Moment.after(9))));
   }
 
   @Test
