@@ -32,3 +32,19 @@ and thinned the old commands.
 - Nothing checked that a stopped VM keeps its memory, its distance and its group, nor that a move leaves memory uncommitted.
   `Places` does. New files end what it knows of a place, since the seeds' files lie on purpose.
 - Room is judged in both directions.
+
+## What the seeds found
+
+About 3,500 seeds ran over several builds. Each of these has a scripted test.
+
+| seed | fault of the product |
+| --- | --- |
+| 5037 | A split group could not turn back to hosts that a drain had out. The ledger allowed it, and the plan did not |
+| 6196 | A return from several halls took a VM that only a drain had moved, into a rack that was called safe |
+| 2419 | A split group's move within a hall went on in a pause |
+| 2434 | A cancel outlived its drain's resume, for a VM that reached the drain's hosts later |
+| 842 | Files put a committed VM in a cancelled group, and a revert then left it unasked |
+| 990 | A whole hall's drain that named that hall as a target kept its groups. The first fix dropped the hall even if it was the only target, and so sent guests elsewhere (5455) |
+
+More failures were the new checks' own. Most took a rule of the evacuation for a rule of every move: that a mate's window binds, that no
+move outlasts a change of halls, that a return swaps them. One limit stays: a group with a member in one target can only join it there.

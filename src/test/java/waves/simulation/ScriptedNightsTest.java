@@ -109,9 +109,10 @@ class ScriptedNightsTest {
     var drill = new Drill(hall.withSite(hall.site().withEvacuation(Evacuation.NONE)));
     drill.simulation.begin(
         Command.newBuilder().setSurvey(Inventories.encode(drill.simulation.scene.world.site())));
-    drill.ask(
-        Command.newBuilder()
-            .setDrain(AskDrain.newBuilder().setHall("a").addToHalls("a").addToHalls("b")));
+    AskDrain.Builder drain = AskDrain.newBuilder().setHall("a").addToHalls("a");
+    drill.ask(Command.newBuilder().setDrain(drain.clone().addToHalls("b")));
+    assertThat(drill.ask(Command.newBuilder().setDrain(drain.setName("nowhere"))).getMessage())
+        .contains("every host of a is to be empty");
 
     assertThat(drill.finish().drains().getFirst().moved()).isEqualTo(2);
   }

@@ -126,7 +126,9 @@ public final class HostDrains {
             .map(other -> other.getAsked().getToHallsList());
     return Stream.concat(Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall)), others)
         .map(halls ->
-            halls.stream().filter(to -> !to.equals(hall) || !emptiesAll(asked, hall)).toList())
+            halls.stream()
+                .filter(to -> halls.size() == 1 || !to.equals(hall) || !emptiesAll(asked, hall))
+                .toList())
         .filter(halls -> !halls.isEmpty())
         .findFirst()
         .orElse(List.of(hall));
