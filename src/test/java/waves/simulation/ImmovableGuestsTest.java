@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
@@ -90,6 +91,16 @@ class ImmovableGuestsTest {
     drill.pass(25);
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
     assertThat(vm(drill.pass(15), "vm0").fix()).isEqualTo("waves move --back vm0");
+  }
+
+  @Test
+  void theAdviceForAGuestOfADrainDoesNotSendItOutOfItsHall() {
+    World world = Drill.hall(1);
+    var drill = new Drill(world);
+    hypervisor(drill, "a0").stop("vm0");
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    drill.pass(5).ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
+    assertThat(vm(drill.pass(15), "vm0").fix()).isEqualTo("waves drain --resume a0");
   }
 
   @Test

@@ -122,7 +122,7 @@ record VmRows(
     boolean drained = state == State.STAYING && logged.getSwitchedEpochMs() != 0;
     Reason reason = withheld.explain(vm, reason(vm, state));
     if (!vm.drains().isEmpty()) {
-      String name = requireNonNull(drains.get(vm.drains().getLast())).getAsked().getName();
+      String name = lastDrainOf(vm);
       reason =
           new Reason(
               "%s Drain %s is to move it.".formatted(reason.text(), name),
@@ -172,11 +172,25 @@ record VmRows(
                 && waits.rest() == null
                 && !waits.of(vm.name()).startsWith(Waits.FOR_WINDOW)
             ? Shell.command("waves move --first", vm.name())
-            : reason.fix(),
+            : retrying(vm, reason.fix()),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
         coldMove(vm),
         wave > 0 ? wave : null,
         seeds.row(vm, logged));
+  }
+
+  /** Advice to try again must ask the VM's own drain, since a {@code move} is the evacuation's. */
+  private @Nullable String retrying(VmState vm, @Nullable String fix) {
+    if (fix == null || !fix.startsWith("waves move ") || !vm.drainsOnly()) {
+      return fix;
+    } else if (vm.request().hasUndo()) {
+      return Shell.command("waves move --back", vm.name());
+    }
+    return vm.drains().isEmpty() ? null : Shell.option("waves drain --resume", lastDrainOf(vm));
+  }
+
+  private String lastDrainOf(VmState vm) {
+    return requireNonNull(drains.get(vm.drains().getLast())).getAsked().getName();
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */
@@ -195,7 +209,7 @@ record VmRows(
             && (vm.due() || vm.drainsOnly() || vm.host().hall().equals(fromHall))
         ? new VmStatus.ColdMove(
             known.obstacle().reason(),
-            known.obstacle().fix(),
+            retrying(vm, known.obstacle().fix()),
             known.onTrial(),
             known.obstacle().equals(Impediments.declared(vm.listed())))
         : null;
