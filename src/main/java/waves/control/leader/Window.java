@@ -26,21 +26,9 @@ final class Window {
   /** The margin shrinks once what is forgone is under this share of its cost. */
   private static final double SLACK_SHARE = 0.3;
 
-  /** The weight of the latest review in the share of the room that is taken to be used. */
-  private static final double LATEST_WEIGHT = 0.3;
-
-  /** A dear margin that did not pay is tried again after this long. */
-  private static final double RETRY_S = 30;
-
   private final Tuning tuning;
   private double marginS = Tuning.LEAST_MARGIN_S;
   private double reviewAtS = Session.LONG_AGO;
-
-  // The share of the room that is used under a margin that costs none, and under a dear one.
-  private double cheapUse = Double.NaN;
-  private double dearUse = Double.NaN;
-  private double dearAtS;
-
   private double watchedS;
   private double leasedBytes;
   private double carriedBytes;
@@ -58,16 +46,7 @@ final class Window {
   }
 
   boolean isWidest() {
-    return marginS >= widestS();
-  }
-
-  /** Hosts that stall forgo as much under any margin, so a dear one must save what it costs. */
-  private double widestS() {
-    return dearUse < cheapUse ? Tuning.MOST_BURST_S : WIDEST_MARGIN_S;
-  }
-
-  private static double blend(double earlier, double latest) {
-    return Double.isNaN(earlier) ? latest : earlier + LATEST_WEIGHT * (latest - earlier);
+    return marginS == WIDEST_MARGIN_S;
   }
 
   long marginBytes(long bytesPerS) {
@@ -90,18 +69,10 @@ final class Window {
       return;
     }
     double forgone = 1 - carriedBytes / leasedBytes;
-    double used = (1 - forgone) * (1 - LinkAccount.burstShare(marginS));
-    if (marginS > Tuning.MOST_BURST_S) {
-      dearUse = blend(dearUse, used);
-      dearAtS = nowS;
-    } else {
-      cheapUse = blend(cheapUse, used);
-      dearUse = nowS - dearAtS > RETRY_S ? Double.NaN : dearUse;
-    }
     double cost = Math.max(marginS, LinkAccount.burstShare(marginS)); // Of each second's budget.
     double growth = forgone > FAR_TOO_THIN * cost ? 2 : GROWTH;
     double step = forgone > cost ? growth : forgone < SLACK_SHARE * cost ? DECAY : 1;
-    marginS = Math.clamp(marginS * step, Tuning.LEAST_MARGIN_S, widestS());
+    marginS = Math.clamp(marginS * step, Tuning.LEAST_MARGIN_S, WIDEST_MARGIN_S);
     reviewAtS = nowS + REVIEW_S;
     watchedS = 0;
     leasedBytes = 0;

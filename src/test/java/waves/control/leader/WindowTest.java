@@ -22,16 +22,6 @@ class WindowTest {
   }
 
   @Test
-  void aMarginThatCostsRoomIsGivenUpIfLanesForgoAsMuchWithIt() {
-    for (int i = 0; i < 20; i++) {
-      window.watch(1, RATE, 0.85 * RATE);
-      window.review(++nowS);
-    }
-    assertThat(window.marginS()).isEqualTo(Tuning.MOST_BURST_S);
-    assertThat(settleOn(30)).isBetween(27.0, 39.0);
-  }
-
-  @Test
   void theMarginFollowsLateAnswersWithinItsBounds() {
     assertThat(settleOn(1)).isEqualTo(5);
     assertThat(settleOn(10)).isBetween(9.0, 13.0);
