@@ -48,7 +48,7 @@ So the rule by itself gained nothing here, and the second row may be luck. The l
 a shut gate report only for their leases") and removed. In every run about 50 moves were open before the first could stop,
 and next to nothing landed for 20 to 45 s. Meanwhile the links carried a tenth of their leases and the cores were full: half a core
 for the leader, and a quarter for each source. Three of the six runs with the rule had one pause past its limit, of 304 to 357 ms,
-and none of the three without it.
+and none of the three without it. [An admission window](admission-window.md) has replaced the rule.
 
 ## For the redesign
 

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.site.Host;
+import waves.site.Link;
 import waves.site.Site;
+import waves.site.Units;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -64,6 +66,19 @@ class BusyMachinesTest {
     Summary summary = drill.finish();
     assertThat(summary.moved()).isEqualTo(100);
     assertThat(summary.aborts()).isZero();
+  }
+
+  @Test
+  void aNightWhoseLogIsSlowFromTheStartOpensFewMoves() {
+    Site site = Drill.ofLargeGuests(60).site();
+    var wide = new Link("link", "a", "b", 400 * Units.GBPS, 0);
+    var drill = new Drill(World.asGuessed(site.withLinks(List.of(wide))));
+    drill.simulation.log.commitS = 0.15;
+    assertThat(drill.evacuate().pass(8).ledger().attempts().all()).hasSizeLessThan(16);
+
+    drill.simulation.log.commitS = Delays.COMMIT_S;
+
+    assertThat(drill.pass(10).ledger().attempts().all()).hasSizeGreaterThanOrEqualTo(28);
   }
 
   @Test
