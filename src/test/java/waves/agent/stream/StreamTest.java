@@ -226,6 +226,22 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
+  void soDoMoreConnectionsThanAStreamHasPumps() {
+    one.delay(Duration.ofMillis(20));
+    outgoing.lease(
+        Map.of(one.route("one", 0), new Lease(0.4e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
+    await(() -> one.connections.get() > Pumps.MOST_A_STREAM && outgoing.status().silentS() < 1);
+    one.stall();
+    outgoing.start(source, ZstdCodec::new);
+    await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
+
+    one.heal();
+    await(() -> destination.keptBytes() > 0);
+    one.reset();
+    awaitWholeStream();
+  }
+
+  @Test
   void worksInBatchesOnlyUntilTheGuestIsStopped() {
     outgoing.expect((long) MEMORY.length * SCALE);
     outgoing.lease(Map.of(one.route("one", 0), SLOW));
