@@ -49,6 +49,7 @@ final class SeedSource {
   private boolean compress;
   private @Nullable Session session;
   private String failure = "";
+  private boolean destinationFailed;
   private double retryAtS = Double.NEGATIVE_INFINITY;
   private double retryS = FIRST_RETRY_S;
   private Backlog backlog = new Backlog(Stage.UNSTARTED, 0, 0, 0);
@@ -67,6 +68,7 @@ final class SeedSource {
 
   /** One stream, with its letters. */
   private final class Session implements OutgoingStream.Listener {
+    boolean refused;
     final DiskSending disks =
         new DiskSending(host, transfer, DiskMoves.NO_ATTEMPT, this::lease, this::failed);
     final OutgoingStream stream =
@@ -123,6 +125,8 @@ final class SeedSource {
 
   void received(Letter letter) {
     if (session instanceof Session open) {
+      open.refused |=
+          letter.getDisks().hasClosed() && letter.getDisks().getStream() == open.disks.number;
       open.disks.received(letter);
     }
   }
@@ -133,6 +137,7 @@ final class SeedSource {
       close();
       String why = requireNonNullElse(cause.getMessage(), cause.toString());
       failure = retryS > FIRST_RETRY_S ? why : failure;
+      destinationFailed = failed.refused;
       retryAtS = host.loop().clock().nowS() + retryS;
       retryS = Math.min(2 * retryS, LONGEST_RETRY_S);
       LOG.warn(
@@ -186,7 +191,9 @@ final class SeedSource {
               TransferReport.newBuilder()
                   .setStage(backlog.stage())
                   .setProgress(progress)
-                  .setFailure(trouble.isEmpty() ? failure : trouble);
+                  .setFailure(trouble.isEmpty() ? failure : trouble)
+                  .setDestinationFailed(
+                      trouble.isEmpty() && !failure.isEmpty() && destinationFailed);
           core.transferProgressed(transfer.getId(), figures.build(), nowS);
         });
   }

@@ -121,7 +121,7 @@ final class Hindsight {
           || vm.coldMoveReason() != null
           || hadDefect(vm)
           || isStranded(vm)
-          || (vm.disks().bytes() > 0 && hadBadDisk())
+          || hadBadDisk(from, vm)
           || night.steering.maxDowntimeS(vm).least(sinceS, night.endS)
               < SWITCH_S + SWITCH_ROUND_TRIPS * night.roundTripS) {
         return false;
@@ -168,7 +168,7 @@ final class Hindsight {
         .filter(host -> host.hall().equals(hall))
         .filter(host -> !new Drains(night).mayClose(host.name(), sinceS, night.endS))
         .filter(host -> takes(host, vm, placed))
-        .filter(host -> !failed(host))
+        .filter(host -> !failed(host) && !hadBadDisk(host, vm))
         .filter(host ->
             !night.world.defects().has(Defects.Kind.NO_START, host.name(), night.since(sinceS)))
         .filter(host ->
@@ -187,14 +187,12 @@ final class Hindsight {
                 && store.hall().equals(night.hall(vm.host())));
   }
 
-  /** A seed stays with its destination, so any host's bad disk may have held it up. */
-  private boolean hadBadDisk() {
-    return night.site.hosts().stream()
-        .anyMatch(host ->
-            night
-                .world
-                .defects()
-                .has(Defects.Kind.BAD_DISK, host.name(), night.since(night.endS - NOTICE_S)));
+  private boolean hadBadDisk(Host host, Vm vm) {
+    return vm.disks().bytes() > 0
+        && night
+            .world
+            .defects()
+            .has(Defects.Kind.BAD_DISK, host.name(), night.since(night.endS - NOTICE_S));
   }
 
   private boolean hadDefect(Vm vm) {

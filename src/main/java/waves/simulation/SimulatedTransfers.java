@@ -93,9 +93,13 @@ final class SimulatedTransfers implements TransferEffects {
     }
     return List.of(transfer.getSource(), transfer.getDestination()).stream()
         .filter(end -> halls.scene.has(Defects.Kind.BAD_DISK, end))
-        .map(end -> "on %s, %s".formatted(end, Defects.Kind.BAD_DISK.words))
+        .map(SimulatedTransfers::badDiskOn)
         .findFirst()
         .orElse(null);
+  }
+
+  private static String badDiskOn(String host) {
+    return "on %s, %s".formatted(host, Defects.Kind.BAD_DISK.words);
   }
 
   void failed(Transfer transfer, String why) {
@@ -146,6 +150,7 @@ final class SimulatedTransfers implements TransferEffects {
         .setProgress(
             progress.setRemainingBytes(copy.remainingBytes()).setRound(copy.isSeeded() ? 2 : 1))
         .setFailure(failures.getOrDefault(id, ""))
+        .setDestinationFailed(badDiskOn(transfer.getDestination()).equals(failures.get(id)))
         .build();
   }
 

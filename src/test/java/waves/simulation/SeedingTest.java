@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import waves.audit.Audit;
 import waves.audit.Night;
@@ -204,6 +206,38 @@ final class SeedingTest {
     assertThat(requireNonNull(stuck.disks()).state()).isEqualTo(SeedState.BLOCKED);
     assertThat(drill.runs("vm1")).hasSize(2);
     assertThat(drill.finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void aSeedLeavesDestinationsWhoseDisksFail() {
+    Drill drill = new Drill(withBadDisks(Double.POSITIVE_INFINITY, "b0", "b1")).evacuate();
+    assertThat(drill.pass(300).finish().moved()).isEqualTo(2);
+    assertThat(drill.runs("vm0")).containsExactly("a0", "b2");
+  }
+
+  @Test
+  void aSeedIsKeptWhereNoOtherHostWouldHelp() {
+    Drill drill = new Drill(withBadDisks(400, "a0", "a1")).evacuate().pass(10);
+    List<Long> ids = transfers(drill).all().stream().map(Transfer::getId).toList();
+    assertThat(transfers(drill.pass(300)).all())
+        .extracting(Transfer::getId)
+        .hasSize(2)
+        .isEqualTo(ids);
+
+    drill = new Drill(withBadDisks(400, "b0", "b1", "b2")).evacuate().pass(300);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("no space left");
+    assertThat(drill.pass(200).finish().moved()).isEqualTo(2);
+  }
+
+  private static World withBadDisks(double untilS, String... hosts) {
+    return hall(2)
+        .withDefects(
+            new Defects(
+                Stream.of(hosts)
+                    .collect(
+                        Collectors.toMap(
+                            host -> new Defects.Defect(Defects.Kind.BAD_DISK, host),
+                            _ -> untilS))));
   }
 
   @Test

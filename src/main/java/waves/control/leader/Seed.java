@@ -113,6 +113,12 @@ final class Seed {
     return !report.getFailure().isEmpty();
   }
 
+  /** Whether another host might do better. It would write to the same shared stores. */
+  boolean failsOnDestinationsOwnDisks() {
+    return report.getDestinationFailed()
+        && transfer.getDisksList().stream().anyMatch(copy -> copy.getStore().isEmpty());
+  }
+
   void freshened(double nowS) {
     freshAtS = nowS;
   }

@@ -26,9 +26,16 @@ import waves.site.Host;
 final class SeedBacklog {
   private SeedBacklog() {}
 
-  /** Copies what it needs now. The {@code unplaced} VMs are free of the seeds that they have. */
+  /**
+   * Copies what it needs now. The {@code unplaced} VMs are free of the seeds that they have, and
+   * keep off the hosts that they {@code failedOn}.
+   */
   static Supplier<Backlog> of(
-      Ledger ledger, AgentRegistry registry, Set<String> unplaced, long epochMs) {
+      Ledger ledger,
+      AgentRegistry registry,
+      Set<String> unplaced,
+      Map<String, Set<String>> failedOn,
+      long epochMs) {
     SetMultimap<String, String> folders = HashMultimap.create();
     Map<String, Double> spaceBytes = new HashMap<>();
     for (Host host : ledger.fleet().site().hosts()) {
@@ -59,6 +66,12 @@ final class SeedBacklog {
         refusals.merge(
             vm,
             new Impediments.Refusal("no failed try of this VM", barred),
+            Impediments.Refusal::and);
+      }
+      if (failedOn.get(vm) instanceof Set<String> hosts) {
+        refusals.merge(
+            vm,
+            new Impediments.Refusal("no failed copy of its disks", ImmutableSet.copyOf(hosts)),
             Impediments.Refusal::and);
       }
       for (DiskCopy copy :

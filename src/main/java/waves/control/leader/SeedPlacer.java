@@ -1,6 +1,8 @@
 package waves.control.leader;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -48,6 +50,9 @@ final class SeedPlacer {
 
   private static final double PREPARING_PATIENCE_S = 3600;
 
+  /** A VM has time to try so many other hosts before it returns to one on which its seed failed. */
+  private static final int TRIES_BEFORE_RETURN = 20;
+
   private static final double LEAST_WAIT_S = 0.1;
   private static final double LONGEST_WAIT_S = 30;
 
@@ -62,6 +67,9 @@ final class SeedPlacer {
 
   /** By VM and in turn, the hosts of the latest plan on which no transfer has been opened yet. */
   private final SequencedMap<String, String> placed = new LinkedHashMap<>();
+
+  /** By VM and host, until when a failed seed keeps the next away. */
+  private final Table<String, String, Double> barredUntilS = HashBasedTable.create();
 
   private Map<String, Obstacle> homeless = Map.of();
   private Seeding.Builder record = Seeding.newBuilder();
@@ -89,6 +97,7 @@ final class SeedPlacer {
       toCheck.addAll(ledger.fleet().withDisks());
       seeds.all().forEach(seed -> toCheck.add(seed.transfer.getVm()));
       toCheck.addAll(unplaced);
+      barredUntilS.values().removeIf(untilS -> untilS < nowS);
     }
     for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
       check(toCheck.removeFirst(), epochMs, nowS);
@@ -174,7 +183,12 @@ final class SeedPlacer {
         !ledger.attempts().ofVm(vm.name()).isEmpty()
             || (ledger.fleet().findHost(host) instanceof Host known
                 && Admissions.fits(ledger, vm, known));
-    if (allowed && registry.reachable(host) && registry.mayTake(vm.name(), host)) {
+    boolean due = vm.goal() != null && !ledger.holds(vm, epochMs);
+    double patienceS = due ? DUE_PATIENCE_S : PREPARING_PATIENCE_S;
+    if (seed.failsOnDestinationsOwnDisks()) {
+      barredUntilS.put(vm.name(), host, nowS + TRIES_BEFORE_RETURN * patienceS);
+    } else if (allowed && registry.reachable(host) && registry.mayTake(vm.name(), host)) {
+      barredUntilS.remove(vm.name(), host);
       seed.misplacedSinceS = Flight.NEVER;
       return false;
     }
@@ -182,16 +196,20 @@ final class SeedPlacer {
     double copiedS =
         Math.max(0, (double) seed.transfer.getDataBytes() - seed.leftBytes())
             / ledger.fleet().site().limits().streamBytesPerS();
-    boolean due = vm.goal() != null && !ledger.holds(vm, epochMs);
-    return (due && !allowed)
-        || nowS - seed.misplacedSinceS > (due ? DUE_PATIENCE_S : PREPARING_PATIENCE_S) + copiedS;
+    return (due && !allowed) || nowS - seed.misplacedSinceS > patienceS + copiedS;
   }
 
   private void plan(Supervisor planner, Dispatcher dispatcher, long epochMs, double nowS) {
     planning = true;
     plannedRevision = revision;
     replanAtS = nowS + replanEveryS();
-    Supplier<Backlog> backlog = SeedBacklog.of(ledger, registry, Set.copyOf(unplaced), epochMs);
+    Supplier<Backlog> backlog =
+        SeedBacklog.of(
+            ledger,
+            registry,
+            Set.copyOf(unplaced),
+            Maps.transformValues(barredUntilS.rowMap(), Map::keySet),
+            epochMs);
     Supplier<Map<String, Writes>> writes = dispatcher.measured();
     planner.background(
         () -> SeedPlan.of(backlog.get(), writes.get()),
