@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.audit.evidence.Event.ImageState;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.PathRates;
@@ -208,6 +209,7 @@ final class Hindsight {
         && others.stream().mapToDouble(Vm::vcpus).sum() + vm.vcpus()
             <= host.cores() * limits.vcpusPerCore()
         && (vm.disks().localBytes() == 0
+            || hasSeedOn(host, vm)
             || diskBytes.getOrDefault(host.name(), 0L)
                     + placed.get(host.name()).stream()
                         .mapToDouble(other -> (double) other.disks().localBytes())
@@ -217,6 +219,15 @@ final class Hindsight {
         && host.labels().containsAll(vm.rules().needs())
         && !hasMateNear(host, vm, residents)
         && !hasMateNear(host, vm, placed);
+  }
+
+  /** A seed has taken its space already. */
+  private boolean hasSeedOn(Host host, Vm vm) {
+    return night.images.reversed().stream()
+        .filter(image -> image.vm().equals(vm.name()) && image.host().equals(host.name()))
+        .limit(1)
+        .anyMatch(
+            image -> image.state() == ImageState.PARTIAL || image.state() == ImageState.SEEDED);
   }
 
   private boolean hasMateNear(Host host, Vm vm, ListMultimap<String, Vm> byHost) {

@@ -157,9 +157,13 @@ final class ProgressCheck {
         && !night.faults.any(sinceS, night.endS)
         && night.steering.paused().most(sinceS, night.endS) == 0
         && night.steering.startS().most(sinceS, night.endS) < sinceS
-        && night.links.stream()
-            .allMatch(link ->
-                link.forth().bytes(sinceS, night.endS) + link.back().bytes(sinceS, night.endS) < 1)
+        && night.links.stream().allMatch(link -> link.forth().bytes(sinceS, night.endS) < 1)
+        && (night.drains.isEmpty() || isStillElsewhere(night, sinceS));
+  }
+
+  /** A drain's moves may cross the other way, or stay within a hall. */
+  private static boolean isStillElsewhere(Night night, double sinceS) {
+    return night.links.stream().allMatch(link -> link.back().bytes(sinceS, night.endS) < 1)
         && night.connections.values().stream()
             .noneMatch(one ->
                 one.atS() > sinceS

@@ -42,7 +42,7 @@ final class Steering {
   private final Faults faults;
   private final Set<String> behind;
   private final List<Request> toAll = new ArrayList<>();
-  private final List<Request> intoHall = new ArrayList<>();
+  private final List<DrainHistory> intoHall;
   private final List<Request> ofHosts = new ArrayList<>();
   private final ListMultimap<String, Request> byName = ArrayListMultimap.create();
 
@@ -68,6 +68,10 @@ final class Steering {
             .filter(host -> host.hall().equals(site.evacuation().from()))
             .map(Host::name)
             .collect(toSet());
+    intoHall =
+        DrainHistory.of(requests, List.of()).stream()
+            .filter(drain -> drain.toHalls.contains(site.evacuation().from()))
+            .toList();
     for (Event.Unwitnessed command : unwitnessed) {
       for (Action action : command.mayBe()) {
         // It may have raised any limit by any amount.
@@ -90,9 +94,6 @@ final class Steering {
       }
       if (request.action() == Action.EVACUATE_HOSTS) {
         ofHosts.add(request);
-      } else if (request.action() == Action.DRAIN_TO
-          && request.names().lastIndexOf(site.evacuation().from()) > 0) {
-        intoHall.add(request);
       }
       Map<String, Request> touched = new LinkedHashMap<>();
       subjects(request, guests)
@@ -278,14 +279,17 @@ final class Steering {
             .forEach(later -> changes.add(change(later, false, 1)));
       }
     }
-    for (Request drain : intoHall) {
+    for (DrainHistory drain : intoHall) {
       // A drain that brings it into the hall outranks the request that took it out.
       Stream.ofNullable(guests.get(vm.name()))
           .flatMap(guest -> guest.pauses.stream())
+          .filter(move -> behind.contains(move.to()) && !behind.contains(move.from()))
           .filter(move ->
-              move.stopS() > drain.sentS()
-                  && behind.contains(move.to())
-                  && !behind.contains(move.from()))
+              groups.possibleUnit(vm.name(), move.stopS(), move.resumeS()).stream()
+                  .anyMatch(mate ->
+                      guests.get(mate) instanceof GuestHistory guest
+                          && drain.mayHold(
+                              guest.hostAt(move.stopS()), move.stopS(), move.resumeS())))
           .forEach(move -> changes.add(new Setting.Change(move.stopS(), move.resumeS(), false, 0)));
     }
     return new Setting(0, changes);

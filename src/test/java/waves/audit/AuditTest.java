@@ -589,6 +589,8 @@ class AuditTest {
     void aWaitingGuestIsUnknownUntilTheClusterHasPlainlyStalled() {
       assertThat(left(30, Standing.WAITING).failures()).isEqualTo(Map.of("progress", UNKNOWN));
       breaks("progress", left(300, Standing.WAITING));
+      breaks(
+          "progress", left(300, Standing.WAITING).add(new Event.Flowing(290, "link", true, MB, 0)));
     }
 
     @Test

@@ -122,6 +122,21 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aDrainIntoTheHallOutranksOnlyTheRequestsOfItsOwnGuests() {
+    assertThat(returnedInADrainOf("c1").judge().findings().toString())
+        .doesNotContain("solo was dropped");
+    breaks("progress", "solo was dropped", returnedInADrainOf("b3"));
+  }
+
+  private static History returnedInADrainOf(String host) {
+    return night()
+        .ask(30, Action.DRAIN, 0, "patch", host)
+        .ask(30, Action.DRAIN_TO, 0, "patch", "a")
+        .move("solo", "c1", "a1", 40, 0.05)
+        .read(50, "solo", "a1", Standing.UNREQUESTED);
+  }
+
+  @Test
   void noGuestGoesToAHostThatIsOut() {
     breaks(
         "durable",
