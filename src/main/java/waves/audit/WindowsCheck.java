@@ -122,6 +122,7 @@ final class WindowsCheck {
     night.requests.stream()
         .filter(back ->
             back.action() == Action.RETURN
+                && night.site.evacuation().targets().size() > 1
                 && back.outcome() != Outcome.REFUSED
                 && back.sentS() < move.resumeS())
         .forEach(back -> clocks.add(Range.closed(back.sentS(), back.atS())));
