@@ -12,7 +12,8 @@
 | **never keep less than the mean of the last few, with no margin** | No long pause in 8 halls of 30 to 190 VMs. Their nights are up to 30% longer at 15 ms, and the same from 16 ms on. |
 | 1.1 or 1.2 times that mean | Nights at 15 ms take up to five or six times as long. |
 
-**Fix.** The row in bold. The forecast's curve was fitted again, on seven halls that its test does not use, where nights at 15, 16 and 17 ms
+**Fix.** The row in bold, leaving out landings that a fault has hit. With that mean capped at two commits, a long pause came back.
+The forecast's curve was fitted again, on seven halls that its test does not use, where nights at 15, 16 and 17 ms
 had taken 1.29, 1.15 and 1.13 times the plan. At 18 ms the plan is 13% long.
 
 **What is left.** A switchover takes 12.5 ms give or take 2.5 in the simulator, so the slowest commit after the latest confirmation can still

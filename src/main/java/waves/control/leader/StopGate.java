@@ -104,7 +104,9 @@ final class StopGate {
   void landed(Flight flight, double decidedAtS, double resumedAtS, double nowS) {
     double landingS = Math.min(resumedAtS - decidedAtS, SLOWEST_LANDING_S);
     slowestLanding.note(landingS, nowS);
-    usualLandingS += (landingS - usualLandingS) / 4;
+    if (landingS < SLOWEST_LANDING_S) {
+      usualLandingS += (landingS - usualLandingS) / 4;
+    }
     Turn turn = turns.remove(flight);
     if (turn != null) {
       double slackShare = (resumedAtS - turn.atS - turn.copyS) / (turn.limitS - turn.copyS);
