@@ -35,6 +35,23 @@ Corretto's was as quick, but wants arrays, and has one jar for each processor. C
 So the last change has no clean figure. Waking the receiver fell from 27% to 20% of the sending pump's time in the kernel.
 The usual compiler thresholds with a young generation of 16 MB showed no gain on 32 cores.
 
+## On 32 idle cores
+
+One series of each, with a guest of 4 GiB.
+
+| | Gbps | CPU seconds a GiB, all processes | pause, ms |
+| --- | --- | --- | --- |
+| before (98aa4e0d) | 9.0, 9.7 | 6.9, 5.5 | 57, 37 |
+| after (a82e78f7) | 8.7, 9.6, 9.7, 9.3, 9.8 | 3.6, 3.2, 3.2, 3.3, 2.8 | 58, 36, 31, 34, 30 |
+| multifd with TLS | 13.8 | 4.3 | 283 |
+| after, while the machine's CPU was being stolen | 5.8, 9.6, 9.7 | 4.8, 4.4, 4.1 | 111, 44, 60 |
+| multifd, likewise | 10.8 | 5.5 | 345 |
+
+So the agents' CPU has halved, and the rate has not risen. The aims were 9.7 Gbps in every move and half of multifd's CPU, and both are missed.
+
+On five cores of a busy machine, a compressed move took 9.3 and 8.4 CPU seconds a GiB, and multifd with zstd 9.0 and 9.3. A guest that wrote 270 MB/s moved at 5.5 and
+7.1 Gbps. Two moves under a lease of 200 Gbps had no abort. The demo's busy agents hold about 3 MiB more each, of 63.
+
 ## What is left
 
 The roofline was put too low. In the second row's profile the kernel alone takes 1.0 s a GiB in the agents, the cipher 0.26, and the two QEMUs
