@@ -3,6 +3,8 @@ package waves.agent.disk;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.QemuCommands;
 
 /**
@@ -19,7 +22,17 @@ import waves.agent.qemu.QemuCommands;
  * exported during a final copy.
  */
 final class Bitmaps {
-  private static final int GRANULARITY_BYTES = 4096;
+  private static final int LEAST_GRANULARITY_BYTES = 4096;
+
+  /** A bitmap takes at most 32 MiB of QEMU's memory, so that of a disk over 1 TiB is coarser. */
+  private static final long MOST_BITS = 1L << 28;
+
+  /**
+   * QEMU records nothing when a disk shrinks, so one that has grown again would pass for unchanged.
+   * This bitmap has only the bit of the last block, which it loses then.
+   */
+  private static final String LAST_BLOCK = "waves-seed-last-block";
+
   private static final String OWN = "waves-(seed|round)-.*";
 
   private final QemuCommands qmp;
@@ -38,15 +51,37 @@ final class Bitmaps {
   static Bitmaps begin(QemuCommands qmp, List<Drive> drives) throws IOException {
     removeAllBut(qmp, Set.of());
     var bitmaps = new Bitmaps(qmp, drives);
+    for (Drive drive : drives) {
+      markLastBlock(qmp, drive);
+    }
     bitmaps.add(name(bitmaps.next), null, false);
     return bitmaps;
+  }
+
+  /** Only a write sets a bit, so that is made to an empty node of the same size. */
+  private static void markLastBlock(QemuCommands qmp, Drive drive) throws IOException {
+    String empty = DiskLatches.BITMAP_HOLDER + "end";
+    qmp.call(
+        "blockdev-add", Map.of("driver", "null-co", "node-name", empty, "size", drive.sizeBytes()));
+    // A merge between unlike bitmaps touches only the memory of the bits that are set.
+    qmp.call(
+        "block-dirty-bitmap-add",
+        Map.of("node", empty, "name", LAST_BLOCK, "granularity", granularityBytes(drive) / 2));
+    qmp.human("qemu-io " + empty + " \"write -q " + (drive.sizeBytes() - 1) + " 1\"");
+    copy(qmp, LAST_BLOCK, drive, empty, drive.node());
+    qmp.call("blockdev-del", Map.of("node-name", empty));
+  }
+
+  private static long granularityBytes(Drive drive) {
+    return LongMath.ceilingPowerOfTwo(
+        Math.max(LEAST_GRANULARITY_BYTES, drive.sizeBytes() / MOST_BITS));
   }
 
   /** Goes on from a checkpoint. The next round has all that was written since. */
   static Bitmaps resume(QemuCommands qmp, List<Drive> drives, Checkpoint from) throws IOException {
     var bitmaps = new Bitmaps(qmp, drives);
     bitmaps.names.addAll(namesOf(from));
-    removeAllBut(qmp, bitmaps.names);
+    removeAllBut(qmp, Sets.union(bitmaps.names, Set.of(LAST_BLOCK)));
     bitmaps.add(name(bitmaps.next), from.name(), false);
     return bitmaps;
   }
@@ -60,6 +95,10 @@ final class Bitmaps {
       if (nodes.get(drive.node()) instanceof JsonNode node) {
         node.path("dirty-bitmaps").forEach(each -> byName.put(each.path("name").asText(), each));
       }
+    }
+    if (byName.get(LAST_BLOCK).stream().filter(mark -> mark.path("count").asLong() > 0).count()
+        < drives.size()) {
+      return Map.of();
     }
     Map<Checkpoint, Long> found = new HashMap<>();
     for (String name : byName.keySet()) {
@@ -95,10 +134,10 @@ final class Bitmaps {
     }
   }
 
-  static void copy(QemuCommands qmp, long round, String from, String to) throws IOException {
-    String name = name(round);
+  static void copy(QemuCommands qmp, String name, Drive drive, String from, String to)
+      throws IOException {
     var added =
-        Map.of("node", to, "name", name, "granularity", GRANULARITY_BYTES, "disabled", true);
+        Map.of("node", to, "name", name, "granularity", granularityBytes(drive), "disabled", true);
     var merged =
         Map.of("node", to, "target", name, "bitmaps", List.of(Map.of("node", from, "name", name)));
     qmp.call(
@@ -134,7 +173,8 @@ final class Bitmaps {
     for (Drive drive : drives) {
       String node = drive.node();
       actions.add(
-          action("add", Map.of("node", node, "name", name, "granularity", GRANULARITY_BYTES)));
+          action(
+              "add", Map.of("node", node, "name", name, "granularity", granularityBytes(drive))));
       if (copied != null) {
         actions.add(
             action("merge", Map.of("node", node, "target", name, "bitmaps", List.of(copied))));

@@ -96,7 +96,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
         "blockdev-add",
         Map.of(
             "driver", "null-co", "node-name", empty, "size", drive.sizeBytes(), "read-only", true));
-    Bitmaps.copy(qmp, round, drive.node(), empty);
+    Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.node(), empty);
     Nbd marks = connect(name + "-marks", empty, drive, round);
     try {
       return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks);

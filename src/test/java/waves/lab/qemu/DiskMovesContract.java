@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -62,8 +63,12 @@ abstract class DiskMovesContract {
 
   abstract void boot(String host) throws IOException;
 
-  /** Gives the guest's QEMU a command for people, by another way than the agent's. */
-  abstract String human(String host, String line) throws IOException;
+  /** Gives the guest's QEMU a command, by another way than the agent's. */
+  abstract JsonNode call(String host, String command, Map<String, ?> arguments) throws IOException;
+
+  private String human(String host, String line) throws IOException {
+    return call(host, "human-monitor-command", Map.of("command-line", line)).asText();
+  }
 
   abstract void kill(String host) throws IOException;
 
@@ -201,6 +206,18 @@ abstract class DiskMovesContract {
     land(ready());
     assertWhole("b");
     assertThat(seedFiles()).isEmpty();
+  }
+
+  @Test
+  void aDiskThatHasShrunkAndGrownAgainIsChecked() throws IOException {
+    var _ = seed();
+    String node = call("a", "query-block", Map.of()).at("/1/inserted/node-name").asText();
+    for (int bytes : List.of(MIB, 64 * MIB)) {
+      call("a", "block_resize", Map.of("node-name", node, "size", bytes));
+      run("truncate -s", bytes, reference("raw"));
+    }
+    land(ready());
+    assertWhole("b");
   }
 
   @Test

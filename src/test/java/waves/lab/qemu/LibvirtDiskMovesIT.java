@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,9 +57,9 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   @Override
-  String human(String host, String line) throws IOException {
+  JsonNode call(String host, String command, Map<String, ?> arguments) throws IOException {
     try (Libvirt libvirt = connect(host)) {
-      return libvirt.monitor(libvirt.find(vm).orElseThrow()).human(line);
+      return libvirt.monitor(libvirt.find(vm).orElseThrow()).call(command, arguments);
     }
   }
 

@@ -2,12 +2,14 @@ package waves.lab.qemu;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.qemu.QemuFolder;
@@ -46,10 +48,10 @@ class QemuDiskMovesIT extends DiskMovesContract {
   }
 
   @Override
-  String human(String host, String line) throws IOException {
+  JsonNode call(String host, String command, Map<String, ?> arguments) throws IOException {
     var address = UnixDomainSocketAddress.of(folder.resolve(host, vm + ".own"));
     try (Qmp qmp = Qmp.over(SocketChannel.open(address), vm, Duration.ofSeconds(60), _ -> {})) {
-      return qmp.human(line);
+      return qmp.call(command, arguments);
     }
   }
 
