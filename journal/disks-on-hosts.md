@@ -34,6 +34,31 @@ A guest with copied disks and a TPM or a memory device, and no shared file, stil
   not use.
 - A QEMU that cannot send an NBD reply holds up any drain of that disk (read in its source, not provoked). So the agent never asks for
   more than a socket buffer holds: two reads of 64 KiB, or the extents of 32 MiB. That limits one disk to what its storage gives at that depth.
+- I took a disk that shrinks and grows again for too rare to matter. A test then moved one with stale data, since QEMU sets no dirty bit
+  for that. A bitmap with only the last block's bit now shows it.
+
+## Figures
+
+All are of emulated guests on four cores, of a machine whose load average was 45 to 100.
+
+`checks/disks` made 252 moves with a fault in each crossing of three guests, and found no wrong block: 105 under each driver, and 42 more
+under bare QEMU with no privileges, and with every fault at the stop. That was before the bitmap of the last block.
+
+| median pause of six moves | two local disks | the same disks, shared |
+| --- | --- | --- |
+| bare QEMU | 103 ms | 73 ms |
+| libvirt | 124 ms | 98 ms |
+
+| from the request to the switchover, 1 GiB of data at 0.4 Gbps | seconds |
+| --- | --- |
+| `virsh migrate --copy-storage-all` | 26.5, 26.5, 26.4 |
+| unseeded | 33.4, 31.6, 32.6 |
+| seeded | 8.1, 8.5, 7.7 |
+
+The aims were no slower than `virsh`, and a fifth of it. **Both were missed.** In all three runs whose logs I read, the first attempt was
+not ready within its share of the 300 ms pause limit, and the second cost 3.7 s more. I did not separate cold agents from the load. Untried:
+giving an attempt with disks the longer share at once, and making the last round's exports before the stop, which would take its monitor
+commands from nine to three. An unseeded move also idles for 1.5 s between its seed and its attempt.
 
 ## Left
 
