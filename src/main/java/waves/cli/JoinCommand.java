@@ -1,5 +1,6 @@
 package waves.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -15,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,6 @@ import waves.net.Role;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.JoinToken;
 import waves.site.BadInput;
-import waves.site.Shell;
 
 @Command(
     name = "join",
@@ -114,7 +113,13 @@ final class JoinCommand implements Callable<Integer> {
     if (text.startsWith("{")) {
       SchedulerKeys keys = SchedulerKeys.parse(text);
       Map<String, String> options =
-          options(new SchedulerCommand(), "--id=x", "--cluster=x", "--data=x", "--runtime=x");
+          options(
+              folder.options(Role.SCHEDULER),
+              new SchedulerCommand(),
+              "--id=x",
+              "--cluster=x",
+              "--data=x",
+              "--runtime=x");
       keys.writeTo(folder);
       folder.set(Role.SCHEDULER, options);
       joined = Identity.scheduler(keys.id());
@@ -138,12 +143,20 @@ final class JoinCommand implements Callable<Integer> {
   private String readInvitation() throws IOException {
     String text;
     if (invitation.equals("-")) {
-      text = new String(System.in.readAllBytes(), UTF_8);
+      text = decode(System.in.readAllBytes());
     } else {
-      text = new File(invitation).exists() ? Files.readString(Path.of(invitation)) : invitation;
+      text =
+          new File(invitation).exists()
+              ? decode(Files.readAllBytes(Path.of(invitation)))
+              : invitation;
     }
     text = text.replace("\ufeff", "").strip();
-    return text.startsWith("{") ? text : text.replaceAll("\\s", "");
+    return text.startsWith("{") ? text : text.replaceAll("[\\s\\h]", "");
+  }
+
+  /** Windows PowerShell saves what it redirects as UTF-16, with a byte order mark. */
+  private static String decode(byte[] text) {
+    return new String(text, text.length > 0 && (text[0] & 0xfe) == 0xfe ? UTF_16 : UTF_8);
   }
 
   private Identity joinAsHost(String signed, MachineFolder folder) throws IOException {
@@ -199,7 +212,13 @@ final class JoinCommand implements Callable<Integer> {
       settings.put("LISTEN", new Address(address, STREAM_PORT).toString());
     }
     settings.putAll(
-        options(new AgentCommand(), "--host=x", "--cluster=x", "--hypervisor=x", "--listen=x"));
+        options(
+            folder.options(Role.AGENT),
+            new AgentCommand(),
+            "--host=x",
+            "--cluster=x",
+            "--hypervisor=x",
+            "--listen=x"));
     if (hall != null) {
       settings.put("WAVES_HALL", hall);
     }
@@ -210,17 +229,20 @@ final class JoinCommand implements Callable<Integer> {
   }
 
   /** The variable for the further options, once the service's own command has accepted them. */
-  private Map<String, String> options(Object service, String... ofItsUnit) {
+  private Map<String, String> options(ServiceOptions earlier, Object service, String... ofItsUnit) {
+    if (more.isEmpty()) {
+      return Map.of();
+    }
+    ServiceOptions all = earlier.with(more);
     try {
       new CommandLine(service)
           .setExpandAtFiles(false)
-          .parseArgs(Stream.concat(Stream.of(ofItsUnit), more.stream()).toArray(String[]::new));
+          .parseArgs(
+              Stream.concat(Stream.of(ofItsUnit), all.words().stream()).toArray(String[]::new));
     } catch (ParameterException e) {
       throw new BadInput("After --: " + e.getMessage(), e);
     }
-    return more.isEmpty()
-        ? Map.of()
-        : Map.of("OPTIONS", more.stream().map(Shell::word).collect(Collectors.joining(" ")));
+    return Map.of("OPTIONS", all.text());
   }
 
   private static String machineName() throws IOException {

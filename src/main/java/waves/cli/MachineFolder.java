@@ -61,6 +61,10 @@ record MachineFolder(Path path) {
         .findFirst();
   }
 
+  ServiceOptions options(Role role) throws IOException {
+    return ServiceOptions.parse(setting(role, "OPTIONS").orElse(""));
+  }
+
   /** Sets variables in a service's environment file, and keeps its other lines. */
   void set(Role role, Map<String, String> settings) throws IOException {
     List<String> lines = new ArrayList<>(lines(role));

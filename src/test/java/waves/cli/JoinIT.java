@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,35 @@ class JoinIT {
         .extracting(vm -> vm.name() + " " + vm.host() + " " + (vm.memoryBytes() >> 30))
         .containsExactly("on-a-1 a-1 1", "on-b-1 b-1 1");
     assertThat(written.links().getFirst().bytesPerS()).isEqualTo(5e9);
+  }
+
+  @Test
+  void joiningAgainKeepsTheOptionsThatAreNotGivenAgain() throws IOException {
+    String token = invite("a-1");
+    String program = "/opt/it's a \\ \"$check\"";
+    assertThat(
+            join(
+                token,
+                "a-1",
+                "--",
+                "--advertise=*=a-1:1",
+                "--verify",
+                "ping",
+                "--on-resume",
+                program))
+        .startsWith("exit 0");
+    assertThat(join(token, "a-1", "--", "--verify=tcp:22")).startsWith("exit 0");
+
+    assertThat(new MachineFolder(folder.resolve("a-1")).options(Role.AGENT).words())
+        .containsExactly("--advertise=*=a-1:1", "--on-resume", program, "--verify=tcp:22");
+  }
+
+  @Test
+  void aTokenMayHaveBeenSavedOnWindows() throws IOException {
+    String text = "\ufeff" + invite("a-1").replaceAll(".{80}", "$0\u00a0\r\n");
+    Path file = Files.writeString(folder.resolve("token.txt"), text, StandardCharsets.UTF_16LE);
+
+    assertThat(join(file.toString(), "a-1")).startsWith("exit 0");
   }
 
   @Test
