@@ -10,9 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.host.HostEffects;
+import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.SteerDrain;
 import waves.planner.ClusterView;
@@ -92,6 +94,15 @@ class CanariesTest implements Parts {
     assertThat(status().warnings()).isEmpty();
   }
 
+  @Test
+  void aSurveyTellsOfGuestsWithNoAddressToProbe() {
+    Site site = drill.evacuate().ledger().fleet().site();
+    pass(1);
+
+    assertThat(drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site))).getMessage())
+        .contains("cannot check VMs with no `ips` in vms.csv: " + VMS);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
   void aFaultCutsOffThreeGuestsWheneverItBeginsAndThroughAFailover(int well) {
@@ -134,8 +145,19 @@ class CanariesTest implements Parts {
     assertThat(landed).hasSize(3);
     assertThat(drill.ledger().attempts().all()).isEmpty();
     assertThat(drill.ledger().fleet().hostDrains().all().getFirst().getPaused())
-        .contains("waves move --back")
+        .contains("`waves drain --end %s && waves move --back ".formatted(site.evacuation().from()))
         .contains(landed);
+
+    cutOff = _ -> false;
+    drill.ask(
+        Command.newBuilder()
+            .setSteerDrain(SteerDrain.newBuilder().setName(site.evacuation().from()).setEnd(true)));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addAllVms(landed).setBack(true)));
+    pass(200);
+    assertThat(landed).hasSize(6);
+    assertThat(site.vms())
+        .allMatch(vm -> drill.ledger().fleet().residents(vm.host()).contains(vm.name()));
+    assertThat(status().warnings()).isEmpty();
   }
 
   @Test

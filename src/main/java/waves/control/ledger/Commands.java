@@ -166,7 +166,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       }
       case SURVEY -> {
         var change = new InventoryChange(ledger, Objects.requireNonNull(intake), epochMs);
-        return Reply.newBuilder().setMessage(change.apply(hosts));
+        String note = change.apply(hosts);
+        String unchecked = FailedChecks.unaddressed(ledger);
+        return Reply.newBuilder()
+            .setMessage(note + (note.isEmpty() || unchecked.isEmpty() ? "" : "; ") + unchecked);
       }
       case SET_PAUSED -> {
         ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));

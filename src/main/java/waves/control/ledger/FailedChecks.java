@@ -2,13 +2,18 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.FailedCheck;
+import waves.control.proto.HostDrain;
 import waves.site.Shell;
 
 /** The guests that were unwell after a move. Too many of them pause the drain that moved them. */
@@ -17,6 +22,7 @@ public final class FailedChecks {
   static final long EVACUATION = 0;
 
   private static final int MOST_REASON_CHARS = 400;
+  private static final String TOO_MANY = "too many guests failed their check after moving; ";
 
   private FailedChecks() {}
 
@@ -37,9 +43,25 @@ public final class FailedChecks {
                   vm.name(),
                   vm.host().name(),
                   vm.observed().getFailedCheck().getReason(),
-                  moveBack(List.of(vm))));
+                  moveBack(ledger, List.of(vm))));
     }
     return words;
+  }
+
+  /** What a survey says of the VMs that their agents have no address to probe at, if any. */
+  static String unaddressed(Ledger ledger) {
+    List<String> vms = new ArrayList<>();
+    for (AgentState agent : ledger.agents()) {
+      if (agent.getChecksGuests()) {
+        ledger.fleet().residents(agent.getHost()).stream()
+            .filter(vm -> ledger.fleet().get(vm).vm().ips().isEmpty())
+            .forEach(vms::add);
+      }
+    }
+    return vms.isEmpty()
+        ? ""
+        : "`--verify ping` and `tcp` cannot check VMs with no `ips` in vms.csv: %,d, such as %s"
+            .formatted(vms.size(), Collections.min(vms));
   }
 
   /** Takes the word of a landed attempt's source. An empty failure is a pass. */
@@ -58,13 +80,15 @@ public final class FailedChecks {
     fleet.observe(attempt.getVm(), row -> row.setFailedCheck(check));
     new EventRecords(ledger, epochMs).ofVm(Kind.CHECK_FAILED, attempt.getVm(), reason);
     for (long drain : check.getDrainsList()) {
-      List<VmState> failed = of(ledger, drain);
-      if (failed.size() > fleet.site().limits().maxFailedChecks()) {
+      if (hasLostTooMany(ledger, drain)) {
+        List<VmState> failed = of(ledger, drain);
+        String why = TOO_MANY + "`%s` moves them back".formatted(moveBack(ledger, failed));
         pause(
             ledger,
             drain,
-            "too many guests failed their check after moving; `%s` moves them back"
-                .formatted(moveBack(failed)),
+            why.length() <= MOST_REASON_CHARS
+                ? why
+                : TOO_MANY + "`waves status` has each one's way back",
             epochMs);
       }
     }
@@ -108,11 +132,33 @@ public final class FailedChecks {
         .toList();
   }
 
-  private static String moveBack(List<VmState> vms) {
+  /** A host that a drain has out takes no guest, so the command first has it given back. */
+  private static String moveBack(Ledger ledger, List<VmState> vms) {
+    Set<String> steps = new LinkedHashSet<>();
+    for (VmState vm : vms) {
+      String left =
+          vm.observed().getFailedCheck().getDrainsList().contains(EVACUATION)
+              ? vm.leftHost()
+              : vm.observed().getDrainJourney().getLeftHost();
+      for (HostDrain drain : ledger.fleet().hostDrains().havingOut(left)) {
+        String name = drain.getAsked().getName();
+        steps.add(
+            hasLostTooMany(ledger, drain.getId())
+                ? Shell.option("waves drain --end", name)
+                : Shell.option(Shell.option("waves drain --skip", left) + " --name", name));
+      }
+    }
     boolean dashed = vms.stream().anyMatch(vm -> vm.name().startsWith("-"));
-    return vms.stream()
-        .map(vm -> Shell.word(vm.name()))
-        .collect(
-            Collectors.joining(" ", dashed ? "waves move --back -- " : "waves move --back ", ""));
+    steps.add(
+        vms.stream()
+            .map(vm -> Shell.word(vm.name()))
+            .collect(
+                Collectors.joining(
+                    " ", dashed ? "waves move --back -- " : "waves move --back ", "")));
+    return String.join(" && ", steps);
+  }
+
+  private static boolean hasLostTooMany(Ledger ledger, long drain) {
+    return of(ledger, drain).size() > ledger.fleet().site().limits().maxFailedChecks();
   }
 }
