@@ -1,7 +1,9 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -45,13 +47,20 @@ final class Places {
             ? Files.readAllLines(list).stream().map(String::strip).toList()
             : List.of();
     Path settings = root.resolve("etc/libvirt/qemu.conf");
-    Matcher shared =
-        DECLARED.matcher(
-            Files.isReadable(settings) ? Files.readString(settings).replaceAll("#.*", "") : "");
+    Matcher shared = DECLARED.matcher(readIfAble(settings).replaceAll("#.*", ""));
     declared =
         shared.find()
             ? QUOTED.matcher(shared.group(1)).results().map(one -> one.group(1)).toList()
             : List.of();
+  }
+
+  /** {@link Files#isReadable} overlooks the capability by which the agent reads root's files. */
+  private static String readIfAble(Path file) throws IOException {
+    try {
+      return Files.readString(file);
+    } catch (NoSuchFileException | AccessDeniedException closed) {
+      return "";
+    }
   }
 
   boolean allowsPart(String part) {
