@@ -47,10 +47,14 @@ One series of each, with a guest of 4 GiB.
 | after, while the machine's CPU was being stolen | 5.8, 9.6, 9.7 | 4.8, 4.4, 4.1 | 111, 44, 60 |
 | multifd, likewise | 10.8 | 5.5 | 345 |
 
-So the agents' CPU has halved, and the rate has not risen. The aims were 9.7 Gbps in every move and half of multifd's CPU, and both are missed.
+So the agents' CPU has halved, and the rate has not risen. The aims were 9.7 Gbps in every move and half of multifd's CPU, and both are missed. The median second
+even fell, from 9.98 in both old moves to between 9.2 and 9.99. That was not traced.
 
 On five cores of a busy machine, a compressed move took 9.3 and 8.4 CPU seconds a GiB, and multifd with zstd 9.0 and 9.3. A guest that wrote 270 MB/s moved at 5.5 and
 7.1 Gbps. Two moves under a lease of 200 Gbps had no abort. The demo's busy agents hold about 3 MiB more each, of 63.
+
+Four guests were not measured on 32 cores: the benchmark ran out of time before its first move. On the five busy cores they carried 10.6 Gbps of a budget of 28. Under a
+budget of 6 they carried 5.2 and 5.7, 5.0 through a failover, and 4.9 over a relayed round trip of 30 ms. No second passed 5.96.
 
 ## What is left
 
