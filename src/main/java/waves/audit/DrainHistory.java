@@ -1,5 +1,7 @@
 package waves.audit;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -40,11 +42,19 @@ final class DrainHistory {
   private final Map<String, Double> surelyBackS = new HashMap<>();
   private final Map<String, Double> seenOutS = new HashMap<>();
 
+  /** Those that files have left out. One that returns while it is paused waits for its resume. */
+  private final Set<String> leftOut;
+
   private DrainHistory(
       Request asked, boolean certain, List<Request> requests, List<DrainsRead> reads) {
     this.asked = asked;
     this.certain = certain;
     name = asked.names().getFirst();
+    leftOut =
+        requests.stream()
+            .filter(one -> one.action() == Action.LEAVE_OUT)
+            .flatMap(one -> one.names().stream())
+            .collect(toSet());
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
     later =
@@ -126,7 +136,7 @@ final class DrainHistory {
   /** The same, and its turn had come. */
   boolean surelyHasOut(String host, double fromS, double toS) {
     return surelyHolds(host, fromS, toS)
-        && (atOnce >= hosts.size()
+        && ((atOnce >= hosts.size() && !(leftOut.contains(host) && paused().most(fromS, toS) > 0))
             || seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < fromS);
   }
 
