@@ -41,6 +41,7 @@ About 3,500 seeds ran over several builds. Each of these has a scripted test.
 | --- | --- |
 | 5037 | A split group could not turn back to hosts that a drain had out. The ledger allowed it, and the plan did not |
 | 6196 | A return from several halls took a VM that only a drain had moved, into a rack that was called safe |
+| 6841 | Files added a host to a rack that was safe only since a drain had the rest out, and a VM that was asked back went there |
 | 2419 | A split group's move within a hall went on in a pause |
 | 2434 | A cancel outlived its drain's resume, for a VM that reached the drain's hosts later |
 | 842 | Files put a committed VM in a cancelled group, and a revert then left it unasked |

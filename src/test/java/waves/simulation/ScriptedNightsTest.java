@@ -15,7 +15,10 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
+import waves.control.proto.MoveVms;
 import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Site;
 import waves.world.Script;
 import waves.world.World;
 
@@ -142,5 +145,20 @@ class ScriptedNightsTest {
     }
 
     assertThat(drill.finish().moved()).isZero();
+  }
+
+  @Test
+  void aHostThatFilesAddToADrainedRackComesCordonedWhileAVmIsAskedBack() {
+    Drill drill = new Drill(Drill.hall(1)).evacuate().pass(30);
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.lookAtRacks().status().racks().safe()).containsExactly("r0");
+
+    Site site = drill.simulation.scene.world.site();
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    hosts.add(new Host("added", "a", "r0", 64L << 30, 16, 1e9));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site.withHosts(hosts))));
+    assertThat(drill.ledger().controls().cordoned()).containsExactly("added");
   }
 }

@@ -55,11 +55,11 @@ public final class AddedHosts {
           }
         });
     if (inbound.returning() != null && old.fromHall().equals(next.fromHall())) {
-      // While a VM is asked back, a rack is safe only if all its hosts are cordoned.
+      // While a VM is asked back, a rack is safe only if all its hosts are cordoned or drained.
+      Set<String> closed = Sets.union(cordoned, ledger.controls().emptied());
       for (Host host : next.racksToEmpty().values()) {
-        if (old.racksToEmpty().get(host.rack()).stream()
-            .map(Host::name)
-            .allMatch(cordoned::contains)) {
+        List<String> rack = old.racksToEmpty().get(host.rack()).stream().map(Host::name).toList();
+        if (closed.containsAll(rack) && !rack.contains(host.name())) {
           reasons.put(host.name(), "a VM was asked back, and its rack may have been called safe");
         }
       }
