@@ -227,3 +227,9 @@ by the clock's error, even once the clock is mended. Status shows the shifted ti
 
 **Fix needed.** `WindowsCheck` should count from the logged stamp where a scheduler's clock was wrong. To remove the
 harm, the leader must refuse an `evacuate` that sets windows in seconds while its agents' clocks disagree with its own.
+
+## The watchdog is not simulated
+
+Seed 1653 of 38e7eef4 kept a throttle past a lowered limit while its source's agent was frozen for 12 s. A real driver's watchdog cancels such a copy
+after 2.5 s. 3f12cede simulated that, and showed that the agent then logs the whole freeze as throttled: 8.2 throttle seconds for a true 2.9. It was
+reverted, since the agent's meter, the simulator and the stand-in hypervisor must change together.

@@ -44,8 +44,5 @@ final class Delays {
   /** Between polls of the links' counters. */
   static final double COUNTERS_S = 0.2;
 
-  /** The longest that the drivers' watchdog lets a throttled copy stand still. */
-  static final double THROTTLED_STALL_S = 2.5;
-
   private Delays() {}
 }

@@ -12,8 +12,6 @@ final class Node {
     default void wake() {}
 
     default void killed() {}
-
-    default void frozen() {}
   }
 
   /** No timer rings sooner than this, so that a program that is always due cannot stop time. */
@@ -32,7 +30,6 @@ final class Node {
   private int life;
   private int kills;
   private int freezes;
-  private double frozenSinceS;
   private double clockOffsetS;
   private double clockRate = 1;
   private double wakeAtS = Double.POSITIVE_INFINITY;
@@ -52,10 +49,6 @@ final class Node {
 
   boolean running() {
     return kills == 0 && freezes == 0;
-  }
-
-  boolean isFrozenSince(double atS) {
-    return freezes > 0 && frozenSinceS <= atS;
   }
 
   int life() {
@@ -141,10 +134,7 @@ final class Node {
   }
 
   void freeze() {
-    if (freezes++ == 0) {
-      frozenSinceS = agenda.nowS();
-      program.frozen();
-    }
+    freezes++;
   }
 
   void thaw() {

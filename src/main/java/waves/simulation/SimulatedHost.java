@@ -124,22 +124,6 @@ final class SimulatedHost implements HostEffects, Node.Program {
     outgoing.clear();
   }
 
-  /** A driver's watchdog cancels a throttled copy that stands still. */
-  @Override
-  public void frozen() {
-    double sinceS = scene.nowS();
-    scene.agenda.after(
-        Delays.THROTTLED_STALL_S,
-        () -> {
-          for (Stream stream : List.copyOf(outgoing)) {
-            if (node.isFrozenSince(sinceS) && stream.throttle() > 0 && !stream.guestStopped()) {
-              closeStream(stream.attempt);
-              fail(stream.attempt, "a throttled copy stood still");
-            }
-          }
-        });
-  }
-
   void received(String scheduler, ToAgent message) {
     if (agent != null) {
       agent.received(scheduler, message, node.nowS());
