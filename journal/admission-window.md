@@ -30,7 +30,9 @@ The gain is at the start, where 99 cold agents had opened 68 moves together.
 ## What it does not cure
 
 - **A log that is slow for another reason.** On the three busy cores the first form took 70 s, and 70 s from a start of three, against 63 s with no rule. Commits took 40 to 150 ms there even while all streams rested.
-  Two runs of the old rule on 32 cores had their processors stolen. One took 0.678, with two pauses of 310 ms. The other took 1.404, with two spells of over 25 s in which nothing landed. The window met no such run.
+  Two runs of the old rule on 32 cores had their processors stolen. One took 0.678, with two pauses of 310 ms. The other took 1.404, with two spells of over 25 s in which nothing landed.
+  With the window, at e7e23a42, three runs lost about 2, 11 and 12 cores. They took 0.568, 0.930 and 1.151, with 157, 226 and 193 ms at the 99th percentile. One pause took 303 ms,
+  and in the last run nothing landed for 30 s. The 55 moves that were open went on copying, on 11 cores. Parking those beyond the window has not been tried.
 - **Stalls.** They lengthen the night by 28%, where 25% was the aim. A stream needs both its agents, which both run for only 72% of the time, and a lane makes up for 17 ms at most.
   Making up for more, or leasing more than the budget, would loosen the leases.
 
