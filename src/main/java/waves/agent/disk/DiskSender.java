@@ -54,7 +54,12 @@ final class DiskSender implements Outflow {
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
   /** The guest's disks, once no earlier stream uses them. */
-  record Opened(QemuCommands qmp, Path socket, List<Drive> drives, List<OfferedDisk> offered) {}
+  record Opened(
+      QemuCommands qmp,
+      Path socket,
+      List<Drive> drives,
+      List<OfferedDisk> offered,
+      Closeable release) {}
 
   final long transfer;
   private final Duration roundEvery;
@@ -87,13 +92,22 @@ final class DiskSender implements Outflow {
   private void send(Opened disks) throws IOException {
     offered.complete(disks.offered);
     await(() -> state != null);
-    try (Closeable _ = () -> Exports.close(disks.qmp, disks.socket)) {
+    try (Closeable _ = () -> release(disks)) {
       new Passes(disks, requireNonNull(state)).run();
     } catch (IOException e) {
       // The stream has ended well if only the clearing up has failed, as when QEMU has quit.
       if (!meter.isFinished()) {
         throw e;
       }
+    }
+  }
+
+  /** No disk is unplugged under a move, whose guest may be in its pause now. */
+  private void release(Opened disks) throws IOException {
+    if (carrying) {
+      Exports.close(disks.qmp, disks.socket);
+    } else {
+      disks.release.close();
     }
   }
 

@@ -60,6 +60,11 @@ public final class QemuDiskMoves implements DiskMoves {
 
     /** Where the VM's QEMU may listen for the agent. It is the same for every agent of the host. */
     Path diskSocket(String vm) throws IOException;
+
+    /**
+     * These block nodes have no device, and a stream may have kept their owner from closing them.
+     */
+    default void closeIfUnplugged(String vm, List<String> nodes) throws IOException {}
   }
 
   public final Folders folders;
@@ -166,6 +171,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private DiskSender.Opened openDisks(Transfer transfer, long attempt) throws IOException {
     String vm = transfer.getVm();
     QemuCommands qmp = monitor(vm);
+    release(vm, qmp); // An earlier agent may have died in mid-stream.
     List<Drive> drives = Drive.of(transfer, qmp, folders);
     List<OfferedDisk> offered = new ArrayList<>();
     for (Drive drive : drives) {
@@ -183,7 +189,25 @@ public final class QemuDiskMoves implements DiskMoves {
               .setPathInFolder(folders.of(store).relativize(image).toString())
               .build());
     }
-    return new DiskSender.Opened(qmp, qemus.diskSocket(vm), drives, offered);
+    return new DiskSender.Opened(
+        qmp, qemus.diskSocket(vm), drives, offered, () -> release(vm, qmp));
+  }
+
+  private void release(String vm, QemuCommands qmp) throws IOException {
+    Exports.close(qmp, qemus.diskSocket(vm));
+    List<String> plugged = qmp.call("query-block").findValuesAsText("node-name");
+    List<String> unplugged = new ArrayList<>();
+    Drive.nodes(qmp)
+        .forEach((name, node) -> {
+          if (!plugged.contains(name)
+              && node.path("dirty-bitmaps").findValuesAsText("name").stream()
+                  .anyMatch(bitmap -> bitmap.startsWith("waves-"))) {
+            unplugged.add(name);
+          }
+        });
+    if (!unplugged.isEmpty()) {
+      qemus.closeIfUnplugged(vm, unplugged);
+    }
   }
 
   /** Of two checkpoints, the destination may have only the earlier. */
@@ -357,7 +381,7 @@ public final class QemuDiskMoves implements DiskMoves {
           endSending(transfer);
           if (qemus.monitor(vm).orElse(null) instanceof QemuCommands qmp
               && !senders.containsKey(vm)) {
-            Exports.close(qmp, qemus.diskSocket(vm));
+            release(vm, qmp);
             Bitmaps.removeAllOf(qmp, transfer.getId());
           }
         });

@@ -26,6 +26,7 @@ import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.libvirt.Libvirt.State;
+import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
@@ -277,6 +278,16 @@ final class LibvirtGuest implements DrivenGuest {
     return active() instanceof Domain domain
         ? Optional.of(client().monitor(domain))
         : Optional.empty();
+  }
+
+  void closeIfUnplugged(List<String> nodes) throws IOException {
+    if (active() instanceof Domain domain) {
+      QemuCommands qmp = client().monitor(domain);
+      var images = new UnpluggedImages(qmp, new BlockGraph(qmp), client().xml(domain, 0));
+      for (String node : nodes) {
+        images.close(node);
+      }
+    }
   }
 
   void accept(Description.Answer given) {

@@ -318,6 +318,11 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public void closeIfUnplugged(String vm, List<String> nodes) throws IOException {
+    of(vm).closeIfUnplugged(nodes);
+  }
+
+  @Override
   public Path diskSocket(String vm) {
     return attachment.streamSocket().resolveSibling(Description.digest(vm).substring(0, 16));
   }

@@ -362,6 +362,8 @@ final class AgentRegistry {
       correct(session, Entry.newBuilder().setReconcile(record));
     } else if (Census.orphans(ledger, session.host, listing) instanceof Abort abort) {
       correct(session, Entry.newBuilder().setAbort(abort));
+    } else if (Census.changedDisks(ledger, session.host, listing) instanceof Reconcile record) {
+      correct(session, Entry.newBuilder().setReconcile(record));
     }
   }
 

@@ -83,6 +83,27 @@ public final class Census {
     return record.build().equals(noNews) ? null : record.build();
   }
 
+  /**
+   * The record of the running guests whose disks have changed, by a listing that moves have
+   * overtaken, or null. A busy host has no other, and their moves would fail until it is logged.
+   */
+  public static @Nullable Reconcile changedDisks(Ledger ledger, String host, Listing listing) {
+    if (listing.getDiskFoldersCount() == 0
+        || isCurrent(ledger, host, listing)
+        || ledger.fleet().findHost(host) == null
+        || listing.getIncarnation() != ledger.agent(host).getIncarnation()) {
+      return null;
+    }
+    // No count of attempts is negative, so the record never passes for a whole listing's.
+    Reconcile.Builder record =
+        Reconcile.newBuilder()
+            .setHost(host)
+            .setIncarnation(listing.getIncarnation())
+            .setFinished(-1);
+    DiskCensus.compareGuests(ledger, host, listing, record);
+    return record.getImagesCount() > 0 ? record.build() : null;
+  }
+
   private static boolean hasOtherDisks(Fleet fleet, String host, Guest guest) {
     return guest.getState() == GuestState.RUNNING
         && !guest.getDiskServersUnknown()

@@ -26,16 +26,20 @@ final class DiskCensus {
 
   private DiskCensus() {}
 
-  /** Adds to the record where the listing differs from the ledger. */
-  static void compare(Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
-    // An agent that is started without one of its folders does not make the images there vanish.
-    Set<String> folders =
-        listing.getDiskFoldersList().stream().map(DiskFolder::getStore).collect(toSet());
+  /** An agent that is started without one of its folders does not make the images there vanish. */
+  private static Set<String> folders(Listing listing) {
+    return listing.getDiskFoldersList().stream().map(DiskFolder::getStore).collect(toSet());
+  }
+
+  /** Adds the guests whose disks differ from the ledger's. */
+  static void compareGuests(Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
+    Set<String> folders = folders(listing);
+    boolean current = Census.isCurrent(ledger, host, listing);
     for (Guest guest : listing.getGuestsList()) {
       if (ledger.fleet().residents(host).contains(guest.getVm())
           && !guest.getDisksUnknown()
           && !ledger.attempts().mayRevert(guest.getVm())
-          && (guest.getState() == GuestState.RUNNING || guest.getDisksCount() > 0)) {
+          && (guest.getState() == GuestState.RUNNING || (current && guest.getDisksCount() > 0))) {
         List<GuestDisk> known = ledger.fleet().get(guest.getVm()).observed().getDisksList();
         List<GuestDisk> disks = merged(known, guest, folders);
         if (disks.size() != known.size()
@@ -45,6 +49,12 @@ final class DiskCensus {
         }
       }
     }
+  }
+
+  /** Adds to the record where the listing differs from the ledger. */
+  static void compare(Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
+    compareGuests(ledger, host, listing, record);
+    Set<String> folders = folders(listing);
     List<SetAside> known = ledger.transfers().setAsideOn(host).getImagesList();
     List<SetAside> images =
         Stream.concat(
@@ -75,20 +85,22 @@ final class DiskCensus {
         && known.equals(listed.toBuilder().setDataBytes(known.getDataBytes()).build());
   }
 
-  /** Applies those parts of a current record, after the guests that it has found. */
-  static void apply(Ledger ledger, Reconcile record) {
+  static void noteDisks(Ledger ledger, String host, Iterable<Guest> guests) {
     Fleet fleet = ledger.fleet();
-    String host = record.getHost();
-    for (Guest guest :
-        Iterables.concat(
-            record.getImagesList(),
-            Iterables.filter(record.getFoundList(), found -> found.getDisksCount() > 0))) {
+    for (Guest guest : guests) {
       if (fleet.residents(host).contains(guest.getVm())) {
         fleet.observe(
             guest.getVm(), row -> row.clearDisks().addAllDisks(merged(List.of(), guest, Set.of())));
         ledger.revise();
       }
     }
+  }
+
+  /** Applies the parts that only a current record has, after the guests that it has found. */
+  static void apply(Ledger ledger, Reconcile record) {
+    String host = record.getHost();
+    noteDisks(
+        ledger, host, Iterables.filter(record.getFoundList(), found -> found.getDisksCount() > 0));
     if (record.hasSetAside()) {
       HostSetAside before = ledger.transfers().setAsideOn(host);
       List<SetAside> images = record.getSetAside().getImagesList();

@@ -123,6 +123,10 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
         fleet.observe(vm, row -> row.setHost(host.name()).setSeen(true).clearPresumed());
       }
     }
+    if (record.getImagesCount() > 0 && agent.getIncarnation() == record.getIncarnation()) {
+      DiskCensus.noteDisks(ledger, host.name(), record.getImagesList());
+      moves.abortUnwanted("its disks have changed");
+    }
     if (!Census.isCurrent(ledger, host.name(), record.getIncarnation(), record.getFinished())) {
       return;
     }
@@ -148,9 +152,6 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
       }
     }
     DiskCensus.apply(ledger, record);
-    if (record.getImagesCount() > 0) {
-      moves.abortUnwanted("its disks have changed");
-    }
     if (record.hasExcessBytes()) {
       ledger.setExcessBytes(host.name(), record.getExcessBytes());
     }

@@ -327,6 +327,21 @@ class LedgerTest {
   }
 
   @Test
+  void aNewDiskIsLoggedThoughOtherMovesHaveOvertakenTheListing() {
+    long attempt = f.admit("lone", "b1", false);
+    f.commit(attempt);
+    f.settle(attempt, "b1", "a1");
+    Listing.Builder listing = listing(0, "db1", "lone").toBuilder();
+    listing.addDiskFoldersBuilder();
+    listing.getGuestsBuilderList().forEach(guest -> guest.addDisksBuilder().setName("plugged"));
+    Reconcile record = Objects.requireNonNull(Census.changedDisks(ledger, "a1", listing.build()));
+    f.apply(Entry.newBuilder().setReconcile(record));
+    assertThat(ledger.fleet().get("db1").observed().getDisksList()).hasSize(1);
+    assertThat(ledger.fleet().get("lone").observed().getDisksList()).isEmpty();
+    assertThat(Census.changedDisks(ledger, "a1", listing.build())).isNull();
+  }
+
+  @Test
   void dataOfAnotherFormatIsRefused() {
     int next = Ledger.FORMAT_VERSION + 1;
     assertThatThrownBy(() -> Snapshots.restore(Snapshot.newBuilder().setVersion(next).build()))

@@ -147,8 +147,7 @@ abstract class DiskMovesContract {
 
   @Test
   void aSeedGoesOnAfterBothAgentsRestartAndAfterAnAbort() throws IOException {
-    leader.order(transfer.getId(), SLOW, Order.newBuilder());
-    until(() -> note().path("filled_to").asLong(), flushed -> flushed >= 2 * MIB);
+    seedSlowly();
     leader.order(transfer.getId(), 0, Order.newBuilder());
     // The stream has stalled in mid-read, and a stop waits for every request on the disks.
     assertThat(human("a", "stop") + human("a", "cont")).isBlank();
@@ -296,6 +295,12 @@ abstract class DiskMovesContract {
         .containsExactly("virtio-disk0", "virtio-disk1");
     transfer = begun.build();
     leader.log(transfer);
+  }
+
+  /** Returns early in the first pass, which goes on. */
+  void seedSlowly() {
+    leader.order(transfer.getId(), SLOW, Order.newBuilder());
+    until(() -> note().path("filled_to").asLong(), flushed -> flushed >= 2 * MIB);
   }
 
   private TransferReport seed() {

@@ -3,6 +3,7 @@ package waves.lab.qemu;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static waves.lab.qemu.ScriptedLeader.until;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -45,7 +46,7 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
         """
         <domain type='qemu'>
           <name>%s</name><uuid>%s</uuid><memory unit='b'>%d</memory>
-          <os><type arch='x86_64' machine='pc'>hvm</type></os>
+          <os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/></features>
           <devices><controller type='usb' model='none'/><memballoon model='none'/>%s</devices>
         </domain>
         """;
@@ -79,6 +80,20 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
 
   private Libvirt connect(String host) throws IOException {
     return requireNonNull(daemons.get(host)).connect();
+  }
+
+  /** A virtio disk leaves once its guest agrees, as the write to the ACPI eject port says here. */
+  @Test
+  void aDiskThatIsUnpluggedWhileItIsReadIsClosed() throws IOException {
+    seedSlowly();
+    String uri = "qemu+unix:///session?socket=" + LibvirtDaemon.socket(folder.resolve("a"));
+    run("virsh -c", uri, "detach-device-alias", vm, "virtio-disk0", "--live");
+    assertThat(human("a", "o /w 0xae10 0") + human("a", "o /w 0xae08 4")).isBlank();
+    until(() -> run("virsh -c", uri, "domblklist", vm), disks -> !disks.contains("vda"));
+    endTransfer();
+    assertThat(human("a", "info block -n"))
+        .contains(image("a", "raw").toString())
+        .doesNotContain(image("a", "qcow2").toString(), "/base");
   }
 
   @Test
