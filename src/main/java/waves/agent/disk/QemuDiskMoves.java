@@ -181,7 +181,7 @@ public final class QemuDiskMoves implements DiskMoves {
         throw new IOException(
             "its source's agent could not set %s aside: let it write that folder".formatted(image));
       } else if (attempt != NO_ATTEMPT) {
-        shelf.expect(vm, attempt, offered.size(), store, image);
+        shelf.expect(vm, attempt, offered.size(), store, image, drive.disk().getDataBytes());
       }
       offered.add(
           OfferedDisk.newBuilder()
@@ -246,7 +246,9 @@ public final class QemuDiskMoves implements DiskMoves {
     }
     Path file = Seed.file(transfer, folders);
     if (Seed.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
-      throw new IOException("the copies of its disks are in use by an earlier attempt");
+      throw new IOException(
+          "the copies of its disks are in use by an earlier attempt (if wiped schedulers have"
+              + " forgotten that, cancel the move and any preparation, and ask again)");
     }
     var _ = closeCopies(receivers.remove(transfer.getVm()));
     List<MovedDisk> moved = new ArrayList<>();
@@ -349,7 +351,13 @@ public final class QemuDiskMoves implements DiskMoves {
       return;
     }
     for (Seed.Image image : left) {
-      shelf.expect(vm, attempt.getId(), seed.images().indexOf(image), image.store(), image.path());
+      shelf.expect(
+          vm,
+          attempt.getId(),
+          seed.images().indexOf(image),
+          image.store(),
+          image.path(),
+          image.sizeBytes());
     }
     shelf.take(vm, attempt.getId());
     Files.delete(file);

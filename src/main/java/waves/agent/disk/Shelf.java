@@ -27,18 +27,21 @@ record Shelf(Folders folders) {
    * An image that an attempt may leave unused.
    *
    * @param inode tells it from a later file of the same name
+   * @param mostBytes that it can take, which for a sparse image is far less than its length
    */
-  record Entry(String vm, long attempt, String store, String from, long inode, String to) {}
+  record Entry(
+      String vm, long attempt, String store, String from, long inode, String to, long mostBytes) {}
 
   /** It changes no image. */
-  void expect(String vm, long attempt, int index, String store, Path image) throws IOException {
+  void expect(String vm, long attempt, int index, String store, Path image, long mostBytes)
+      throws IOException {
     Path to = folders.makeHidden(store).resolve(prefix(vm, attempt) + index);
     while (Files.exists(to, LinkOption.NOFOLLOW_LINKS)) { // Wiped schedulers count from 1 again.
       to = Path.of(to + "+");
     }
     Folders.save(
         Path.of(to + NOTE),
-        new Entry(vm, attempt, store, image.toString(), inode(image), to.toString()));
+        new Entry(vm, attempt, store, image.toString(), inode(image), to.toString(), mostBytes));
   }
 
   /** Sets aside what was expected of an attempt. */
@@ -93,7 +96,14 @@ record Shelf(Folders folders) {
       seed.images()
           .forEach(image ->
               entries.add(
-                  new Entry(image.vm(), image.transfer(), image.store(), "", 0, image.file())));
+                  new Entry(
+                      image.vm(),
+                      image.transfer(),
+                      image.store(),
+                      "",
+                      0,
+                      image.file(),
+                      image.sizeBytes())));
     }
     List<SetAside> all = new ArrayList<>();
     for (Entry entry : entries) {
@@ -103,7 +113,7 @@ record Shelf(Folders folders) {
                 .setVm(entry.vm)
                 .setAttempt(entry.attempt)
                 .setPath(entry.to)
-                .setBytes(Files.size(Path.of(entry.to)))
+                .setBytes(Math.min(entry.mostBytes, Files.size(Path.of(entry.to))))
                 .setStore(store)
                 .build());
       }

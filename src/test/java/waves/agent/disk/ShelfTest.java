@@ -17,7 +17,7 @@ final class ShelfTest {
     var shelf = new Shelf(new Folders(Map.of("", folder), "a"));
     Path image = folder.resolve("image");
     for (String content : List.of("first", "second")) {
-      shelf.expect("vm", 2, 0, "", Files.writeString(image, content));
+      shelf.expect("vm", 2, 0, "", Files.writeString(image, content), Long.MAX_VALUE);
       shelf.take("vm", 2);
       assertThat(image).doesNotExist();
     }

@@ -132,6 +132,7 @@ abstract class DiskMovesContract {
     assertThat(image("a", "raw")).doesNotExist();
     List<SetAside> aside = setAside("a");
     assertThat(aside).hasSize(2);
+    assertThat(aside.getLast().getBytes()).as("of a sparse 64 MiB").isBetween(1L, 16L * MIB);
     run("qemu-img compare -f qcow2 -F raw", aside.getFirst().getPath(), reference("qcow2"));
 
     write("b");
