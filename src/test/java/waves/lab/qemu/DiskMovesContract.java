@@ -66,7 +66,7 @@ abstract class DiskMovesContract {
   /** Gives the guest's QEMU a command, by another way than the agent's. */
   abstract JsonNode call(String host, String command, Map<String, ?> arguments) throws IOException;
 
-  private String human(String host, String line) throws IOException {
+  String human(String host, String line) throws IOException {
     return call(host, "human-monitor-command", Map.of("command-line", line)).asText();
   }
 
