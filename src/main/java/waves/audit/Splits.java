@@ -57,17 +57,11 @@ final class Splits {
     /** The same, but a boot counts at once. */
     BOOTS_EARLY,
     /** As the truth, but a VM is in a group from the files' sending, and until their answer. */
-    FILES_EARLY,
-    /** The same for files, and deaths count late too. */
-    FILES_EARLY_DEATHS_LATE;
-
-    boolean takesFilesEarly() {
-      return this == FILES_EARLY || this == FILES_EARLY_DEATHS_LATE;
-    }
+    FILES_EARLY;
 
     double endS(Night night, Run run) {
       double endS = requireNonNull(run.end).atS();
-      return this != TRUE && this != FILES_EARLY
+      return this == DEATHS_LATE || this == BOOTS_EARLY
           ? night.faults.heardByS(run.start.host(), endS, Night.REACTION_S)
           : endS;
     }
@@ -93,7 +87,8 @@ final class Splits {
       addMoves(night, guest, member, reading, changes);
       for (Groups.Grouping grouping : night.groups.groupings) {
         boolean in = group.equals(grouping.byVm().get(guest.vm().name()));
-        double atS = in != reading.takesFilesEarly() ? grouping.answeredS() : grouping.sentS();
+        double atS =
+            in != (reading == Reading.FILES_EARLY) ? grouping.answeredS() : grouping.sentS();
         changes.add(new Change(atS, false, () -> member.declared = in));
       }
     }

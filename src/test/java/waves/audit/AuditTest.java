@@ -498,20 +498,6 @@ class AuditTest {
       breaks("durable", joinedInAPause(30.1));
     }
 
-    @Test
-    void soMayFilesThatJoinAVmToMatesWhoseDeathsAreUnheard() {
-      assertThat(joinedToDeadMates(29.9, 100).failures()).doesNotContainEntry("durable", BROKEN);
-      assertThat(joinedToDeadMates(29.9, 25).failures()).containsEntry("durable", BROKEN);
-      assertThat(joinedToDeadMates(30.1, 100).failures()).containsEntry("durable", BROKEN);
-    }
-
-    private History joinedToDeadMates(double sentS, double silentUntilS) {
-      return joinedInAPause(sentS)
-          .fault(24, silentUntilS, Scope.HYPERVISORS, "b2")
-          .add(new Event.Crashed(22, "web", "b1"))
-          .add(new Event.Crashed(24, "db", "b2"));
-    }
-
     /**
      * Solo sets out at 30 s, in a pause. Files that put it in the moved group are answered at 31 s.
      */
