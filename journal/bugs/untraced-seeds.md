@@ -233,3 +233,8 @@ harm, the leader must refuse an `evacuate` that sets windows in seconds while it
 Seed 1653 of 38e7eef4 kept a throttle past a lowered limit while its source's agent was frozen for 12 s. A real driver's watchdog cancels such a copy
 after 2.5 s. 3f12cede simulated that, and showed that the agent then logs the whole freeze as throttled: 8.2 throttle seconds for a true 2.9. It was
 reverted, since the agent's meter, the simulator and the stand-in hypervisor must change together.
+
+## Open since drains and paths
+
+Of `bench/faults --night`: 1653 at 38e7eef4, where a frozen agent's throttle passes a lowered limit and the simulator has no watchdog to
+end it; and 700759, 701493 and 701983 near 42144a0e, which are not traced. Searches of 1,500 and 3,000 seeds each failed two or three.
