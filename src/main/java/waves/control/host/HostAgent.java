@@ -20,6 +20,7 @@ import waves.control.proto.CompressionSampled;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
+import waves.control.proto.IndexState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
 import waves.control.proto.Order;
@@ -168,6 +169,11 @@ public final class HostAgent {
       case SAMPLE_COMPRESSION -> {
         samplers.put(message.getSampleCompression().getVm(), scheduler);
         effects.sampleCompression(message.getSampleCompression().getVm());
+        return;
+      }
+      case INDEX_DISKS -> {
+        samplers.put(message.getIndexDisks().getVm(), scheduler);
+        effects.index(message.getIndexDisks());
         return;
       }
       case TIME_OF_DAY -> {
@@ -331,14 +337,25 @@ public final class HostAgent {
 
   /** Of the pages sampled, this share was left, and one core compressed this much a second. */
   public void sampledCompression(String vm, double packed, double coreBytesPerS) {
+    sampledCompression(
+        vm, Compressibility.newBuilder().setPacked(packed).setCoreBytesPerS(coreBytesPerS).build());
+  }
+
+  /** The figures have a disk match if the guest's index is complete. */
+  public void sampledCompression(String vm, Compressibility figures) {
     String scheduler = samplers.get(vm);
     if (scheduler != null) {
       CompressionSampled.Builder sampled =
-          CompressionSampled.newBuilder()
-              .setVm(vm)
-              .setCompressibility(
-                  Compressibility.newBuilder().setPacked(packed).setCoreBytesPerS(coreBytesPerS));
+          CompressionSampled.newBuilder().setVm(vm).setCompressibility(figures);
       effects.send(scheduler, ToScheduler.newBuilder().setCompressionSampled(sampled).build());
+    }
+  }
+
+  /** Tells the scheduler that last asked about the VM how far its index is. */
+  public void indexed(IndexState state) {
+    String scheduler = samplers.get(state.getVm());
+    if (scheduler != null) {
+      effects.send(scheduler, ToScheduler.newBuilder().setIndexState(state).build());
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
+import waves.control.proto.IndexDisks;
 import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
@@ -71,6 +72,15 @@ public interface HostEffects {
 
   /** Whether a source compresses what it sends from now on. It starts raw. */
   default void compress(Attempt attempt, boolean compress) {}
+
+  /**
+   * The most memory a second that a source sends as references from now on, in round one. It starts
+   * at 0. A source with no index, or whose destination cannot read the disks, sends the pages.
+   */
+  default void refer(Attempt attempt, double bytesPerS) {}
+
+  /** Answered by {@link HostAgent#indexed}, or not at all by a host that cannot index disks. */
+  default void index(IndexDisks order) {}
 
   /**
    * Replaces a source's lanes, opening and closing connections to match. By the time that it

@@ -68,6 +68,7 @@ final class Source extends Side {
 
   private final CompressionMeter compression = new CompressionMeter();
   private boolean compressing;
+  private double referBytesPerS;
 
   private Progress progress = Progress.getDefaultInstance();
   private double progressAtS = Double.NEGATIVE_INFINITY;
@@ -120,6 +121,10 @@ final class Source extends Side {
       compressing = order.getCompress();
       compression.start(nowS);
       effects.compress(attempt, compressing);
+    }
+    if (order.getReferBytesPerS() != referBytesPerS && step != Step.STOPPED) {
+      referBytesPerS = order.getReferBytesPerS();
+      effects.refer(attempt, referBytesPerS);
     }
     if (step == Step.ASSIGNED && order.getCopy()) {
       step = Step.COPYING;
@@ -542,6 +547,7 @@ final class Source extends Side {
             .setOverran(overran)
             .setHeldBack(heldBack)
             .setCompressing(compressing)
+            .setReferring(referBytesPerS > 0)
             .setOwesRate(nowS < owedUntilS)
             .setProgressTerm(progressGrant.getTerm())
             .setProgressGrantSeq(progressGrant.getSeq());

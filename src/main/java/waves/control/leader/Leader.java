@@ -289,7 +289,7 @@ public final class Leader {
       case TIME_OF_DAY -> wallClock.hear(host, message.getTimeOfDay(), nowS);
       case AHEAD -> losses.hear(host, message.getAhead(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
-      case BODY_NOT_SET -> {}
+      case INDEX_STATE, BODY_NOT_SET -> {}
     }
   }
 
