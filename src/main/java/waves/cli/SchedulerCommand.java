@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import waves.control.ControlPlane;
 import waves.control.Tuning;
 import waves.net.Address;
 import waves.net.ClusterFile;
@@ -195,7 +196,8 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
           tuning().sparing(sparePct / 100),
           WaveDispatcher::new,
           clock,
-          sources(clock));
+          sources(clock),
+          ControlPlane.NONE);
     } catch (NoSuchFileException e) {
       throw new BadInput(e.getFile() + ": no such file", e);
     } catch (IOException | IllegalArgumentException e) {

@@ -43,6 +43,9 @@ public interface SchedulerEffects {
    */
   default void checkFit() {}
 
+  /** Makes the call off the core's thread, and then always gives its answer on that thread. */
+  default void callControlPlane(ControlPlane.Call call, Consumer<ControlPlane.Standing> then) {}
+
   /** The core has met a bug of its own, such as a broken invariant, and goes on as best it can. */
   void faulted(Throwable cause);
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -16,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import waves.control.ControlPlane;
+import waves.control.ControlPlane.Standing;
 import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Veto;
@@ -61,6 +64,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final ProcessClock clock;
   private final Consumer<Throwable> failed;
   private final Counter faults;
+  private final ControlPlane controlPlane;
   private final Loop loop;
   private final SchedulerCore core;
   private final Opening opening;
@@ -94,6 +98,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     this.id = config.replica().id();
     this.clock = config.clock();
     this.failed = failed;
+    controlPlane = config.controlPlane();
     Timer turns =
         Timer.builder("waves.loop.turns")
             .description("Turns of the decision loop")
@@ -365,6 +370,25 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void checkFit() {
       Thread.startVirtualThread(CoreDriver.this::cpus);
+    }
+
+    @Override
+    public void callControlPlane(ControlPlane.Call call, Consumer<Standing> then) {
+      Thread.startVirtualThread(() -> {
+        Standing standing = standingAfter(call);
+        loop.post(() -> then.accept(standing));
+      });
+    }
+
+    private Standing standingAfter(ControlPlane.Call call) {
+      try {
+        return call.on(controlPlane);
+      } catch (IOException e) {
+        return Standing.pending(Objects.toString(e.getMessage(), e.toString()));
+      } catch (RuntimeException e) {
+        faulted(e);
+        return Standing.pending(e.toString());
+      }
     }
 
     @Override

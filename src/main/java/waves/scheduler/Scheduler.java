@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
+import waves.control.ControlPlane;
 import waves.control.Tuning;
 import waves.control.proto.ToScheduler;
 import waves.net.Acceptor;
@@ -39,7 +40,8 @@ public final class Scheduler implements AutoCloseable {
       Tuning tuning,
       Function<ClusterView, Dispatcher> dispatchers,
       ProcessClock clock,
-      List<CounterSource> counters) {}
+      List<CounterSource> counters,
+      ControlPlane controlPlane) {}
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();

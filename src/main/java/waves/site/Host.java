@@ -22,6 +22,9 @@ public record Host(
     List<String> labels,
     HostDisks disks) {
 
+  /** The label of a host whose guests a control plane manages. */
+  public static final String MANAGED = "waves-managed";
+
   /** One with no labels, and the usual cores for migration. */
   public Host(
       String name,
@@ -40,6 +43,11 @@ public record Host(
         Limits.USUAL_MIGRATION_CORES,
         List.of(),
         HostDisks.UNSTATED);
+  }
+
+  /** Whether its guests, listed or not, may leave only under a booking. */
+  public boolean managed() {
+    return labels.contains(MANAGED);
   }
 
   public Host withMemory(long bytes) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import waves.control.ControlPlane;
 import waves.control.Tuning;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
@@ -137,7 +138,8 @@ public final class LocalCluster implements AutoCloseable {
                 tuning,
                 dispatchers,
                 ProcessClock.machine(),
-                List.of())));
+                List.of(),
+                ControlPlane.NONE)));
   }
 
   public void stop(String id) {

@@ -1,0 +1,117 @@
+package waves.control;
+
+import java.io.IOException;
+import java.util.Set;
+import waves.control.proto.Booking;
+
+/**
+ * A cloud's manager, which must offer each move of its guests and record it afterwards.
+ *
+ * <p>Each method names a state to be reached, takes at most a few steps towards it, and says how
+ * things stand. The leader repeats a call for as long as it needs to, and a new leader repeats what
+ * an earlier one may have done. So an implementation keeps nothing that it cannot find out again.
+ * Calls are made off the decision thread and may block for up to {@link #LONGEST_CALL_S}. They run
+ * side by side, but one leader never makes two at once for one booking, nor two of {@link
+ * #closeHosts}. A call that throws counts as pending.
+ */
+public interface ControlPlane {
+  /** A request that a call has sent takes effect within this time of the call's start, or never. */
+  double LONGEST_CALL_S = 30;
+
+  /** Stands in where a scheduler has been given no control plane. */
+  ControlPlane NONE =
+      new ControlPlane() {
+        private final Standing lacking =
+            Standing.cannotMend("the leading scheduler was given no control plane to ask");
+
+        @Override
+        public Standing ask(Booking booking) {
+          return lacking;
+        }
+
+        @Override
+        public Standing withdraw(Booking booking) {
+          return lacking;
+        }
+
+        @Override
+        public Standing record(Booking booking) {
+          return lacking;
+        }
+
+        @Override
+        public Standing closeHosts(Set<String> hosts) {
+          return hosts.isEmpty() ? Standing.DONE : lacking;
+        }
+      };
+
+  /**
+   * Has the control plane begin the move, unless it has. The source's driver knows the booking by
+   * now. The call is repeated until the source reports the offer, so a late refusal is heard.
+   *
+   * @return done while the control plane is at work on the move, and refused once it has given up
+   */
+  Standing ask(Booking booking) throws IOException;
+
+  /**
+   * Has the control plane give the move up. It may never have been asked for, and its guest may be
+   * gone or have been moved by others.
+   *
+   * @return done once nothing of the move is left in the control plane
+   */
+  Standing withdraw(Booking booking) throws IOException;
+
+  /**
+   * Has the control plane's records say that the guest has moved. The source's driver has closed
+   * the booking by now, or else the source has been declared off.
+   *
+   * @return done once they all agree, or the guest has been deleted
+   */
+  Standing record(Booking booking) throws IOException;
+
+  /** Closes these hosts to new guests, and opens all others that were closed by such a call. */
+  Standing closeHosts(Set<String> hosts) throws IOException;
+
+  /**
+   * How things stand after a call.
+   *
+   * @param why a clause for the operator, with no credentials in it
+   */
+  record Standing(Kind kind, String why) {
+    public static final Standing DONE = new Standing(Kind.DONE, "");
+
+    /** Only {@link #ask} may be refused. */
+    public enum Kind {
+      /** The control plane did not answer, or needs more time. */
+      PENDING,
+      DONE,
+      /** It will not send the guest to this destination. Another is tried. */
+      HOST_REFUSED,
+      /** It will not move the guest anywhere just now. It is asked again later. */
+      GUEST_REFUSED,
+      /** An operator must act. The call is still repeated, though less often. */
+      CANNOT_MEND
+    }
+
+    public static Standing pending(String why) {
+      return new Standing(Kind.PENDING, why);
+    }
+
+    public static Standing hostRefused(String why) {
+      return new Standing(Kind.HOST_REFUSED, why);
+    }
+
+    public static Standing guestRefused(String why) {
+      return new Standing(Kind.GUEST_REFUSED, why);
+    }
+
+    public static Standing cannotMend(String what) {
+      return new Standing(Kind.CANNOT_MEND, what);
+    }
+  }
+
+  /** One call of one of the methods. */
+  interface Call {
+    Standing on(ControlPlane plane) throws IOException;
+  }
+}
