@@ -44,6 +44,7 @@ public final class KernelSocket {
   private static final int TCP_USER_TIMEOUT = 18;
 
   // Offsets in struct tcp_info, which only ever grows at its end.
+  private static final int MIN_RTT = 148;
   private static final int BYTES_SENT = 200;
   private static final int BYTES_RETRANS = 208;
   private static final int BUFFER_BYTES = 216;
@@ -80,10 +81,15 @@ public final class KernelSocket {
 
   /** Since it was opened. Retransmitted bytes count in both figures. */
   public Sent sent() throws IOException {
-    if (!readInfo()) {
-      throw new IOException("cannot read a socket's TCP_INFO");
-    }
+    requireInfo();
     return new Sent(buffer.get(JAVA_LONG, BYTES_SENT), buffer.get(JAVA_LONG, BYTES_RETRANS));
+  }
+
+  /** The quickest that the peer's kernel has acknowledged a packet, from the SYN on. */
+  public double leastRoundTripS() throws IOException {
+    requireInfo();
+    // It is all ones while every packet has had to be sent again.
+    return Math.max(0, buffer.get(JAVA_INT, MIN_RTT)) / 1e6;
   }
 
   /** A listener hands this on, so it marks a connection's packets from the SYN-ACK on. */
@@ -119,6 +125,12 @@ public final class KernelSocket {
       throw new IOException("cannot read a socket's TCP_USER_TIMEOUT");
     }
     return Duration.ofMillis(buffer.get(JAVA_INT, 0));
+  }
+
+  private void requireInfo() throws IOException {
+    if (!readInfo()) {
+      throw new IOException("cannot read a socket's TCP_INFO");
+    }
   }
 
   private boolean readInfo() throws IOException {

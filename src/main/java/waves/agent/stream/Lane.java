@@ -24,16 +24,8 @@ final class Lane {
   /** Linux's default limit on a socket's buffer leaves about 2.8 MiB in flight. */
   private static final double BYTES_IN_FLIGHT_A_CONNECTION = 2.5 * (1 << 20);
 
-  /** A path's delay varies, and its quickest answer shows only the least. */
+  /** A path's delay varies, and its quickest packet shows only the least. */
   private static final double ROUND_TRIPS_IN_FLIGHT = 1.2;
-
-  /** The first answers wait for handshakes and for code to load, and say little of the path. */
-  private static final int TELLING_ANSWERS = 8;
-
-  /** A busy host can make that many take this long, so a shorter path must be shown by more. */
-  private static final double SURELY_LONG_S = 0.01;
-
-  private static final int SURE_ANSWERS = 256;
 
   private static final int MOST_CONNECTIONS = 32;
 
@@ -54,8 +46,7 @@ final class Lane {
   private final List<Strand> strands = new ArrayList<>();
   private final FullSockets fullSockets = new FullSockets();
   private int fullPayloadBytes;
-  private long answers;
-  private double quickestAnswerS = Double.POSITIVE_INFINITY;
+  private double pathS;
   private boolean starved;
   private boolean closed;
 
@@ -78,14 +69,12 @@ final class Lane {
   /**
    * Opens as many connections as the rate and the path need. They stay when the rate falls.
    *
-   * <p>Neither the allowance nor the latest round trips count. Both grow when the hosts fall
-   * behind, and more connections would put them further behind.
+   * <p>Neither the allowance nor the answers' times count. Both grow when the hosts fall behind,
+   * and more connections would put them further behind.
    */
   private void openStrands() {
     double bytesPerS = Math.min(pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
     double forCores = Math.min(bytesPerS / BYTES_PER_S_A_PUMP, Pumps.MOST_A_STREAM);
-    int enough = quickestAnswerS >= SURELY_LONG_S ? TELLING_ANSWERS : SURE_ANSWERS;
-    double pathS = answers < enough ? 0 : quickestAnswerS;
     double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
     double needed = Math.ceil(Math.max(forCores, forBuffers));
     while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
@@ -93,14 +82,15 @@ final class Lane {
     }
   }
 
+  /** A connection has been made, over a path with this round trip. */
+  void connected(double roundTripS) {
+    pathS = roundTripS;
+    openStrands();
+  }
+
   /** A frame that was sent at this time has been answered. */
   void answered(double sentAtS) {
     double nowS = stream.settings.nowS();
-    quickestAnswerS = Math.min(quickestAnswerS, nowS - sentAtS);
-    answers++;
-    if ((answers == TELLING_ANSWERS || answers == SURE_ANSWERS) && !closed) {
-      openStrands();
-    }
     double beforeS = pacer.roundTrip().seconds();
     pacer.roundTrip().resumed(nowS - sentAtS, nowS);
     if (pacer.roundTrip().seconds() != beforeS) {

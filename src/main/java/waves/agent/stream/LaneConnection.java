@@ -85,7 +85,10 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       }
       channel.handshake(gate);
       channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index).toBytes());
+      double pathS = stream.settings.paths.roundTripS(channel);
       locked(() -> {
+        requireNotClosed();
+        lane.connected(pathS);
         unanswered.sent(NOTHING, stream.settings.nowS());
         seat = stream.settings.pumps.seat(channel, this);
       });

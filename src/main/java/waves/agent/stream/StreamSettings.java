@@ -1,5 +1,6 @@
 package waves.agent.stream;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,16 @@ import waves.net.Credentials;
 
 /** What all of an agent's streams share. */
 public final class StreamSettings {
+  /** Tells how long an open connection's path is, as its socket buffers meet it. */
+  @FunctionalInterface
+  interface PathMeter {
+    /** The kernels answer each other, so no busy agent can lengthen this figure. */
+    PathMeter KERNEL = channel -> channel.kernelSocket().leastRoundTripS();
+
+    double roundTripS(TlsChannel channel) throws IOException;
+  }
+
+  final PathMeter paths;
   final Pumps pumps;
   final Freezes freezes;
   final BufferLimit buffers = new BufferLimit(BufferLimit.AGENT_BYTES);
@@ -30,6 +41,17 @@ public final class StreamSettings {
       @Nullable InetAddress localAddress,
       int scale,
       DoubleSupplier clock) {
+    // Scaled bytes are too few to fill a socket.
+    this(credentials, localAddress, scale, clock, scale == 1 ? PathMeter.KERNEL : _ -> 0);
+  }
+
+  StreamSettings(
+      Credentials credentials,
+      @Nullable InetAddress localAddress,
+      int scale,
+      DoubleSupplier clock,
+      PathMeter paths) {
+    this.paths = paths;
     this.credentials = credentials;
     this.localAddress = localAddress;
     this.scale = scale;

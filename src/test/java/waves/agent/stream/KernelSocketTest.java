@@ -29,6 +29,16 @@ class KernelSocketTest {
   }
 
   @Test
+  void knowsTheRoundTripThoughNobodyHasAcceptedTheConnection() throws IOException {
+    long beganNanos = System.nanoTime();
+    try (var listener = ServerSocketChannel.open().bind(LOOPBACK);
+        var caller = SocketChannel.open(listener.getLocalAddress())) {
+      double tookS = (System.nanoTime() - beganNanos) / 1e9;
+      assertThat(of(caller).leastRoundTripS()).isPositive().isLessThanOrEqualTo(tookS);
+    }
+  }
+
+  @Test
   void aListenersMarkIsOnAConnectionBeforeItIsAccepted() throws IOException {
     try (var listener = ServerSocketChannel.open().bind(LOOPBACK)) {
       new KernelSocket(listener.getLocalAddress(), null).setTrafficClass(TlsChannel.LOWER_EFFORT);

@@ -47,6 +47,10 @@ class StreamTest implements OutgoingStream.Listener {
   private final MemoryChannel destination = new MemoryChannel(new byte[0]);
   private final AtomicBoolean killPump = new AtomicBoolean();
   private volatile double jumpS;
+
+  /** To the kernel a tap's delay is a late destination. So a test states a long path here. */
+  private volatile StreamSettings.PathMeter paths = StreamSettings.PathMeter.KERNEL;
+
   private StreamSettings receiver;
   private StreamServer server;
   private IncomingStream incoming;
@@ -165,7 +169,7 @@ class StreamTest implements OutgoingStream.Listener {
   void aVeryFastLaneHasSeveralConnectionsAndOneAllowance() {
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(2e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
-    await(() -> one.connections.get() >= 2 && outgoing.status().silentS() < 1);
+    await(() -> one.connections.get() == 2 && outgoing.status().silentS() < 1);
     startIntoAStalledLinkAndSendOneAllowance();
 
     one.heal();
@@ -181,33 +185,43 @@ class StreamTest implements OutgoingStream.Listener {
     outgoing.lease(Map.of(route, new Lease(bytesPerS, 0.005 * bytesPerS, POSITIVE_INFINITY)));
     outgoing.start(source, ZstdCodec::new);
     awaitWholeStream();
-    await(() -> one.connections.get() >= 2);
+    await(() -> one.connections.get() == 2);
 
     one.delay(Duration.ofMillis(20));
     await(() -> outgoing.status().lanes().getFirst().roundTripS() > 0.03);
     outgoing.lease(Map.of(route, new Lease(bytesPerS, 0.09 * bytesPerS, POSITIVE_INFINITY)));
-    // Either would call for 28 or more. A busy machine's own quickest answer may call for a few.
-    holds(() -> one.connections.get() < 28);
+    holds(() -> one.connections.get() == 2);
+  }
+
+  @Test
+  void norDoesADestinationThatIsLateFromTheStart() {
+    one.delay(Duration.ofMillis(20));
+    outgoing.lease(
+        Map.of(one.route("one", 0), new Lease(2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
+    outgoing.start(source, ZstdCodec::new);
+    awaitWholeStream();
+    holds(() -> one.connections.get() == 2);
   }
 
   @Test
   void aLeaseThatNoLaneCouldFillOpensNoMoreConnections() {
-    one.delay(Duration.ofNanos(250_000));
+    paths = _ -> 0.0005;
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(200e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
     outgoing.start(source, ZstdCodec::new);
     awaitWholeStream();
-    holds(() -> one.connections.get() < 32);
+    holds(() -> one.connections.get() == 2);
   }
 
   @Test
   void aLongPathGetsConnectionsForWhatItHolds() {
+    paths = _ -> 0.04;
     one.delay(Duration.ofMillis(20));
     double bytesPerS = 0.4e9 * SCALE;
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(bytesPerS, 0.045 * bytesPerS, POSITIVE_INFINITY)));
     // 16 MB are on their way.
-    await(() -> one.connections.get() >= 7);
+    await(() -> one.connections.get() == 8);
     outgoing.start(source, ZstdCodec::new);
     awaitWholeStream();
   }
@@ -216,7 +230,7 @@ class StreamTest implements OutgoingStream.Listener {
   void connectionsThatWaitForEachOtherCarryOnAfterAStall() {
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
-    await(() -> one.connections.get() >= 2 && outgoing.status().silentS() < 1);
+    await(() -> one.connections.get() == 2 && outgoing.status().silentS() < 1);
     one.stall();
     outgoing.start(source, ZstdCodec::new);
     await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
@@ -227,6 +241,7 @@ class StreamTest implements OutgoingStream.Listener {
 
   @Test
   void soDoMoreConnectionsThanAStreamHasPumps() {
+    paths = _ -> 0.04;
     one.delay(Duration.ofMillis(20));
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(0.4e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
@@ -372,7 +387,12 @@ class StreamTest implements OutgoingStream.Listener {
           }
           return clock.nowS() + jumpS;
         };
-    return new StreamSettings(Credentials.load(folder, Identity.agent(host)), null, SCALE, jumping);
+    return new StreamSettings(
+        Credentials.load(folder, Identity.agent(host)),
+        null,
+        SCALE,
+        jumping,
+        channel -> paths.roundTripS(channel));
   }
 
   private static void await(Callable<Boolean> condition) {
