@@ -11,6 +11,7 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Intake;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
+import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
@@ -127,6 +128,14 @@ public final class SchedulerCore {
     }
     if (leader != null) {
       leader.received(host, message, nowS);
+    }
+  }
+
+  public void cloudChanged(CloudChanges changes, Consumer<Boolean> logged) {
+    if (leader == null) {
+      logged.accept(false);
+    } else {
+      leader.cloudChanged(changes, logged);
     }
   }
 

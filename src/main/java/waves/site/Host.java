@@ -55,6 +55,11 @@ public record Host(
         name, hall, rack, bytes, cores, migrationBytesPerS, migrationCores, labels, disks);
   }
 
+  public Host withCores(double count) {
+    return new Host(
+        name, hall, rack, memoryBytes, count, migrationBytesPerS, migrationCores, labels, disks);
+  }
+
   public Host withMigrationCores(double spare) {
     return new Host(name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels, disks);
   }

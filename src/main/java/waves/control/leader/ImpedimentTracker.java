@@ -45,6 +45,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
 
   final Misfits misfits = new Misfits(this::refitted);
   private final Ledger ledger;
+  private final CloudLimits cloud;
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
   private final Map<String, Obstacle> listed = new HashMap<>();
@@ -58,12 +59,14 @@ final class ImpedimentTracker implements FailingHosts.Records {
   ImpedimentTracker(Ledger ledger, Predicate<String> reachable) {
     this.ledger = ledger;
     this.reachable = reachable;
+    cloud = new CloudLimits(ledger);
   }
 
   Impediments current() {
     if (snapshot == null) {
       Map<String, Impediment> byVm = new TreeMap<>(guests.impediments());
       misfits.homeless().forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
+      cloud.guests.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       listed.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       // What a hypervisor has shown is not hidden, since it holds under any files.
       declared.forEach((vm, obstacle) ->
@@ -72,7 +75,11 @@ final class ImpedimentTracker implements FailingHosts.Records {
               new Impediment(obstacle, false),
               (shown, said) -> shown.onTrial() ? said : shown));
       byVm.replaceAll(this::keepingItsWay);
-      snapshot = new Impediments(byVm, hosts.impediments(), misfits.refusals());
+      Map<String, Impediment> byHost = new TreeMap<>(hosts.impediments());
+      byHost.putAll(cloud.hosts);
+      Map<String, Impediments.Refusal> refusals = new HashMap<>(cloud.refusals);
+      misfits.refusals().forEach((vm, own) -> refusals.merge(vm, own, Impediments.Refusal::and));
+      snapshot = new Impediments(byVm, byHost, refusals);
     }
     return snapshot;
   }
@@ -121,6 +128,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
   boolean mayGoTo(String vm, String host) {
     return !misfits.bars(vm, host)
         && !hosts.isClosed(host)
+        && !cloud.bars(vm, host)
         && !hosts.prefersOthersTo(vm, host)
         && !guests.shuns(vm, host);
   }
@@ -258,6 +266,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
             .filter(host -> goal.halls().contains(host.hall()) && untried.test(host.name()))
             .filter(host -> reachable.test(host.name()) && !hosts.isClosed(host.name()))
             .filter(host -> !misfits.bars(vm, host.name()))
+            .filter(host -> !cloud.bars(vm, host.name()))
             .anyMatch(host -> Admissions.fits(ledger, tracked, host));
   }
 
@@ -299,6 +308,9 @@ final class ImpedimentTracker implements FailingHosts.Records {
       fleet
           .all()
           .forEach(vm -> declared.compute(vm.name(), (_, _) -> Impediments.declared(vm.listed())));
+      changed();
+    }
+    if (cloud.follow()) {
       changed();
     }
     Predicate<String> gone =

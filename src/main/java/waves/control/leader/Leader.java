@@ -21,6 +21,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
+import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
 import waves.control.proto.CompressionSampled;
 import waves.control.proto.Entry;
@@ -326,6 +327,18 @@ public final class Leader {
   private boolean owns(String host, String vm) {
     VmState tracked = ledger.hasInventory() ? ledger.fleet().find(vm) : null;
     return tracked != null && tracked.present() && tracked.host().name().equals(host);
+  }
+
+  /** Logs what has changed in the cloud, and says whether that is known to have committed. */
+  public void cloudChanged(CloudChanges changes, Consumer<Boolean> logged) {
+    Runnable giveUp = () -> logged.accept(false);
+    unanswered.add(giveUp);
+    outbox.submit(
+        Entry.newBuilder().setCloud(changes),
+        (applied, _) -> {
+          unanswered.remove(giveUp);
+          logged.accept(applied.faults().isEmpty());
+        });
   }
 
   public void counted(LinkReading reading, double nowS) {

@@ -92,7 +92,7 @@ public final class Admissions {
         .forEach(seeded -> others.add(seeded.vm()));
     // Sums of fractions depend on their order, and replay on these sums.
     others.addFirst(tracked.vm());
-    return holds(host.withMemory(ledger.memoryBytes(host)), fleet.site().limits(), others);
+    return holds(ledger.usable(host), fleet.site().limits(), others);
   }
 
   static boolean holds(Host host, Limits limits, List<Vm> vms) {

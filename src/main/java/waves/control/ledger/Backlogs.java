@@ -126,9 +126,8 @@ final class Backlogs {
   private static Site asAgentsHaveIt(Ledger ledger) {
     Site listed = ledger.fleet().site();
     Site site = ledger.assumesMtu() ? listed.withAssumedMtu() : listed;
-    return ledger.excessBytes().isEmpty()
+    return ledger.excessBytes().isEmpty() && ledger.fleet().cloud().isEmpty()
         ? site
-        : site.withHosts(
-            site.hosts().stream().map(host -> host.withMemory(ledger.memoryBytes(host))).toList());
+        : site.withHosts(site.hosts().stream().map(ledger::usable).toList());
   }
 }

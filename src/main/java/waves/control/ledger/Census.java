@@ -163,7 +163,10 @@ public final class Census {
     return fleet.find(guest.getVm()) != null
         || (guest.getVm().length() <= SiteCheck.MOST_NAME_CHARS
             && fleet.all().size() + foundAlready
-                < Math.min(SiteCheck.MOST_VMS, 2 * fleet.site().vms().size() + LeftOut.SPARE_VMS));
+                < Math.min(
+                    SiteCheck.MOST_VMS,
+                    2 * Math.max(fleet.site().vms().size(), fleet.cloud().vms().size())
+                        + LeftOut.SPARE_VMS));
   }
 
   /**

@@ -15,7 +15,6 @@ import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
 import waves.site.Evacuation;
 import waves.site.Vm;
-import waves.site.VmRules;
 
 /** Applies the commands that say what is emptied, and when. */
 record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epochMs) {
@@ -160,10 +159,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     Fleet back = ledger.fleet();
     for (VmState vm : back.copyOfAll()) {
       // The way back has opened the windows of the inventory's rows, and this VM has none there.
-      VmRules rules = vm.listed().rules();
-      if (!vm.inFiles() && rules.closedBefore(epochMs)) {
-        back.declare(
-            vm.listed().withRules(rules.withWindow(null, null)), vm.declared().getSource());
+      if (!vm.inFiles() && vm.listed().rules().closedBefore(epochMs)) {
+        Vm own = ledger.fleet().ownRow(vm);
+        back.declare(own.withRules(own.rules().withWindow(null, null)), vm.declared().getSource());
       }
       if (way.hosts().get(vm.name()) instanceof String host) {
         back.assign(vm.name(), next -> next.setOriginalHost(host));

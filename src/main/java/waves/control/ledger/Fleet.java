@@ -39,6 +39,7 @@ import waves.site.Vm;
 public final class Fleet {
   private final Drains drains = new Drains();
   private final HostDrains hostDrains = new HostDrains(drains);
+  private final CloudRows cloud = new CloudRows();
   private final Splits splits = new Splits(this);
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
   private final Map<String, VmState> byName = new HashMap<>();
@@ -52,6 +53,17 @@ public final class Fleet {
   /** The latest files. New files make a new one. */
   public SiteIndex files() {
     return files;
+  }
+
+  public CloudRows cloud() {
+    return cloud;
+  }
+
+  /** The VM's declared row, without what the cloud lays over it. */
+  Vm ownRow(VmState vm) {
+    return vm.declared().hasRow()
+        ? Inventories.decode(vm.declared().getRow())
+        : requireNonNull(files.row(vm.name()));
   }
 
   /** The inventory as it was given. */
@@ -255,7 +267,7 @@ public final class Fleet {
     if (source != Source.FILES) {
       declared.setRow(Inventories.encode(row));
     }
-    replace(derive(declared.build(), row, observed, request));
+    replace(derive(declared.build(), cloud.over(row), observed, request));
   }
 
   void setLastId(long id) {

@@ -159,6 +159,7 @@ public final class Ledger {
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
       case ADVANCE -> moves.advance(entry.getAdvance());
+      case CLOUD -> new CloudRecords(this, moves, presences).apply(entry.getCloud());
       case USAGE -> history.add(entry.getUsage());
       case FINDINGS -> told.ofFindings(entry.getFindings());
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
@@ -274,9 +275,11 @@ public final class Ledger {
     return Backlogs.of(this, true, epochMs);
   }
 
-  /** The memory that the host has for the VMs that the ledger counts there. */
-  long memoryBytes(Host host) {
-    return Math.max(0, host.memoryBytes() - excessBytes.getOrDefault(host.name(), 0L));
+  /** The host, with the room that it has for the VMs that the ledger counts there. */
+  Host usable(Host listed) {
+    Host host = fleet.cloud().over(listed, fleet.site().limits());
+    return host.withMemory(
+        Math.max(0, host.memoryBytes() - excessBytes.getOrDefault(host.name(), 0L)));
   }
 
   /** By host, the memory of strays, and of guests as far as they are larger than listed. */

@@ -14,7 +14,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
 
   /** Or a series of inventories, each within the limits, could fill any memory. */
   void requireBounded() throws Refusal {
-    int listed = files.site().vms().size();
+    int listed = Math.max(files.site().vms().size(), ledger.fleet().cloud().vms().size());
     Collection<VmState> known = ledger.fleet().all();
     if (known.size() <= listed + SPARE_VMS) {
       return;
@@ -62,9 +62,10 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   /** Its last row, which follows the site's limits as far as it had none of its own. */
   Vm row(VmState vm) {
     Limits now = files.site().limits();
+    Vm own = ledger.fleet().ownRow(vm);
     return vm.declared().getSource() == Source.AGENT
-        ? vm.listed().withLimits(now.maxDowntimeS(), now.maxThrottle())
-        : tightened(vm.listed());
+        ? own.withLimits(now.maxDowntimeS(), now.maxThrottle())
+        : tightened(own);
   }
 
   Vm tightened(Vm vm) {

@@ -45,6 +45,20 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     lose(vm, lost ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
     told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
     ledger.fleet().groups().review(vm.group(), epochMs);
+    followCloud(ledger.fleet().get(vm.name()));
+  }
+
+  /** A VM that its host does not run is gone, if its cloud says why. */
+  void followCloud(VmState vm) {
+    CloudRows cloud = ledger.fleet().cloud();
+    if (!vm.present() && !vm.deleted() && cloud.explainsAbsence(vm)) {
+      // The wait ends with the next entry, which forgets the VM unless something still needs it.
+      ledger
+          .fleet()
+          .observe(
+              vm.name(), row -> row.setPresence(Presence.GONE).setAwaitedUntilEpochMs(epochMs));
+      ledger.fleet().groups().review(vm.group(), epochMs);
+    }
   }
 
   /** The operator says that its host is off. */

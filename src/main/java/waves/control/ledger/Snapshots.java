@@ -25,6 +25,9 @@ public final class Snapshots {
         DeclaredTable.newBuilder()
             .addAllWithdrawn(ledger.withdrawn().all())
             .setLastVmId(fleet.lastId());
+    if (!fleet.cloud().isEmpty()) {
+      declared.setCloud(fleet.cloud().all());
+    }
     if (ledger.hasInventory()) {
       declared.setInventory(fleet.files().inventory());
     }
@@ -81,6 +84,9 @@ public final class Snapshots {
   public static Ledger restore(Snapshot in) {
     Ledger.requireFormat(in.getVersion(), "snapshot");
     Ledger ledger = new Ledger();
+    if (in.getDeclared().hasCloud()) {
+      ledger.fleet().cloud().apply(in.getDeclared().getCloud());
+    }
     if (in.getDeclared().hasInventory()) {
       ledger.setFiles(new SiteIndex(in.getDeclared().getInventory()));
       restoreVms(in, ledger.fleet());

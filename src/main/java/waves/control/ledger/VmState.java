@@ -19,7 +19,7 @@ import waves.site.Vm;
  * One VM at one moment: its row in each of the three tables, and the state that {@link
  * VmStates#derive} makes of them.
  *
- * @param listed its declared row
+ * @param listed its declared row, with what its cloud knows
  * @param vm that row on its owner, with all that commands have changed of its limits and rules
  * @param host its owner, or its last. Of a host that files have dropped, only the name is known
  * @param inEitherHall whether that host is in one of the evacuation's halls, or of its group's
