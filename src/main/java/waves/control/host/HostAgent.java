@@ -15,6 +15,7 @@ import waves.control.proto.Ahead;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
+import waves.control.proto.BookingReport;
 import waves.control.proto.Compressibility;
 import waves.control.proto.CompressionSampled;
 import waves.control.proto.FlowSummary;
@@ -23,6 +24,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.IndexState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
+import waves.control.proto.OfferState;
 import waves.control.proto.Order;
 import waves.control.proto.Outcome;
 import waves.control.proto.Progress;
@@ -57,7 +59,8 @@ public final class HostAgent {
   private Set<String> guestsAtJoin = Set.of();
 
   /** What exists once the log has named the incarnation. */
-  private record Member(long era, long incarnation, Reporter reporter, Census census) {}
+  private record Member(
+      long era, long incarnation, Reporter reporter, Census census, BookingKeeper bookings) {}
 
   /**
    * Makes an agent that has yet to start.
@@ -141,6 +144,7 @@ public final class HostAgent {
     return member != null
         && idle()
         && member.census().settled()
+        && member.bookings().resting()
         && member.reporter().wakeAtS() == Side.NEVER;
   }
 
@@ -186,6 +190,11 @@ public final class HostAgent {
           able.deleteSetAside(message.getDeleteDisks());
         }
       }
+      case BOOKINGS -> {
+        if (member != null) {
+          member.bookings().take(message.getBookings(), nowS);
+        }
+      }
       case BODY_NOT_SET -> {}
     }
     advance(nowS);
@@ -204,7 +213,8 @@ public final class HostAgent {
               welcome.getEra(),
               incarnation,
               new Reporter(welcome.getEra(), incarnation, sides, effects),
-              new Census(incarnation, effects, programs, nowS));
+              new Census(incarnation, effects, programs, nowS),
+              new BookingKeeper(incarnation, welcome.getBookings(), effects, nowS));
       guestsAtJoin = Set.copyOf(welcome.getGuestsList());
       welcome.getProgramsOwedList().forEach(programs::owe);
       for (Attempt attempt : welcome.getAttemptsList()) {
@@ -429,6 +439,21 @@ public final class HostAgent {
     advance(nowS);
   }
 
+  /**
+   * Answers {@link HostEffects#keepBookings}.
+   *
+   * @param states by booking. One that is left out has not been written
+   * @param failure why they could not be written or read, or empty
+   */
+  public void bookingsKept(Map<Long, OfferState> states, String failure, double nowS) {
+    if (member != null) {
+      if (member.bookings().kept(states, failure, nowS) instanceof BookingReport report) {
+        member.reporter().tell(ToScheduler.newBuilder().setBookingReport(report).build());
+      }
+      advance(nowS);
+    }
+  }
+
   public void prepared(long attempt, double nowS) {
     if (sides.get(attempt) instanceof Destination destination) {
       answer(attempt, _ -> destination.prepared(), nowS);
@@ -608,6 +633,7 @@ public final class HostAgent {
         nextS = Math.min(nextS, side.wakeAtS());
       }
       nextS = Math.min(nextS, programs.advance(sides, nowS));
+      nextS = Math.min(nextS, member.bookings().advance(nowS));
     }
     if (nextS != wakeAtS) {
       wakeAtS = nextS;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
+import waves.control.proto.Booking;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
@@ -178,6 +179,14 @@ public interface HostEffects {
   default @Nullable TransferEffects transfers() {
     return null;
   }
+
+  /**
+   * Makes these, and no others, the bookings that the control plane's driver sees, and then reads
+   * how far it has come with each. It is asked once on joining, and then several times a second
+   * while there are any. Always answered by {@link HostAgent#bookingsKept}, and not asked again
+   * until then.
+   */
+  default void keepBookings(List<Booking> bookings) {}
 
   /** This host has just heard that it is the source of a new attempt. */
   default void assigned(Attempt attempt) {}

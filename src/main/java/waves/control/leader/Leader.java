@@ -290,7 +290,7 @@ public final class Leader {
       case TIME_OF_DAY -> wallClock.hear(host, message.getTimeOfDay(), nowS);
       case AHEAD -> losses.hear(host, message.getAhead(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
-      case INDEX_STATE, BODY_NOT_SET -> {}
+      case INDEX_STATE, BOOKING_REPORT, BODY_NOT_SET -> {}
     }
   }
 
