@@ -180,6 +180,9 @@ final class IncomingLane implements Pump.Client {
       Replies.putConfirmed(reply);
       toldConfirmed = true;
     }
+    if (stream.notes.poll() instanceof byte[] note) {
+      Replies.putNote(reply, note);
+    }
     return reply.flip().hasRemaining();
   }
 

@@ -7,7 +7,9 @@ import java.net.ProtocolException;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +23,16 @@ import waves.net.SecureSocket;
  * them to the hypervisor, so a slow guest holds up no other.
  */
 public final class IncomingStream implements Closeable {
+  public static final int NOTE_BYTES = 28;
+
+  private static final int MOST_NOTES = 256;
   private static final int MAX_LANES = 128;
   private static final double HURRIED_FOR_S = 0.1;
 
   final Identity source;
   final Reassembly reassembly;
   final StreamSettings settings;
+  final Queue<byte[]> notes = new LinkedBlockingQueue<>(MOST_NOTES);
 
   private final WritableByteChannel hypervisor;
   private final Consumer<IOException> onFailure;
@@ -62,6 +68,16 @@ public final class IncomingStream implements Closeable {
   public void confirm() {
     loaded = true;
     pokeLanes();
+  }
+
+  /**
+   * Sends {@link #NOTE_BYTES} to the source's listener, without blocking. Notes go once, on any
+   * connection that has a lease, so they may be lost or pass each other.
+   */
+  public void note(byte[] note) {
+    if (notes.offer(note)) {
+      tellTaken();
+    }
   }
 
   /** Whether the source has lately sent bytes that it wanted written at once. */

@@ -201,6 +201,7 @@ final class Intake {
         gatheredBytes = batch.position();
       } while (length >= 0
           && batch.hasRemaining()
+          && !stream.listener.awaitsNote()
           && BATCH_SHARE_OF_REST * restBytes() > batch.remaining());
     } catch (IOException e) {
       stage.buffers().giveBack(batch);

@@ -340,6 +340,11 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   @Override
+  public void noted(ByteBuffer note) {
+    stream.listener.noted(note);
+  }
+
+  @Override
   public void acknowledged(int frames, long takenBytes) throws IOException {
     locked(() -> settle(frames, takenBytes));
   }

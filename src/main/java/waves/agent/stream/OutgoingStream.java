@@ -39,6 +39,17 @@ public final class OutgoingStream implements Closeable {
     /** The destination holds the full state. It may be said more than once. */
     void confirmed();
 
+    /** Takes a {@linkplain IncomingStream#note note}. It must not block, or keep the buffer. */
+    default void noted(ByteBuffer note) {}
+
+    /**
+     * Whether the channel's next read may wait for a note, so that what it has given is not held
+     * back to fill a batch. It must not block.
+     */
+    default boolean awaitsNote() {
+      return false;
+    }
+
     /** The hypervisor's side failed. Lanes that fail are dialled again instead. */
     void failed(IOException cause);
   }

@@ -18,7 +18,10 @@ final class Replies {
     ACK(1, Short.BYTES + Long.BYTES),
 
     /** The destination holds the full state. */
-    CONFIRMED(2, 0);
+    CONFIRMED(2, 0),
+
+    /** See {@link IncomingStream#note}. */
+    NOTE(3, IncomingStream.NOTE_BYTES);
 
     private final int code;
     private final int length;
@@ -43,12 +46,14 @@ final class Replies {
     void acknowledged(int frames, long takenBytes) throws IOException;
 
     void confirmed();
+
+    default void noted(ByteBuffer note) {}
   }
 
   static final int MOST_FRAMES_AN_ACK = 0xffff;
 
   /** Room for one reply of each kind. */
-  static final int MOST_BYTES = 2 * Records.HEADER_BYTES + Kind.ACK.length;
+  static final int MOST_BYTES = 3 * Records.HEADER_BYTES + Kind.ACK.length + Kind.NOTE.length;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -71,6 +76,10 @@ final class Replies {
     var _ = Kind.CONFIRMED.begin(into);
   }
 
+  static void putNote(ByteBuffer into, byte[] note) {
+    Kind.NOTE.begin(into).put(note, 0, Kind.NOTE.length);
+  }
+
   /** Takes the next bytes of the connection, which may end anywhere in a reply. */
   void read(ByteBuffer plain) throws IOException {
     while (Frames.collect(plain, header)) {
@@ -85,6 +94,7 @@ final class Replies {
       switch (reading) {
         case ACK -> listener.acknowledged(Short.toUnsignedInt(body.getShort()), body.getLong());
         case CONFIRMED -> listener.confirmed();
+        case NOTE -> listener.noted(body);
       }
     }
   }

@@ -111,14 +111,22 @@ class RecordsTest {
     var bytes = ByteBuffer.allocate(2 * Replies.MOST_BYTES);
     Replies.putAck(bytes, Replies.MOST_FRAMES_AN_ACK, 1L << 45);
     Replies.putConfirmed(bytes);
+    Replies.putNote(bytes, new byte[IncomingStream.NOTE_BYTES]);
     Replies.putAck(bytes, 0, 7);
     Replies.putConfirmed(bytes);
+    Replies.putNote(bytes, new byte[IncomingStream.NOTE_BYTES]);
     for (int cut = 0; cut <= bytes.capacity(); cut++) {
       assertThat(
               replies(
                   Arrays.copyOf(bytes.array(), cut),
                   Arrays.copyOfRange(bytes.array(), cut, bytes.capacity())))
-          .containsExactly("65535 frames, " + (1L << 45), "confirmed", "0 frames, 7", "confirmed");
+          .containsExactly(
+              "65535 frames, " + (1L << 45),
+              "confirmed",
+              "a note of 28",
+              "0 frames, 7",
+              "confirmed",
+              "a note of 28");
     }
   }
 
@@ -150,6 +158,11 @@ class RecordsTest {
               @Override
               public void confirmed() {
                 heard.add("confirmed");
+              }
+
+              @Override
+              public void noted(ByteBuffer note) {
+                heard.add("a note of " + note.remaining());
               }
             });
     for (byte[] piece : pieces) {
