@@ -5,7 +5,9 @@
 - If the schedulers are wiped in a move with disks, its copies keep the guest's names at the destination, and block that VM until they are removed.
 - A local disk that is only in a guest's stored definition blocks its VM, with misleading advice about `libvirt-allowed`.
 - An idle seed reads "seeded" although its destination has filled up, or has a file in the way.
-- `disk_mb_s` does not pace hash checks. A store's space is not reserved. `plan` counts unseeded disks as raw: 13 h against 8.7 on `kestrel-disks`.
+- `disk_mb_s` does not pace hash checks.
+- Fixed: a store's space was not reserved, so all seeds filled it together and none might end whole. `StoreSpace` now opens only those that fit.
+- Fixed: `plan` gave 13 h for a preparation of 8.7 on `kestrel-disks`. Nothing knows how a disk compresses before it is read, so it says "at most".
 - Drains of one priority take turns, whatever their deadlines. One that is asked while a whole plan is being made waits for it.
 - Counters are logged only in an evacuation, so a new leader with none gives other drains half the budget.
 - A rolling drain has no forecast until its first host is back. `drain --resume`, the advice for a blocked guest, also frees cancelled ones.

@@ -84,9 +84,12 @@ final class PlanText {
     }
     if (plan.diskBytes() > 0) {
       out.printf(
-          "  disks     %,.0f GiB of them cross in the night; to seed that beforehand takes %s, or"
-              + " less if it compresses%n",
-          plan.diskBytes() / Units.GIB, time(plan.prepareS()));
+          "  disks     %,.0f GiB of them cross in the night; to seed that beforehand takes %s%n",
+          plan.diskBytes() / Units.GIB,
+          site.limits().compression()
+              ? "at most %s, since disks count as raw until their seeds show how they compress"
+                  .formatted(time(plan.prepareS()))
+              : time(plan.prepareS()));
     }
     printPrecedent(plan, out);
     printStaying(plan, out);

@@ -67,6 +67,15 @@ class PlanCommandTest {
   }
 
   @Test
+  void aPreparationIsAnUpperBoundWhileDisksMayCompress() throws IOException {
+    write("10m", "", QUIET);
+    Files.writeString(
+        site.resolve("vms.csv"), "vm,host,memory_gib,vcpus,disk_gib,compress\nweb,a1,4,2,20,yes\n");
+    assertThat(plan()).isZero();
+    assertThat(said).contains("beforehand takes at most ");
+  }
+
+  @Test
   void aFolderWithNoSiteIsStatus2() {
     assertThat(plan()).isEqualTo(2);
   }

@@ -23,6 +23,7 @@ import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.DeleteSetAside;
 import waves.control.proto.MoveVms;
+import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
@@ -442,5 +443,31 @@ final class SeedingTest {
           .as("seed %d", seed)
           .isEmpty();
     }
+  }
+
+  @Test
+  void aStoreTakesOnlyTheSeedsForWhichItHasSpace() {
+    Parts smallStore =
+        Spoilt.agents(_ ->
+            (_, args, passOn) -> {
+              args.replaceAll(
+                  arg -> arg instanceof ToScheduler message ? withSmallStore(message) : arg);
+              return passOn.get();
+            });
+    var drill = new Drill(onStores(hall(3), 0, "new"), smallStore);
+    drill.simulation.prepare(10, _ -> {});
+    assertThat(transfers(drill).all()).hasSize(2);
+    assertThat(disks(drill).seeds().getFirst().reason())
+        .contains("need 20.0 GiB on store new, where other seeds leave 10.0");
+  }
+
+  private static ToScheduler withSmallStore(ToScheduler message) {
+    ToScheduler.Builder changed = message.toBuilder();
+    if (message.hasListing()) {
+      changed.getListingBuilder().getDiskFoldersBuilderList().stream()
+          .filter(folder -> folder.getStore().equals("new"))
+          .forEach(folder -> folder.setFreeBytes(5 * DISK_BYTES / 2));
+    }
+    return changed.build();
   }
 }

@@ -1,8 +1,10 @@
 package waves.control.leader;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -71,7 +73,7 @@ final class SeedPlacer {
   /** By VM and host, until when a failed seed keeps the next away. */
   private final Table<String, String, Double> barredUntilS = HashBasedTable.create();
 
-  private Map<String, Obstacle> homeless = Map.of();
+  private Map<String, Obstacle> homeless = new HashMap<>();
   private Seeding.Builder record = Seeding.newBuilder();
   private boolean logging;
   private boolean planning;
@@ -102,7 +104,7 @@ final class SeedPlacer {
     for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
       check(toCheck.removeFirst(), epochMs, nowS);
     }
-    openPlaced();
+    openPlaced(epochMs);
     if (record.getOpensCount() + record.getEndsCount() > 0) {
       logging = true;
       outbox.submit(Entry.newBuilder().setSeeding(record), (_, _) -> logging = false);
@@ -215,7 +217,7 @@ final class SeedPlacer {
         () -> SeedPlan.of(backlog.get(), writes.get()),
         plan -> {
           planning = false;
-          homeless = plan.blocked();
+          homeless = new HashMap<>(plan.blocked());
           placed.clear();
           placed.putAll(Maps.filterKeys(plan.hosts(), unplaced::contains));
         },
@@ -223,7 +225,9 @@ final class SeedPlacer {
   }
 
   /** A VM that has a seed elsewhere gets its new one once its source has cleared that away. */
-  private void openPlaced() {
+  private void openPlaced(long epochMs) {
+    Supplier<StoreSpace> stores =
+        Suppliers.memoize(() -> new StoreSpace(ledger, registry, epochMs));
     var entries = placed.entrySet().iterator();
     while (entries.hasNext() && record.getOpensCount() < MOST_OPENS_A_RECORD) {
       Map.Entry<String, String> entry = entries.next();
@@ -237,10 +241,24 @@ final class SeedPlacer {
         }
       } else if (!(ledger.fleet().find(vm) instanceof VmState known
           && ledger.transfers().hasOn(vm, known.host().name()))) {
-        record.addOpensBuilder().setVm(vm).setDestination(entry.getValue());
+        if (reserve(vm, stores) instanceof Obstacle full) {
+          homeless.put(vm, full);
+        } else {
+          record.addOpensBuilder().setVm(vm).setDestination(entry.getValue());
+        }
         entries.remove();
       }
     }
+  }
+
+  private @Nullable Obstacle reserve(String name, Supplier<StoreSpace> stores) {
+    return ledger.fleet().find(name) instanceof VmState vm
+            && ledger.diskRules().move(vm) instanceof DiskMove move
+            && !move.toStore().isEmpty()
+        ? stores
+            .get()
+            .reserve(ledger.diskRules().copies(vm), move.bytes() - vm.vm().disks().localBytes())
+        : null;
   }
 
   Map<String, Obstacle> homeless() {

@@ -75,8 +75,10 @@ final class DiskCensus {
         .forEach(disk -> byName.put(disk.getName(), disk));
     guest
         .getDisksList()
-        .forEach(
-            disk -> byName.put(disk.getName(), disk.toBuilder().clearPath().clearFormat().build()));
+        .forEach(disk ->
+            byName.put(
+                disk.getName(),
+                disk.toBuilder().clearPath().clearPathInFolder().clearFormat().build()));
     return List.copyOf(byName.values());
   }
 
