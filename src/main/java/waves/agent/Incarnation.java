@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
@@ -25,10 +26,12 @@ import waves.control.host.HostEffects;
 import waves.control.host.TransferEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Belongs;
+import waves.control.proto.Booking;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Lane;
 import waves.control.proto.Letter;
+import waves.control.proto.OfferState;
 import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
 import waves.net.Address;
@@ -252,6 +255,26 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void list() {
     guests.list();
+  }
+
+  @Override
+  public void keepBookings(List<Booking> bookings) {
+    Bookings able = machinery.hypervisor().capability(Bookings.class).orElse(null);
+    if (able == null) {
+      String failure = bookings.isEmpty() ? "" : "its agent does not drive libvirt";
+      loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), failure, nowS));
+      return;
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        Map<Long, OfferState> states = able.keep(bookings);
+        loop.post((agent, nowS) -> agent.bookingsKept(states, "", nowS));
+      } catch (IOException | RuntimeException e) {
+        String failure =
+            e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
+        loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), failure, nowS));
+      }
+    });
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
@@ -35,6 +36,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final OutgoingStream stream;
   private final int scale;
   private final String destination;
+  private final long booking;
   private final @Nullable DiskSending disks;
   private boolean described;
   private boolean started;
@@ -43,6 +45,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   Sending(Attempt attempt, Machinery host, StreamSettings settings) {
     super(attempt, host, attempt.getDestination());
     destination = attempt.getDestination();
+    booking = attempt.getBooking();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
     // Until the first poll, which a quarter of a small guest could be sent before.
@@ -81,6 +84,12 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       inOrder(() -> {
         Handshake handshake =
             host.hypervisor().capability(Handshake.class).orElseThrow(this::otherKind);
+        if (booking != 0) {
+          host.hypervisor()
+              .capability(Bookings.class)
+              .orElseThrow(this::otherKind)
+              .take(id.vm(), booking, id.attempt());
+        }
         exchange.offer(handshake.describe(id.vm()));
       });
     }

@@ -92,13 +92,13 @@ public record Folders(Map<String, Path> byStore, String host) {
   }
 
   /** Replaces a file with a value as JSON, so that a power cut leaves the one or the other. */
-  static void save(Path file, Object value) throws IOException {
+  public static void save(Path file, Object value) throws IOException {
     WholeFile.write(
         file, partial -> sync(Files.write(partial, Json.MAPPER.writeValueAsBytes(value))));
     sync(requireNonNull(file.getParent()));
   }
 
-  static void sync(Path path) throws IOException {
+  public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

@@ -30,6 +30,7 @@ final class Attachment implements Closeable {
   private static final Duration CLAIM_POLL = Duration.ofMillis(250);
 
   final Notes notes;
+  final Offers offers;
 
   /** By VM, what is set aside for it until its arrival is over. */
   final Map<String, Allotment> arriving = new ConcurrentHashMap<>();
@@ -57,6 +58,7 @@ final class Attachment implements Closeable {
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
+    offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);
     try {

@@ -86,6 +86,8 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
       "/usr/share/(qemu[^/]*|OVMF|ovmf|AAVMF|edk2[^/]*|seabios|ipxe|virtio-win)/.+"
           + "|/usr/lib/ipxe/.+|/boot/vmlinuz[^/]*"
           + "|/var/lib/libvirt/(boot/.+|.+\\.(?i:iso))|/etc/ceph/[^/]+\\.conf";
+  private static final String NOVA = "/var/lib/nova/instances/";
+  private static final String NOVAS_FILES = "/(console\\.log|kernel|ramdisk|disk\\.config)";
   private static final String NETWORK_POOLS = "netfs|rbd|gluster|iscsi|iscsi-direct|vstorage";
   private static final String HARMLESS = "/dev/(null|u?random|hwrng|net/tun|vhost-net)";
 
@@ -274,7 +276,8 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
       shareable = !place.equals("devices/emulator"); // libvirt runs that.
       // The path of a backing file often goes up, so it is judged by where it leads.
       boolean plain = !(text + "/").contains("/../");
-      if (plain && (shareable ? isProvided(text, place, onlyRead) : text.matches(EMULATORS))) {
+      if (plain
+          && (shareable ? isProvided(text, element, place, onlyRead) : text.matches(EMULATORS))) {
         return;
       } else if (!shareable) {
         within.add(text);
@@ -283,9 +286,12 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
     judge.judge(Reach.path(text, shareable, within));
   }
 
-  private boolean isProvided(String path, String place, boolean onlyRead) {
+  private boolean isProvided(String path, Element element, String place, boolean onlyRead) {
     String own = Pattern.quote(vm);
+    String uuid = Xml.text(element.getOwnerDocument().getDocumentElement(), "uuid");
     return path.matches(HARMLESS)
+        || (uuid.matches("[0-9a-f-]{36}") && path.matches(NOVA + uuid + NOVAS_FILES))
+        || (onlyRead && path.matches(NOVA + "_base/[^/]+"))
         || (onlyRead && path.matches(READ_ONLY))
         || (place.startsWith("os/nvram")
             && path.matches("/var/lib/libvirt/qemu/nvram/" + own + "_VARS\\.\\w+"))

@@ -43,6 +43,8 @@ final class Departure implements ReadableByteChannel {
 
   private final Libvirt libvirt;
   private final Notes notes;
+  private final Offer offer;
+  private final String offered;
   private final StalledReboot reboot;
   private final StreamKeeper keeper;
   private final Path latchImage;
@@ -75,6 +77,8 @@ final class Departure implements ReadableByteChannel {
     this.domain = domain;
     this.attempt = attempt;
     notes = attachment.notes;
+    offer = attachment.offers.of(domain.name());
+    offered = offer.xml();
     preservesCrash = Xml.text(Xml.parse(xml), "on_crash").equals("preserve");
     latchImage = attachment.streamSocket();
     reboot = new StalledReboot(libvirt, domain);
@@ -145,6 +149,9 @@ final class Departure implements ReadableByteChannel {
   Progress progress() throws IOException {
     if (!stopped) {
       requireRunning();
+      if (!offered.isEmpty() && offer.isUnwanted()) {
+        throw new IOException("its control plane has withdrawn the move");
+      }
     }
     return copy.progress();
   }
@@ -275,7 +282,9 @@ final class Departure implements ReadableByteChannel {
     handedOver = definition;
     return ByteBuffer.wrap(
         Bytes.concat(
-            StreamRecord.DEFINITION.of(Json.MAPPER.writeValueAsBytes(definition)).array(),
+            StreamRecord.DEFINITION
+                .of(Json.MAPPER.writeValueAsBytes(definition.as(offered)))
+                .array(),
             StreamRecord.PERFORMED.of(cookie).array()));
   }
 

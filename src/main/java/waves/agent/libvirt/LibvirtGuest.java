@@ -198,7 +198,7 @@ final class LibvirtGuest implements DrivenGuest {
       } else if (client().hasJob(domain)) {
         return "libvirt is busy with another job on it";
       }
-      var _ = new Phases(client()).dryRun(domain, hasMovableDisks(domain));
+      var _ = new Phases(client()).dryRun(domain, hasMovableDisks(domain), "");
       QemuCommands qmp = client().monitor(domain);
       Optional<String> standing = RunState.obstacle(qmp);
       standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
@@ -260,11 +260,16 @@ final class LibvirtGuest implements DrivenGuest {
     List<Relocation.Chain> chains = Relocation.Chain.all(domain, client());
     Set<Disk> leftBehind =
         Relocation.onlyIn(chains, chain -> diskMoves.isBeingCopied(vm, chain.path()));
+    String offered = attachment.offers.of(vm).xml();
+    if (offered.isEmpty() && Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
+      throw new IOException(
+          vm + " is Nova's, which has not offered it: give the schedulers --cloud");
+    }
     return new Description(
-        new Phases(client()).dryRun(domain, hasMovableDisks(domain)),
+        new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
         Cpu.of(client(), domain),
-        new Definitions(client()).read(domain),
-        new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind),
+        new Definitions(client()).read(domain).as(offered),
+        new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, offered),
         chains);
   }
 
@@ -307,7 +312,8 @@ final class LibvirtGuest implements DrivenGuest {
       Libvirt libvirt = client();
       custody().depart(domain, attempt);
       try {
-        String live = new Phases(libvirt).begin(domain, hasMovableDisks(domain)).xml();
+        String offered = attachment.offers.of(vm).xml();
+        String live = new Phases(libvirt).begin(domain, hasMovableDisks(domain), offered).xml();
         if (!Description.liveDigest(live).equals(given.digest())) {
           throw new IOException(vm + " was changed while its destination started");
         }
@@ -322,6 +328,10 @@ final class LibvirtGuest implements DrivenGuest {
     } finally {
       jobs.unlock();
     }
+  }
+
+  boolean isAtRest() throws IOException {
+    return departure == null && state(active()) == State.RUNNING;
   }
 
   Departure departure() throws IOException {
@@ -539,6 +549,7 @@ final class LibvirtGuest implements DrivenGuest {
         attachment.arriving.remove(vm);
       }
       custody().settle(attempt, ending);
+      attachment.offers.of(vm).settle(attempt, ending);
     } finally {
       jobs.unlock();
     }

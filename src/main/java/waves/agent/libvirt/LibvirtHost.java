@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.Autostarts;
+import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DrivenHost;
@@ -38,11 +39,19 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
 import waves.agent.storage.Disk;
+import waves.control.proto.Booking;
+import waves.control.proto.OfferState;
 import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
 final class LibvirtHost extends DrivenHost
-    implements Compatibility, Storage, Handshake, Autostarts, LateEdits, QemuDiskMoves.Qemus {
+    implements Bookings,
+        Compatibility,
+        Storage,
+        Handshake,
+        Autostarts,
+        LateEdits,
+        QemuDiskMoves.Qemus {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
   private final Attachment attachment;
@@ -181,6 +190,18 @@ final class LibvirtHost extends DrivenHost
         .filter(domain -> !domain.isActive())
         .map(Domain::name)
         .toList();
+  }
+
+  @Override
+  public Map<Long, OfferState> keep(List<Booking> bookings) throws IOException {
+    attachment.require();
+    return attachment.offers.keep(bookings, vm -> of(vm).isAtRest());
+  }
+
+  @Override
+  public void take(String vm, long booking, long attempt) throws IOException {
+    attachment.require();
+    attachment.offers.of(vm).take(booking, attempt);
   }
 
   @Override

@@ -2,22 +2,43 @@ package waves.agent.libvirt;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.w3c.dom.Element;
 import waves.agent.disk.Folders;
 import waves.agent.storage.Disk;
+import waves.agent.storage.Volume;
 
 /** Finds all that a running guest needs of a destination. */
 record Needs(Need.Host source, Domain domain) {
-  /** What a destination cannot read from the definitions, since only the source knows it. */
-  List<Need> knownToTheSource(Set<Disk> leftBehind) throws IOException {
-    return known(definitions(), false, leftBehind);
+  /**
+   * What a destination cannot read from the definitions, since only the source knows it.
+   *
+   * @param offered the text of an {@link Offer}, which may give a volume another name, or empty
+   */
+  List<Need> knownToTheSource(Set<Disk> leftBehind, String offered) throws IOException {
+    List<Element> definitions = definitions();
+    Map<Disk, Disk> names = new HashMap<>();
+    if (!offered.isEmpty()) {
+      Streams.forEachPair(
+          DomainDisks.elements(definitions.getFirst()).stream().map(DomainDisks::imagesOf),
+          DomainDisks.elements(Xml.parse(offered)).stream().map(DomainDisks::imagesOf),
+          (here, there) -> Streams.forEachPair(here.stream(), there.stream(), names::put));
+    }
+    return known(definitions, false, leftBehind).stream()
+        .map(need ->
+            need instanceof SameVolume(Disk disk, Volume volume)
+                ? new SameVolume(names.getOrDefault(disk, disk), volume)
+                : need)
+        .toList();
   }
 
   /**
@@ -35,6 +56,9 @@ record Needs(Need.Host source, Domain domain) {
           .forEach(disk -> disk.getParentNode().removeChild(disk));
     }
     Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
+    if (Offer.isNeededFor(definitions.getFirst())) {
+      return needs; // Its control plane provides the rest, but only once the move is booked.
+    }
     var check =
         new DefinitionCheck(
             domain.name(), source.libvirt()::pool, _ -> false, reach -> needs.add(widened(reach)));

@@ -37,18 +37,20 @@ record Phases(Libvirt libvirt) {
    * Makes every check that a source can, and changes nothing.
    *
    * @param unshared the guest has disks that the agent can copy, for which libvirt would refuse it
+   * @param offered the definition that the destination is to have instead, or empty
    */
-  Begun dryRun(Domain domain, boolean unshared) throws IOException {
-    return begin(domain, LIVE | (unshared ? UNSAFE : 0));
+  Begun dryRun(Domain domain, boolean unshared, String offered) throws IOException {
+    return begin(domain, LIVE | (unshared ? UNSAFE : 0), offered);
   }
 
   /** Opens the job, which keeps others from changing the domain until its client hangs up. */
-  Begun begin(Domain domain, boolean unshared) throws IOException {
-    return begin(domain, JOB | (unshared ? UNSAFE : 0));
+  Begun begin(Domain domain, boolean unshared, String offered) throws IOException {
+    return begin(domain, JOB | (unshared ? UNSAFE : 0), offered);
   }
 
-  private Begun begin(Domain domain, int flags) throws IOException {
-    XdrReader reply = libvirt.call(Procedure.BEGIN, on(domain).parameters(Map.of()).integer(flags));
+  private Begun begin(Domain domain, int flags, String offered) throws IOException {
+    Map<String, String> given = offered.isEmpty() ? Map.of() : Map.of("destination_xml", offered);
+    XdrReader reply = libvirt.call(Procedure.BEGIN, on(domain).parameters(given).integer(flags));
     return new Begun(reply.opaque(), reply.string());
   }
 
@@ -174,7 +176,7 @@ record Phases(Libvirt libvirt) {
       }
     }
     if (writesFiles(xml)) {
-      var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION); // So it asks QEMU nothing.
+      var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION, ""); // So it asks QEMU nothing.
       libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
     } else {
       libvirt.destroy(domain);

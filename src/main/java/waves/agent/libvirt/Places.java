@@ -33,14 +33,11 @@ final class Places {
   /**
    * Reads the settings afresh.
    *
-   * @param folder the driver's. The nearest {@code etc/libvirt} above it is its daemon's
+   * @param folder the driver's
    */
   Places(Path folder, Mounts mounts) throws IOException {
     this.mounts = mounts;
-    Path root = folder.toAbsolutePath();
-    while (!Files.isDirectory(root.resolve("etc/libvirt")) && root.getParent() instanceof Path up) {
-      root = up;
-    }
+    Path root = root(folder);
     list = root.resolve("etc/waves/libvirt-allowed");
     allowed =
         Files.exists(list)
@@ -52,6 +49,17 @@ final class Places {
         shared.find()
             ? QUOTED.matcher(shared.group(1)).results().map(one -> one.group(1)).toList()
             : List.of();
+  }
+
+  /**
+   * The nearest folder above the driver's that has an {@code etc/libvirt}, which is its daemon's.
+   */
+  static Path root(Path folder) {
+    Path root = folder.toAbsolutePath();
+    while (!Files.isDirectory(root.resolve("etc/libvirt")) && root.getParent() instanceof Path up) {
+      root = up;
+    }
+    return root;
   }
 
   /** {@link Files#isReadable} overlooks the capability by which the agent reads root's files. */

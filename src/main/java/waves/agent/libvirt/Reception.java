@@ -75,7 +75,9 @@ final class Reception {
     }
     found = present != null && definitions.isHostsOwn(present);
     try {
-      fitting = new Fitting(needs, host.allotments().reserve(vm, live));
+      if (!Offer.isNeededFor(live)) { // A control plane chooses the CPUs itself.
+        fitting = new Fitting(needs, host.allotments().reserve(vm, live));
+      }
     } catch (GuestRefusedException noRoom) {
       throw GuestRefusedException.because(vm, String.valueOf(noRoom.getMessage()));
     }

@@ -1,0 +1,19 @@
+package waves.agent.hypervisor;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import waves.control.proto.Booking;
+import waves.control.proto.OfferState;
+
+/** Moves guests that a control plane manages, once its driver on this host has offered them. */
+public interface Bookings extends Capability {
+  /** Shows the driver these bookings and no others, and returns their states by their ids. */
+  Map<Long, OfferState> keep(List<Booking> bookings) throws IOException;
+
+  /**
+   * Gives a booking's offer to an attempt, before its {@link Handshake}. The control plane cannot
+   * take it back until the attempt is {@linkplain Hypervisor#settle settled}.
+   */
+  void take(String vm, long booking, long attempt) throws IOException;
+}
