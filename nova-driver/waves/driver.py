@@ -1,0 +1,123 @@
+"""Nova's libvirt driver, with the transfer of each booked live migration left to the host's waves agent."""
+import time
+from typing import Any
+
+from nova import exception, utils
+from nova.virt import event as events
+from nova.virt.libvirt import driver
+from oslo_log import log
+
+from .offer import Offer, announce
+from .records import Records, fail_unoffered, save
+
+LOG = log.getLogger(__name__)
+POLL_S = 0.02
+
+
+class WavesDriver(driver.LibvirtDriver):
+    """It decides nothing. A migration with no booking to its destination takes Nova's own path."""
+
+    def init_host(self, host: str) -> None:
+        super().init_host(host)
+        # At its start the manager fails every migration that it finds, and has no public way to be told otherwise.
+        self._manager = self.virtapi._compute
+        self._reset = self._manager._reset_live_migration
+        self._manager._reset_live_migration = self._reset_unless_offered
+        for offer in Offer.unfinished():
+            self._follow(offer, offer.migration(), None)
+        self._lock = announce()
+
+    def _reset_unless_offered(self, context: Any, instance: Any) -> None:
+        offer = Offer(instance.name)
+        if not offer.is_under_way():
+            if offer.is_booked():
+                fail_unoffered(context, instance)
+            self._reset(context, instance)
+
+    def live_migration(self, context: Any, instance: Any, dest: str, post_method: Any, recover_method: Any,
+                       block_migration: bool = False, migrate_data: Any = None) -> None:
+        """It returns once the offer is made, so an offer that waits takes no place in Nova's queue."""
+        offer = Offer(instance.name)
+        if not (offer.is_under_way() or offer.is_booked_to(dest)):
+            super().live_migration(context, instance, dest, post_method, recover_method, block_migration, migrate_data)
+            return
+        try:
+            if offer.is_under_way() or offer.is_closed():
+                raise exception.MigrationError(reason='its booking has been used')
+            xml = self._destination_xml(context, instance, dest, migrate_data)
+            # The database no longer has the source's attachments of volumes.
+            migration = save(instance, dest, migrate_data, post_method.keywords['source_bdms'])
+            offer.draft(xml, migration)
+        except Exception:
+            LOG.exception('waves: no offer was made', instance=instance)
+            recover_method(context, instance, dest, migrate_data)
+            return
+        self._follow(offer, migration, context)
+
+    def _destination_xml(self, context: Any, instance: Any, dest: str, migrate_data: Any) -> str:
+        """Nova builds it as ever. Only its call to libvirt is replaced."""
+        made: list[str] = []
+        guest = self._host.get_guest(instance)
+        guest.migrate = lambda _uri, destination_xml, **_: made.append(destination_xml)
+        self._live_migration_operation(context, instance, dest, False, migrate_data, guest, [])
+        return made[0]
+
+    def _follow(self, offer: Offer, migration: dict[str, Any], context: Any) -> None:
+        def to_its_end() -> None:
+            while offer.is_under_way() and not (offer.has_landed() or offer.is_unwanted() and offer.withdraw()):
+                time.sleep(POLL_S)
+            landed = offer.has_landed()
+            LOG.info('waves: %s %s', 'landed' if landed else 'withdrew', offer.domain)
+            Records(self._manager, migration, landed).settle(context)
+            offer.close()
+            LOG.info('waves: recorded %s', offer.domain)
+
+        offer.open()
+        LOG.info('waves: offered %s', offer.domain)
+        utils.spawn(to_its_end)
+
+    def live_migration_abort(self, instance: Any) -> None:
+        offer = Offer(instance.name)
+        if offer.is_under_way():
+            offer.ask_back()
+        else:
+            super().live_migration_abort(instance)
+
+    def live_migration_force_complete(self, instance: Any) -> None:
+        if Offer(instance.name).is_under_way():
+            raise exception.MigrationError(reason='waves decides when this guest stops')
+        super().live_migration_force_complete(instance)
+
+    def emit_event(self, event: Any) -> None:
+        """Nova would bind a guest's ports to the destination as soon as it stops, which is before the commit."""
+        if not (isinstance(event, events.LifecycleEvent)
+                and event.get_transition() == events.EVENT_LIFECYCLE_MIGRATION_COMPLETED
+                and any(offer.migration().get('uuid') == event.get_instance_uuid() for offer in Offer.unfinished())):
+            super().emit_event(event)
+
+    def resume_state_on_host_boot(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
+        """Nova would boot a guest that has left, since its record still names this host."""
+        if _stays(instance):
+            super().resume_state_on_host_boot(context, instance, *args, **kwargs)
+
+    def _hard_reboot(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
+        _require_staying(instance)
+        return super()._hard_reboot(context, instance, *args, **kwargs)
+
+    def _create_guest(self, context: Any, xml: str, instance: Any, *args: Any, **kwargs: Any) -> Any:
+        _require_staying(instance)
+        return super()._create_guest(context, xml, instance, *args, **kwargs)
+
+
+def _stays(instance: Any) -> bool:
+    """Withdraws any offer of the guest, and returns whether it is sure to stay on this host."""
+    offer = Offer(instance.name)
+    if not offer.is_under_way():
+        return True
+    offer.ask_back()
+    return offer.withdraw()
+
+
+def _require_staying(instance: Any) -> None:
+    if not _stays(instance):
+        raise exception.MigrationError(reason='waves is moving this guest, which may already run elsewhere')

@@ -1,0 +1,98 @@
+"""The files that the driver shares with the host's agent. The agent's class Offer describes them."""
+import contextlib
+import dataclasses
+import fcntl
+import json
+import os
+import pathlib
+from typing import IO, Any
+
+FOLDER = pathlib.Path('/var/lib/waves-offers')
+
+
+def announce() -> IO[str]:
+    """Takes the lock without which the agent notes no booking. It is held while the file is open."""
+    file = open(FOLDER / '.driver', 'w')
+    os.fchmod(file.fileno(), 0o640)
+    fcntl.lockf(file, fcntl.LOCK_EX)
+    return file
+
+
+@dataclasses.dataclass(frozen=True)
+class Offer:
+    """One domain's folder."""
+    domain: str
+
+    @staticmethod
+    def unfinished() -> list['Offer']:
+        return [Offer(path.parent.name) for path in FOLDER.glob('*/migration')]
+
+    def is_booked(self) -> bool:
+        return bool(self._read('booking'))
+
+    def is_booked_to(self, host: str) -> bool:
+        return self._read('booking').get('destination') == host
+
+    def draft(self, xml: str, migration: dict[str, Any]) -> None:
+        """Saves the offer, and then all that a restarted nova-compute needs to end the migration."""
+        self._write('draft', xml)
+        self._write('migration', json.dumps(migration))
+
+    def open(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._rename('draft', 'open')
+
+    def migration(self) -> dict[str, Any]:
+        return self._read('migration')
+
+    def is_under_way(self) -> bool:
+        return self._path('migration').exists()
+
+    def ask_back(self) -> None:
+        """It takes effect once no attempt holds the offer. An attempt that commits meanwhile wins."""
+        with contextlib.suppress(FileExistsError):
+            self._path('unwanted').touch(exist_ok=False)
+
+    def is_unwanted(self) -> bool:
+        return self._path('unwanted').exists()
+
+    def withdraw(self) -> bool:
+        """Returns whether no attempt can commit any more."""
+        with contextlib.suppress(FileNotFoundError):
+            self._rename('open', 'withdrawn')
+        return self._path('withdrawn').exists()
+
+    def has_landed(self) -> bool:
+        return self._path('landed').exists()
+
+    def close(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._rename('migration', 'closed')
+
+    def is_closed(self) -> bool:
+        return self._path('closed').exists()
+
+    def _path(self, name: str) -> pathlib.Path:
+        return FOLDER / self.domain / name
+
+    def _read(self, name: str) -> dict[str, Any]:
+        try:
+            return dict(json.loads(self._path(name).read_bytes()))
+        except FileNotFoundError:
+            return {}
+
+    def _write(self, name: str, text: str) -> None:
+        with open(self._path('writing'), 'w', encoding='utf-8') as file:
+            os.fchmod(file.fileno(), 0o640)
+            file.write(text)
+            file.flush()
+            os.fsync(file.fileno())
+        self._rename('writing', name)
+
+    def _rename(self, old: str, new: str) -> None:
+        self._path(old).rename(self._path(new))
+        folder = os.open(FOLDER / self.domain, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
