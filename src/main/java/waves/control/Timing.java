@@ -23,5 +23,8 @@ public final class Timing {
   /** A lane that has acknowledged nothing for this long is closed. */
   public static final double STALLED_S = 1;
 
+  /** A watchdog ends the throttle of a copy that stands still for this long, as in a freeze. */
+  public static final double THROTTLED_STALL_S = 2.5;
+
   private Timing() {}
 }

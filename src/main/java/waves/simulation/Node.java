@@ -12,6 +12,8 @@ final class Node {
     default void wake() {}
 
     default void killed() {}
+
+    default void frozen() {}
   }
 
   /** No timer rings sooner than this, so that a program that is always due cannot stop time. */
@@ -30,6 +32,7 @@ final class Node {
   private int life;
   private int kills;
   private int freezes;
+  private double frozenSinceS;
   private double clockOffsetS;
   private double clockRate = 1;
   private double wakeAtS = Double.POSITIVE_INFINITY;
@@ -49,6 +52,10 @@ final class Node {
 
   boolean running() {
     return kills == 0 && freezes == 0;
+  }
+
+  boolean isFrozenSince(double atS) {
+    return freezes > 0 && frozenSinceS <= atS;
   }
 
   int life() {
@@ -134,7 +141,10 @@ final class Node {
   }
 
   void freeze() {
-    freezes++;
+    if (freezes++ == 0) {
+      frozenSinceS = agenda.nowS();
+      program.frozen();
+    }
   }
 
   void thaw() {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Glances;
+import waves.control.Timing;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.host.HostAgent;
@@ -122,6 +123,22 @@ final class SimulatedHost implements HostEffects, Node.Program {
     // Lanes are set to reset, so the kernel drops what it held for them.
     List.copyOf(outgoing).forEach(Stream::close);
     outgoing.clear();
+  }
+
+  /** A driver's watchdog cancels a throttled copy that stands still. */
+  @Override
+  public void frozen() {
+    double sinceS = scene.nowS();
+    scene.agenda.after(
+        Timing.THROTTLED_STALL_S,
+        () -> {
+          for (Stream stream : List.copyOf(outgoing)) {
+            if (node.isFrozenSince(sinceS) && stream.throttle() > 0 && !stream.guestStopped()) {
+              closeStream(stream.attempt);
+              fail(stream.attempt, "a throttled copy stood still");
+            }
+          }
+        });
   }
 
   void received(String scheduler, ToAgent message) {

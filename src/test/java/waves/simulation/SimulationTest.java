@@ -12,6 +12,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.proto.Command;
+import waves.control.proto.SetVmLimits;
 import waves.world.Fault;
 
 class SimulationTest {
@@ -93,6 +95,16 @@ class SimulationTest {
     var world = Drill.hall(6, vm -> Drill.inGroup(vm).on("a0"));
     var drill = new Drill(Drill.writing(world, 300, "vm0", "vm1", "vm2", "vm3", "vm4", "vm5"));
     assertThat(drill.evacuate().finish().moved()).isEqualTo(6);
+  }
+
+  @Test
+  void aLoweredThrottleLimitHoldsThoughTheSourcesAgentIsFrozen() {
+    var drill = new Drill(Drill.writing(Drill.hall(1), 5000, "vm0")).evacuate();
+    drill.untilSeen(Event.Throttled.class).fault(Fault.Action.PAUSE, "a0", 10);
+    drill.ask(
+        Command.newBuilder()
+            .setSetVmLimits(SetVmLimits.newBuilder().setVm("vm0").setMaxThrottle(0)));
+    assertThat(drill.judge().findings()).isEmpty();
   }
 
   @Test

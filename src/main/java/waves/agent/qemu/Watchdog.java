@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import waves.control.Timing;
 
 /**
  * Carries a copy that can be throttled, through a {@link Relay}, and cancels it once it stands
@@ -39,7 +40,8 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
       "a throttled copy stood still for some seconds, and any longer would freeze the guest";
 
   /** So a throttle ends within 3 s of an agent's freeze. */
-  private static final Duration LONGEST_THROTTLED_STALL = Duration.ofMillis(2500);
+  private static final Duration LONGEST_THROTTLED_STALL =
+      Duration.ofMillis(Math.round(1000 * Timing.THROTTLED_STALL_S));
 
   /** The system property that says where QEMU can reach this process. */
   private static final String SOCKET = "waves.watchdog.socket";

@@ -34,6 +34,11 @@ final class Meter {
     double lengthS() {
       return untilS - fromS;
     }
+
+    /** What it cost if it lasted so long. The watchdog ends the throttle early in a long freeze. */
+    double throttleS(double lastedS) {
+      return throttle * Math.min(lastedS, Timing.THROTTLED_STALL_S);
+    }
   }
 
   /**
@@ -114,14 +119,15 @@ final class Meter {
       boolean gap = lengthS > (stopped && readAtS < urgentUntilS ? URGENT_GAP_S : GAP_S);
       unsure.add(new Stretch(readAtS, nowS, throttle, stopped, gap));
       stoppedInGapsS += stopped && gap ? lengthS : 0;
-      count(unsure.getLast(), lengthS);
+      recount(unsure.getLast(), 0, lengthS);
     }
     readAtS = nowS;
   }
 
-  private void count(Stretch stretch, double lengthS) {
-    throttleS += stretch.throttle() * lengthS;
-    stoppedS += stretch.stopped() ? lengthS : 0;
+  /** Changes the length with which a stretch counts. */
+  private void recount(Stretch stretch, double oldS, double newS) {
+    throttleS += stretch.throttleS(newS) - stretch.throttleS(oldS);
+    stoppedS += stretch.stopped() ? newS - oldS : 0;
   }
 
   /** Checks all that passed before the report that the grant names, and says if there was any. */
@@ -172,7 +178,7 @@ final class Meter {
     double leftS = leapS;
     for (Stretch stretch : suspects) {
       double cutS = Math.min(leftS, stretch.lengthS());
-      count(stretch, -cutS);
+      recount(stretch, stretch.lengthS(), stretch.lengthS() - cutS);
       leftS -= cutS;
       if (!sameLeader && cutS > 0) {
         pauseMayBeShort |= stretch.stopped();
@@ -191,11 +197,15 @@ final class Meter {
     double gapsS = gaps.stream().mapToDouble(Stretch::lengthS).sum();
     if (spanS - gapsS > Math.max(2 * GAP_S, gapsS)) {
       for (Stretch gap : gaps) {
-        count(gap, -gap.lengthS());
+        recount(gap, gap.lengthS(), 0);
         pauseMayBeShort |= gap.stopped();
         throttleMayBeShort |= gap.throttle() > 0;
       }
     }
+    // The watchdog counted from the freeze, which began some time after the gap did.
+    throttleMayBeShort |=
+        gaps.stream()
+            .anyMatch(gap -> gap.throttle() > 0 && gap.lengthS() > Timing.THROTTLED_STALL_S);
   }
 
   /** How much of the pause so far has passed in gaps. */
@@ -214,7 +224,7 @@ final class Meter {
     double unsureThrottleS = 0;
     boolean unsurePause = false;
     for (int i = 0; i < unsure.size(); i++) {
-      unsureThrottleS += unsure.get(i).throttle() * unsure.get(i).lengthS();
+      unsureThrottleS += unsure.get(i).throttleS(unsure.get(i).lengthS());
       unsurePause |= unsure.get(i).stopped();
     }
     report

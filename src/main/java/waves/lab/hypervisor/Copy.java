@@ -18,13 +18,11 @@ import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
+import waves.control.Timing;
 import waves.world.GuestMemory;
 
 /** One host's copy of a guest, and the evidence of what it does. Its host's lock guards it. */
 final class Copy {
-  /** An agent asks how far a copy has come several times a second. */
-  private static final double THROTTLE_UNWATCHED_S = 2.25;
-
   /** A stream that is being given out. */
   record Sending(Outgoing pages, Writer writer, Wire wire) {}
 
@@ -209,7 +207,7 @@ final class Copy {
    * asked for.
    */
   boolean watchThrottle() {
-    if (EvidenceWriter.nowS() - heardAgentAtS > THROTTLE_UNWATCHED_S) {
+    if (EvidenceWriter.nowS() - heardAgentAtS > Timing.THROTTLED_STALL_S) {
       setThrottle(0);
     }
     return isAskedToThrottle();
