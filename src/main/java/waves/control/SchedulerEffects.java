@@ -1,6 +1,7 @@
 package waves.control;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import waves.control.proto.Entry;
@@ -36,6 +37,16 @@ public interface SchedulerEffects {
 
   /** Runs the work off the core's thread, then the consumer on it. */
   <T> void background(Supplier<T> work, Consumer<T> then);
+
+  /**
+   * Dials these hosts off the core's thread, and on it names those that answered in time.
+   *
+   * @param addresses by host and then by link, where its agent last took streams
+   */
+  default void probe(
+      Map<String, Map<String, String>> addresses, double withinS, Consumer<Set<String>> then) {
+    background(Set::of, then);
+  }
 
   /**
    * Asks the destinations about all that the guests need, and gives what they say to {@link

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +48,7 @@ import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Backend;
 import waves.scheduler.http.EventSource;
+import waves.scheduler.http.SignsOfLife;
 import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
@@ -428,6 +430,15 @@ final class CoreDriver implements Backend, AutoCloseable {
                 }
               },
               Thread::startVirtualThread);
+    }
+
+    @Override
+    public void probe(
+        Map<String, Map<String, String>> addresses, double withinS, Consumer<Set<String>> then) {
+      Thread.startVirtualThread(() -> {
+        Set<String> answered = new SignsOfLife().answering(addresses, withinS);
+        loop.post(() -> then.accept(answered));
+      });
     }
 
     @Override

@@ -4,8 +4,10 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +193,24 @@ final class Replica implements SchedulerEffects, Node.Program {
   public <T> void background(Supplier<T> work, Consumer<T> then) {
     node.after(
         Delays.BACKGROUND_S + Delays.BACKGROUND_S_PER_VM * vms, () -> then.accept(work.get()));
+  }
+
+  /** Only an agent's open port answers, as where a firewall drops the kernel's resets. */
+  @Override
+  public void probe(
+      Map<String, Map<String, String>> addresses, double withinS, Consumer<Set<String>> then) {
+    Set<String> answered = new HashSet<>();
+    Network network = halls.network;
+    for (String name : addresses.keySet()) {
+      if (halls.hosts.get(name) instanceof SimulatedHost host
+          && host.node.alive()
+          && network.passes(node, host.node)
+          && network.passes(host.node, node)
+          && 2 * network.travelS(node, host.node) < withinS) {
+        answered.add(name);
+      }
+    }
+    node.after(withinS, () -> then.accept(answered));
   }
 
   /** A server would go on, but a simulation is there to find such faults. */

@@ -390,6 +390,23 @@ class SafeRacksTest {
     assertThat(status(drill.pass(2)).racks().safe()).doesNotContain("r0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostThatRegainsPowerIsDoubtedBeforeItsAgentConnectsUnlessItIsOffAnyway(boolean anyway) {
+    Drill drill = emptied();
+    Runnable powerOn = drill.simulation.injector.cutPower("a0");
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff("a0").setAnyway(anyway));
+    assertThat(status(drill).racks().safeOnWord()).containsExactly("r0");
+
+    powerOn.run();
+    drill.simulation.halls.host("a0").node.freeze();
+
+    assertThat(status(drill).racks().safe().contains("r0")).isEqualTo(anyway);
+    if (!anyway) {
+      assertThat(rack(drill, "r0").reasons()).singleElement().asString().contains("--anyway");
+    }
+  }
+
   /** Its guest runs on, and its agent is away for a minute. */
   private static Drill wronglyDeclaredOff() {
     Drill drill = new Drill(Drill.hall(2));

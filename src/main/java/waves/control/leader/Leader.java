@@ -122,7 +122,7 @@ public final class Leader {
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
-    rackCheck = new RackCheck(ledger, registry);
+    rackCheck = new RackCheck(ledger, registry, effects);
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));

@@ -14,6 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
+import waves.control.SchedulerEffects;
 import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
@@ -34,10 +35,14 @@ final class RackCheck {
   /** For a read that calls no rack safe, and so takes each host's last listing. */
   static final long ANY_LISTING = 0;
 
+  /** A scheduler dials at least so many hosts that are off, and a read allows for that. */
+  private static final double PROBES_PER_S = 2000;
+
   private record Round(long number, Set<String> awaited, double endS, DoubleConsumer then) {}
 
   private final Ledger ledger;
   private final AgentRegistry registry;
+  private final PowerProbes probes;
   private final List<Round> rounds = new ArrayList<>();
 
   /** By host, a round that it has missed and has yet to answer. No read waits for it meanwhile. */
@@ -46,9 +51,10 @@ final class RackCheck {
   /** The hosts that the inventory lacks, and that held a guest when they were last heard. */
   private final SortedSet<String> occupiedOutsiders = new TreeSet<>();
 
-  RackCheck(Ledger ledger, AgentRegistry registry) {
+  RackCheck(Ledger ledger, AgentRegistry registry, SchedulerEffects effects) {
     this.ledger = ledger;
     this.registry = registry;
+    probes = new PowerProbes(ledger, effects);
   }
 
   /**
@@ -56,22 +62,31 @@ final class RackCheck {
    */
   void ask(long number, DoubleConsumer then, double nowS) {
     Set<String> awaited = new LinkedHashSet<>();
+    double endS = nowS + PATIENCE_S;
     if (ledger.hasInventory()) {
-      for (String rack : ledger.fleet().racksToEmpty().keySet()) {
-        awaited.addAll(ask(hostsIfVacant(rack), number));
+      List<String> hosts = new ArrayList<>();
+      ledger.fleet().racksToEmpty().keySet().forEach(rack -> hosts.addAll(hostsIfVacant(rack)));
+      if (!hosts.isEmpty()) {
+        hosts.addAll(outsiders(true));
       }
-      awaited.addAll(ask(outsiders(), number));
-      awaited.addAll(ask(drainedAndVacant(), number));
+      hosts.addAll(outsiders(false));
+      hosts.addAll(drainedAndVacant());
+      awaited.addAll(ask(hosts, number));
+      awaited.removeAll(missed.keySet());
+      Set<String> probed = probes.probe(hosts, number, awaited::removeAll);
+      awaited.addAll(probed);
+      endS += probed.size() / PROBES_PER_S;
     }
-    awaited.removeAll(missed.keySet());
-    rounds.add(new Round(number, awaited, nowS + PATIENCE_S, then));
+    rounds.add(new Round(number, awaited, endS, then));
     tick(nowS);
   }
 
   /** Asks for one rack's listings, and waits for none. */
   void ask(String rack, long number) {
     ask(hostsIfVacant(rack), number);
-    ask(outsiders(), number);
+    ask(outsiders(false), number);
+    var _ = probes.probe(hostsIfVacant(rack), number, _ -> {});
+    var _ = probes.probe(outsiders(true), number, _ -> {});
   }
 
   /** Returns those that can answer. */
@@ -113,17 +128,24 @@ final class RackCheck {
           if (byRack.get(rack) instanceof String doubt) {
             doubts.put(host, doubt);
           } else if (!isAccountedFor(host, number)) {
-            doubts.put(host, host + " has yet to list its guests");
+            doubts.put(host, unaccounted(host));
           }
         }
       }
     }
     for (String host : drainedAndVacant()) {
       if (!isAccountedFor(host, number)) {
-        doubts.putIfAbsent(host, host + " has yet to list its guests");
+        doubts.putIfAbsent(host, unaccounted(host));
       }
     }
     return doubts;
+  }
+
+  private String unaccounted(String host) {
+    return probes.hasPower(host)
+        ? "%s was declared off, but its address answers; start its agent, or if another machine answers, run `%s --anyway`"
+            .formatted(host, Shell.option("waves resolve --host-off", host))
+        : host + " has yet to list its guests";
   }
 
   /** The hosts that a drain has out, and on which the log has no VM. */
@@ -154,21 +176,36 @@ final class RackCheck {
       return Maps.toMap(racks, _ -> untraced);
     }
     Map<String, String> doubts = new HashMap<>();
-    for (String host : outsiders()) {
-      AgentState agent = ledger.agent(host);
-      if (!registry.isConnected(host) && fleet.mayStandInHall(agent)) {
+    for (String host : outsiders(false)) {
+      if (!registry.isConnected(host)) {
         String doubt =
             "host %s does not answer, and may stand in this rack; start its agent, or say that it is off with `%s`"
                 .formatted(quote(host), Shell.option("waves resolve --host-off", host));
-        (agent.getLastRack().isEmpty() ? racks : Set.of(agent.getLastRack()))
-            .forEach(rack -> doubts.putIfAbsent(rack, doubt));
+        possibleRacks(host).forEach(rack -> doubts.putIfAbsent(rack, doubt));
+      }
+    }
+    if (number != ANY_LISTING) {
+      for (String host : outsiders(true)) {
+        if (!isAccountedFor(host, number)) {
+          possibleRacks(host).forEach(rack -> doubts.putIfAbsent(rack, unaccounted(host)));
+        }
       }
     }
     return doubts;
   }
 
+  private Set<String> possibleRacks(String outsider) {
+    AgentState agent = ledger.agent(outsider);
+    if (!ledger.fleet().mayStandInHall(agent)) {
+      return Set.of();
+    }
+    return agent.getLastRack().isEmpty()
+        ? ledger.fleet().racksToEmpty().keySet()
+        : Set.of(agent.getLastRack());
+  }
+
   private @Nullable String doubtOfEveryRack(long number) {
-    List<String> outsiders = outsiders();
+    List<String> outsiders = outsiders(false);
     occupiedOutsiders.retainAll(outsiders);
     String unheard = null;
     for (String host : outsiders) {
@@ -188,10 +225,10 @@ final class RackCheck {
             .formatted(quote(host), occupiedOutsiders.isEmpty() ? "has yet to list its" : "holds");
   }
 
-  /** The word that a host is off counts for nothing while its agent is connected. */
+  /** The word that a host is off counts for nothing while its agent or its address answers. */
   private boolean isAccountedFor(String host, long number) {
     return number == ANY_LISTING
-        || (ledger.agent(host).getOff() && !registry.isConnected(host))
+        || (probes.isOff(host, number) && !registry.isConnected(host))
         || (registry.find(host) instanceof Session session && session.hasListed(number));
   }
 
@@ -204,9 +241,10 @@ final class RackCheck {
         : List.of();
   }
 
-  private List<String> outsiders() {
+  /** The hosts that the inventory lacks, and that were or were not declared off. */
+  private List<String> outsiders(boolean off) {
     return ledger.agents().stream()
-        .filter(agent -> !agent.getOff() && ledger.fleet().findHost(agent.getHost()) == null)
+        .filter(agent -> agent.getOff() == off && ledger.fleet().findHost(agent.getHost()) == null)
         .map(AgentState::getHost)
         .toList();
   }

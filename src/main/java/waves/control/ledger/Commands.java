@@ -188,7 +188,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case ALLOW_STAGING -> allowStaging(command.getAllowStaging());
       case CORDON -> cordon(command.getCordon());
       case SET_VM_LIMITS -> limit(command.getSetVmLimits());
-      case RESOLVE_HOST_OFF -> powerOff(command.getResolveHostOff());
+      case RESOLVE_HOST_OFF -> powerOff(command.getResolveHostOff(), command.getAnyway());
       case RESOLVE_VM -> resolve(command.getResolveVm(), entry.getResolves(), command.getUser());
       case RESOLVE_GONE ->
           hosts.presences().confirmGone(requests().lookUp(command.getResolveGone()));
@@ -215,8 +215,8 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   }
 
   /** A host that the files lack may be declared off too, since it could stand in any rack. */
-  private void powerOff(String host) throws Refusal {
-    hosts.powerOff(ledger.agent(host).getIncarnation() > 0 ? host : knownHost(host));
+  private void powerOff(String host, boolean anyway) throws Refusal {
+    hosts.powerOff(ledger.agent(host).getIncarnation() > 0 ? host : knownHost(host), anyway);
   }
 
   private void budget(SetBudget change) throws Refusal {

@@ -34,7 +34,8 @@ final class Details {
    * works them out afresh for each repeat.
    */
   static long fingerprint(Command command) {
-    Command.Builder lasting = command.toBuilder().clearId().clearUser().clearUserIssuedEpochMs();
+    Command.Builder lasting =
+        command.toBuilder().clearId().clearUser().clearUserIssuedEpochMs().clearAnyway();
     switch (command.getBodyCase()) {
       case SURVEY -> lasting.setSurvey(command.getSurvey().getDefaultInstanceForType());
       case EVACUATE -> lasting.getEvacuateBuilder().clearInventory().clearStartEpochMs();

@@ -47,10 +47,18 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   /**
    * The host's sides stay unsettled, so that it clears what is left of them if it comes back. A
    * guest that was committed to it may have run there, and so stays in doubt.
+   *
+   * @param anyway the word stands even while the host's address answers
    */
-  void powerOff(String host) {
+  void powerOff(String host, boolean anyway) {
     String reason = "the operator said that " + host + " is off";
-    succeed(host, AgentState.newBuilder().setOff(true), reason);
+    AgentState before = ledger.agent(host);
+    AgentState.Builder off = AgentState.newBuilder().setOff(true);
+    if (!anyway) {
+      off.putAllOffAddresses(before.getOffAddressesMap())
+          .putAllOffAddresses(before.getAddressesMap());
+    }
+    succeed(host, off, reason);
     Set<String> inDoubt = new HashSet<>();
     for (Attempt attempt : ledger.attempts().awaiting(host)) {
       if (attempt.getSource().equals(host)) {

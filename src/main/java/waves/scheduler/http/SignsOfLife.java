@@ -8,6 +8,11 @@ import java.net.Socket;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import waves.agent.AgentConfig;
 import waves.control.Veto;
@@ -19,17 +24,20 @@ import waves.net.Address;
  *
  * @param isShared the addresses whose refusals are the scheduler's own machine's, and prove nothing
  */
-record SignsOfLife(Predicate<InetAddress> isShared) {
-  private static final int PATIENCE_MS = 1500;
+public record SignsOfLife(Predicate<InetAddress> isShared) {
+  private static final double PATIENCE_S = 1.5;
 
-  SignsOfLife() {
+  /** A whole hall may have been declared off, and each dial takes a file descriptor. */
+  private static final Semaphore DIALS = new Semaphore(1000);
+
+  public SignsOfLife() {
     this(InetAddress::isLoopbackAddress);
   }
 
   /** {@code addresses} are, by link, where the host's agent last took streams. */
   Veto againstOff(String host, Map<String, String> addresses) {
     return own(addresses).parallelStream()
-        .filter(this::answers)
+        .filter(address -> answers(address, PATIENCE_S))
         .findFirst()
         .map(address ->
             new Veto(
@@ -37,6 +45,23 @@ record SignsOfLife(Predicate<InetAddress> isShared) {
                     .formatted(host, address),
                 false))
         .orElse(Veto.NONE);
+  }
+
+  /** Of the hosts with these addresses, those that answer in time. */
+  public Set<String> answering(Map<String, Map<String, String>> addresses, double withinS) {
+    Set<String> answered = ConcurrentHashMap.newKeySet();
+    try (ExecutorService dials = Executors.newVirtualThreadPerTaskExecutor()) {
+      addresses.forEach((host, byLink) -> {
+        for (String address : own(byLink)) {
+          dials.execute(() -> {
+            if (answers(address, withinS)) {
+              answered.add(host);
+            }
+          });
+        }
+      });
+    }
+    return answered;
   }
 
   /** One for a single link may be a relay's, so those are tried only for want of another. */
@@ -51,18 +76,21 @@ record SignsOfLife(Predicate<InetAddress> isShared) {
     return !address.isUnresolved() && !address.getAddress().isAnyLocalAddress();
   }
 
-  private boolean answers(String address) {
+  private boolean answers(String address, double withinS) {
     InetSocketAddress target = Address.parse(address).resolve();
     if (!isDiallable(target)) {
       return false;
     }
+    DIALS.acquireUninterruptibly();
     try (var socket = new Socket()) {
-      socket.connect(target, PATIENCE_MS);
+      socket.connect(target, (int) (1000 * withinS));
       return true;
     } catch (ConnectException refused) {
       return !isShared.test(target.getAddress());
     } catch (IOException silent) {
       return false;
+    } finally {
+      DIALS.release();
     }
   }
 }

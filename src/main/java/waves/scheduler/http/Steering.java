@@ -62,7 +62,7 @@ final class Steering {
 
   private Ack log(Command command) {
     Veto veto = Veto.NONE;
-    Command.Builder logged = command.toBuilder().clearAnyway();
+    Command.Builder logged = command.toBuilder();
     if (command.hasResolveHostOff() && !command.getAnyway()) {
       String host = command.getResolveHostOff();
       veto = new SignsOfLife().againstOff(host, leader.snapshot().addresses(host));

@@ -28,6 +28,16 @@ class SignsOfLifeTest {
   }
 
   @Test
+  void manyHostsAreDialledAtOnce() throws IOException {
+    try (var frozen = new ServerSocket(0, 1, LOOPBACK);
+        var reserved = new Socket()) {
+      reserved.bind(new InetSocketAddress(LOOPBACK, 0));
+      var hosts = Map.of("a-1", at(frozen.getLocalPort()), "a-2", at(reserved.getLocalPort()));
+      assertThat(new SignsOfLife().answering(hosts, 30)).containsExactly("a-1");
+    }
+  }
+
+  @Test
   void soHasOneThatRefusesForADeadAgentUnlessItIsTheSchedulersOwn() throws IOException {
     try (var reserved = new Socket()) {
       reserved.bind(new InetSocketAddress(LOOPBACK, 0));
