@@ -150,5 +150,15 @@ The third was taken first (f8281eb3), and took that case out of the seeds. That 
 seed in 4,000 failed (701328 of 0de93981). Its wrong read came before the agent had dialled, but the trace also showed the agent connected
 for 0.1 s before it joined, and its first request to join lost. The word still stood then. Such a host is now unknown.
 
-For the time before that, the second way was taken, narrowly. The answer must say that it rests on the word, and the host must not yet
-have been in touch. The audit used to excuse the copies of a host that was declared off in any later answer; those must now say so too.
+For the time before that, the second way was then taken (afa5dce5), which widened an excuse. That is undone: the word covers no guest that
+was booted after it. What afa5dce5 tightened stays, so an answer must say that it rests on the word.
+
+The claim that no product could pass was wrong. A host with power answers a dial long before its agent has joined, and the leader dialled
+only once, when the word was given. It now dials at each read that rests on the word (`PowerProbes`).
+
+- A host that is off never answers, so such a read takes 0.25 s longer. Dialling in the background would cost reads nothing, but leave a
+  window as long as its period.
+- `--anyway` is now logged, since a firewall that answers would otherwise keep the rack unknown for ever.
+- The simulator lets only an agent's open port answer. A real kernel's reset counts too, so the simulated product is the weaker.
+
+A host that regains power and boots a guest while it is cut off still sends what a dead one does. The audit fails such a run, as it should.

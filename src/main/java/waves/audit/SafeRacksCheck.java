@@ -85,7 +85,7 @@ final class SafeRacksCheck {
                   + " given back",
               night.since(read.sentS()), drain, host, name(copy), night.since(stay.fromS));
         }
-      } else if (!isDisowned(read.sentS(), read.atS(), stay) && reported.add(copy)) {
+      } else if (!isDisowned(read.atS(), stay) && reported.add(copy)) {
         findings.lack(
             "at %.3f s drain %s called %s empty, while it held %s",
             night.since(read.sentS()), drain, host, name(copy));
@@ -122,7 +122,7 @@ final class SafeRacksCheck {
               "at %.3f s %s was called safe, and with no later command %s was sent to %s at %.3f s",
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
         }
-      } else if (!(restsOnWord(read, rack, stay.host) && isDisowned(read.sentS(), read.atS(), stay))
+      } else if (!(restsOnWord(read, rack, stay.host) && isDisowned(read.atS(), stay))
           && reported.add(copy)) {
         findings.lack(
             "at %.3f s %s was called safe, while %s held %s",
@@ -145,18 +145,14 @@ final class SafeRacksCheck {
     return read.onWord().contains(rack) || night.steering.wasLeftOut(host);
   }
 
-  /**
-   * Whether the operator may have said that its host is off, while it held this copy. The word also
-   * stands for a guest that was booted there later, until the host has been in touch with a leader.
-   */
-  private boolean isDisowned(double fromS, double toS, Stay stay) {
+  /** Whether the operator may have said that its host is off, while it held this copy. */
+  private boolean isDisowned(double byS, Stay stay) {
     return night.requests.stream()
-        .filter(
-            request -> request.action() == Action.HOST_OFF && request.names().contains(stay.host))
-        .filter(request -> request.outcome() != Outcome.REFUSED && request.sentS() <= toS)
         .anyMatch(request ->
-            mayCommitAfter(request, stay.fromS)
-                || (!stay.received && fromS <= night.faults.heardByS(stay.host, request.atS(), 0)));
+            request.action() == Action.HOST_OFF
+                && request.names().contains(stay.host)
+                && request.sentS() <= byS
+                && mayCommitAfter(request, stay.fromS));
   }
 
   /** Whether a command that can send the guest there may have been committed after the read. */

@@ -153,8 +153,8 @@ class SafeRacksCheckTest {
   }
 
   @Test
-  void theWordCoversALaterBootOnlyInAnAnswerThatSaysSoAndUntilTheHostIsInTouch() {
-    assertThat(verdict(bootedUnderTheWord().racksOnWord(54, "a2"))).isEqualTo(HELD);
+  void theWordCoversNoLaterBoot() {
+    assertThat(verdict(bootedUnderTheWord().racksOnWord(54, "a2"))).isEqualTo(BROKEN);
     assertThat(verdict(bootedUnderTheWord().racks(54, "a2"))).isEqualTo(BROKEN);
     assertThat(verdict(bootedUnderTheWord().racksOnWord(56, "a2"))).isEqualTo(BROKEN);
   }
