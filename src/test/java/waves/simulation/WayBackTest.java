@@ -261,6 +261,22 @@ class WayBackTest {
     assertThat(askBack(drill).getVms()).isEqualTo(1);
   }
 
+  @Test
+  void soDoesOneThatWasRebootedInTheOtherHallWhenItsHostDied() {
+    var drill = new Drill(Drill.hall(1));
+    Site site = drill.simulation.scene.world.site();
+    drill.survey(site);
+    var _ = drill.simulation.injector.cutPower("a0");
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff("a0"));
+    drill.simulation.halls.host("b0").hypervisor.boot(site.vms().getFirst());
+    Site later =
+        site.withHosts(site.hosts().stream().filter(host -> !host.name().equals("a0")).toList())
+            .withVms(List.of(site.vms().getFirst().on("b0")));
+    drill.pass(5).ask(Command.newBuilder().setSurvey(Inventories.encode(later)));
+
+    assertThat(askBack(drill).getVms()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSecondReturnFinishesOneThatWasGivenUp(boolean hostDropped) {

@@ -131,7 +131,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   /** Several halls cannot be swapped with one, so the VMs move back within this evacuation. */
   private Reply.Builder moveAllBack(Evacuate request) throws Refusal {
     Fleet fleet = ledger.fleet();
-    WayBack way = WayBack.of(fleet.files().inventory(), fleet.all(), ledger.settings(), epochMs);
+    WayBack way = WayBack.of(ledger, epochMs);
     boolean idle = fleet.vmsLeft() == 0;
     if (fleet.all().stream()
         .anyMatch(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))) {
@@ -148,7 +148,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   private void swapHalls() throws Refusal {
     Fleet out = ledger.fleet();
-    WayBack way = WayBack.of(out.files().inventory(), out.all(), ledger.settings(), epochMs);
+    WayBack way = WayBack.of(ledger, epochMs);
     var stock = new InventoryChange(ledger, new Intake(way.inventory()), epochMs);
     if (way.moving().isEmpty()) {
       throw new Refusal(

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import waves.control.proto.Inventory;
-import waves.control.proto.Settings;
 import waves.control.proto.VmSpec;
 import waves.site.Evacuation;
 import waves.site.Site;
@@ -26,8 +25,9 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
   /**
    * A VM that began in the other hall, or was first booted there, stays unless its group returns.
    */
-  public static WayBack of(
-      Inventory out, Collection<VmState> vms, Settings settings, long epochMs) {
+  public static WayBack of(Ledger ledger, long epochMs) {
+    Inventory out = ledger.fleet().files().inventory();
+    Collection<VmState> vms = ledger.fleet().all();
     Map<String, String> halls = new HashMap<>();
     out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
     Map<String, String> hosts = new LinkedHashMap<>();
@@ -40,6 +40,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
               ? vm.goalHall().equals(out.getToHall())
                   || vm.journey().getSwitchedEpochMs() > 0
                   || vm.journey().getOwedHome()
+                  || ledger.agent(vm.home()).getLastHall().equals(out.getFromHall())
               : began.equals(out.getFromHall());
       // They may also have put such a host in another hall.
       boolean movedOut =
@@ -65,7 +66,8 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
         moving.add(vm.name());
       }
     }
-    return new WayBack(swapped(out, vms, EvacuationClock.of(settings), epochMs), hosts, moving);
+    return new WayBack(
+        swapped(out, vms, EvacuationClock.of(ledger.settings()), epochMs), hosts, moving);
   }
 
   /** Whether the present evacuation is a way back. */
