@@ -1,8 +1,8 @@
 # An evacuation's report names the host that a later drain chose
 
-**Open.** `checks/promises --scenario drains --seed 3` failed `report-moves` for two VMs. The evacuation took `search-1` from a-1 to b-1, and
+**Fixed.** `checks/promises --scenario drains --seed 3` failed `report-moves` for two VMs. The evacuation took `search-1` from a-1 to b-1, and
 a drain of b-1 took it on to b-3 52 s later. Its row in the evacuation's report has `to_host` b-3, beside the time, bytes and pause of
 the move to b-1. So the host is where the guest runs now, but not where that switchover took it.
 
-The log's `Journey` has no field for the host on which the evacuation landed the VM. A fix would add one, which a revert restores as it does
-the switchover's time. The check was left as it is, and fails whenever the scenario's drain moves a guest that has already crossed.
+The log's `Journey` had no field for the host of its switchover. It now has `switched_to`, which a revert restores with the time.
+The check was left as it was. **Test:** `DrainAnswersTest.eachReportNamesTheHostOfItsOwnSwitchover`.

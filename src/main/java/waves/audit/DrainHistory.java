@@ -1,7 +1,5 @@
 package waves.audit;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -42,19 +40,11 @@ final class DrainHistory {
   private final Map<String, Double> surelyBackS = new HashMap<>();
   private final Map<String, Double> seenOutS = new HashMap<>();
 
-  /** Those that files have left out. One that returns while it is paused waits for its resume. */
-  private final Set<String> leftOut;
-
   private DrainHistory(
       Request asked, boolean certain, List<Request> requests, List<DrainsRead> reads) {
     this.asked = asked;
     this.certain = certain;
     name = asked.names().getFirst();
-    leftOut =
-        requests.stream()
-            .filter(one -> one.action() == Action.LEAVE_OUT)
-            .flatMap(one -> one.names().stream())
-            .collect(toSet());
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
     later =
@@ -136,7 +126,7 @@ final class DrainHistory {
   /** The same, and its turn had come. */
   boolean surelyHasOut(String host, double fromS, double toS) {
     return surelyHolds(host, fromS, toS)
-        && ((atOnce >= hosts.size() && !(leftOut.contains(host) && paused().most(fromS, toS) > 0))
+        && (atOnce >= hosts.size()
             || seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < fromS);
   }
 
@@ -147,7 +137,10 @@ final class DrainHistory {
 
   Setting paused() {
     return setting(
-        one -> one.action() == Action.PAUSE_DRAIN && isNamedIn(one), _ -> true, _ -> false);
+        one -> one.action() == Action.PAUSE_DRAIN && isNamedIn(one),
+        _ -> true,
+        one -> one.action() == Action.RESUME_DRAIN && isNamedIn(one),
+        _ -> true);
   }
 
   /**
@@ -163,21 +156,26 @@ final class DrainHistory {
             switch (one.action()) {
               case MOVE, MOVE_BACK, INCLUDE -> !Collections.disjoint(one.names(), mates);
               case EVACUATE, EVACUATE_HOSTS, HALLS, RETURN -> true;
+              case RETRY -> isNamedIn(one) && mates.contains(one.names().getLast());
               default -> false;
-            });
+            },
+        one -> one.action() == Action.RETRY && one.names().getLast().equals(vm));
   }
 
-  /** A hold that only the drain's resume surely ends. */
   private Setting setting(
-      Predicate<Request> mayHold, Predicate<Request> surelyHolds, Predicate<Request> mayEnd) {
+      Predicate<Request> mayHold,
+      Predicate<Request> surelyHolds,
+      Predicate<Request> mayEnd,
+      Predicate<Request> surelyEnds) {
     List<Setting.Change> changes = new ArrayList<>();
     for (Request one : later) {
-      boolean resumes = one.action() == Action.RESUME_DRAIN && isNamedIn(one);
+
       if (mayHold.test(one)) {
         changes.add(
             new Setting.Change(one.sentS(), one.atS(), isSure(one) && surelyHolds.test(one), 1));
-      } else if (resumes || mayEnd.test(one)) {
-        changes.add(new Setting.Change(one.sentS(), one.atS(), isSure(one) && resumes, 0));
+      } else if (mayEnd.test(one)) {
+        changes.add(
+            new Setting.Change(one.sentS(), one.atS(), isSure(one) && surelyEnds.test(one), 0));
       }
     }
     return new Setting(0, changes);

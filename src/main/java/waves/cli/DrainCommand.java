@@ -88,11 +88,14 @@ final class DrainCommand extends SteeringCommand {
     @Option(names = "--pause", paramLabel = "NAME", description = "Stop its moves.")
     @Nullable String pause;
 
-    @Option(
-        names = "--resume",
-        paramLabel = "NAME",
-        description = "Go on, with its cancelled VMs too.")
+    @Option(names = "--resume", paramLabel = "NAME", description = "Undo a pause.")
     @Nullable String resume;
+
+    @Option(
+        names = "--retry",
+        paramLabel = "VM",
+        description = "Give a blocked or cancelled VM another try.")
+    @Nullable String retry;
 
     @Option(
         names = "--end",
@@ -106,6 +109,8 @@ final class DrainCommand extends SteeringCommand {
         return steer.setDone(done);
       } else if (skip != null) {
         return steer.setSkip(skip);
+      } else if (retry != null) {
+        return steer.setRetry(retry);
       } else if (pause != null) {
         return steer.setName(pause).setPause("the operator paused it");
       }

@@ -65,7 +65,7 @@ final class StatusText {
   /** All that matters most, in one line. */
   static String headline(Status status) {
     Status.Counts vms = status.vms();
-    String moved = "%,d of %,d VMs moved".formatted(vms.moved(), vms.due());
+    String moved = vms.words();
     Verdict verdict = status.verdict();
     String caveats = verdict.caveatWords();
     String judged = "%s: %s%s.".formatted(verdict.headline(), moved, caveats);

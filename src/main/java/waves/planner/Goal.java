@@ -21,6 +21,9 @@ public record Goal(
   /** That of the VMs which a {@code move} asked for besides. */
   public static final String MOVES = "moves";
 
+  /** That of the VMs which are to go back to where a drain of hosts took them from. */
+  public static final String MOVES_BACK = "moves-back";
+
   public Goal(String hall, String home, int priority) {
     this(List.of(hall), home, priority, null, EVACUATION);
   }

@@ -66,13 +66,13 @@ class DrainsAuditTest {
     holds(asked().ask(30, Action.DRAIN_TO, 0, "patch", "c").move("one", "b1", "c1", 40, 0.05));
     breaks("durable", "one switched over", drained().ask(32, Action.END_DRAIN, 0, "patch"));
     breaks("durable", "paused", drained().ask(32, Action.PAUSE, 0));
-    for (History held :
-        List.of(
-            drained().ask(32, Action.PAUSE_DRAIN, 0, "patch"),
-            drained().ask(32, Action.CANCEL, 0, "one"))) {
-      breaks("durable", "one switched over", held);
-      holds(held.ask(33, Action.RESUME_DRAIN, 0, "patch"));
-    }
+    History paused = drained().ask(32, Action.PAUSE_DRAIN, 0, "patch");
+    breaks("durable", "one switched over", paused);
+    holds(paused.ask(33, Action.RESUME_DRAIN, 0, "patch"));
+    History cancelled = drained().ask(31, Action.CANCEL, 0, "one");
+    breaks("durable", "one switched over", cancelled);
+    breaks("durable", "one switched over", cancelled.ask(32, Action.RESUME_DRAIN, 0, "patch"));
+    holds(cancelled.ask(33, Action.RETRY, 0, "", "one"));
   }
 
   @Test

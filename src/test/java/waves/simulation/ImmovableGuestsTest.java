@@ -100,7 +100,7 @@ class ImmovableGuestsTest {
     hypervisor(drill, "a0").stop("vm0");
     drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
     drill.pass(5).ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
-    assertThat(vm(drill.pass(15), "vm0").fix()).isEqualTo("waves drain --resume a0");
+    assertThat(vm(drill.pass(15), "vm0").fix()).isEqualTo("waves drain --retry vm0");
   }
 
   @Test

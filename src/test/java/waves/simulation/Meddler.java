@@ -278,7 +278,7 @@ final class Meddler {
     hearsay.corrected(simulation.scene.nowS());
   }
 
-  /** Has each of these drains go on. */
+  /** Has each of these drains go on, with its cancelled VMs too. */
   void resume(List<ScriptedCommand> drains) {
     draining = !drains.isEmpty();
     drains.stream()
@@ -291,6 +291,10 @@ final class Meddler {
                         SteerDrain.newBuilder()
                             .setName(drain.getDrain().getName())
                             .setResume(true))));
+    for (Vm vm : draining ? site.vms() : List.<Vm>of()) {
+      ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setRetry(vm.name())));
+    }
+    awaitAnswers();
   }
 
   /** Files may not add to a group that is crossing. Nothing else excuses refusing the true ones. */

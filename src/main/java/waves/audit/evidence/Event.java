@@ -310,8 +310,11 @@ public sealed interface Event {
     /** End the named drain, which gives all its hosts back. */
     END_DRAIN,
     PAUSE_DRAIN,
-    /** Undo the named drain's pause, and the cancels of its VMs. */
     RESUME_DRAIN,
+    /**
+     * The drain of the first name, or each for an empty one, may move the VM of the second again.
+     */
+    RETRY,
     /** The drain of the first name, or any for an empty one, gives back the host of the second. */
     GIVE_BACK
   }

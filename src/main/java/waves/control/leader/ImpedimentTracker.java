@@ -275,10 +275,14 @@ final class ImpedimentTracker implements FailingHosts.Records {
     Command command = entry.getCommand();
     boolean asksAfresh =
         command.hasEvacuate() || command.hasDrain() || command.getSteerDrain().getResume();
+    List<String> named =
+        command.getSteerDrain().hasRetry()
+            ? List.of(command.getSteerDrain().getRetry())
+            : command.getMove().getVmsList();
     if (entry.hasJoined()
         || asksAfresh
         || command.getMove().getBack()
-        || command.getMove().getVmsList().stream().anyMatch(misfits::concerns)) {
+        || named.stream().anyMatch(misfits::concerns)) {
       misfits.review();
     }
     if (entry.hasJoined()) {
@@ -289,11 +293,11 @@ final class ImpedimentTracker implements FailingHosts.Records {
     } else if (command.hasCordon() && !command.getCordon().getCordoned()) {
       hosts.forget(command.getCordon().getHost());
       guests.retryThoseOf(command.getCordon().getHost(), nowS);
-    } else if (command.hasMove()) {
-      if (command.getMove().getVmsList().stream().anyMatch(current().guests()::containsKey)) {
+    } else if (!named.isEmpty()) {
+      if (named.stream().anyMatch(current().guests()::containsKey)) {
         changed();
       }
-      guests.retry(Set.copyOf(command.getMove().getVmsList())::contains, nowS);
+      guests.retry(Set.copyOf(named)::contains, nowS);
     } else if (asksAfresh) {
       guests.retry(_ -> true, nowS);
     }

@@ -1,7 +1,6 @@
 package waves.control.leader;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,9 @@ final class UsageRecorder {
     int left = ledger.fleet().vmsLeft();
     var points = ledger.history().usage();
     boolean lastPointDue = !points.isEmpty() && points.getLast().getVmsLeft() > 0;
-    if (nowS - recordedAtS < (left == 0 ? 1 : EVERY_S) || (left == 0 && !lastPointDue)) {
+    boolean drainsOnly = left == 0 && !lastPointDue;
+    if (nowS - recordedAtS < (left == 0 && lastPointDue ? 1 : EVERY_S)
+        || (drainsOnly && !ledger.fleet().hasWork())) {
       return;
     }
     Outlook outlook = dispatcher.outlook(nowS);
@@ -43,6 +44,7 @@ final class UsageRecorder {
         Usage.newBuilder()
             .setEpochMs(epochMs)
             .setVmsLeft(left)
+            .setDrainsOnly(drainsOnly)
             .setBytesLeft((double) ledger.fleet().bytesLeft())
             .setForecastS(outlook.remainingS(Goal.EVACUATION));
     for (LinkAccount account : leases.accounts().busierWays(this::sinceBytes)) {
@@ -85,14 +87,11 @@ final class UsageRecorder {
 
   /** What the latest point of the log says of one direction's counters, if anything. */
   static @Nullable CountedLoad lastCounted(Ledger ledger, String link, boolean inward) {
-    List<Usage> points = ledger.history().usage();
-    return points.isEmpty()
-        ? null
-        : points.getLast().getLinksList().stream()
-            .filter(usage -> usage.getLink().equals(link))
-            .filter(inward ? LinkUsage::hasCountedIn : LinkUsage::hasCounted)
-            .map(inward ? LinkUsage::getCountedIn : LinkUsage::getCounted)
-            .findAny()
-            .orElse(null);
+    return ledger.history().latestUsage().getLinksList().stream()
+        .filter(usage -> usage.getLink().equals(link))
+        .filter(inward ? LinkUsage::hasCountedIn : LinkUsage::hasCounted)
+        .map(inward ? LinkUsage::getCountedIn : LinkUsage::getCounted)
+        .findAny()
+        .orElse(null);
   }
 }

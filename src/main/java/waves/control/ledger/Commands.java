@@ -205,6 +205,8 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         }
         if (change.getName().equals(Goal.EVACUATION) && (change.getResume() || change.hasPause())) {
           drains.pauseEvacuation(change.getPause());
+        } else if (change.hasRetry()) {
+          drains.retry(requests().lookUp(change.getRetry()), change.getName());
         } else {
           drains.steer(change);
         }

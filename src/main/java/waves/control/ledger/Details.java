@@ -129,6 +129,7 @@ final class Details {
       case SKIP -> "drain --skip " + asked.getSkip() + only(!name.isEmpty(), " --name " + name);
       case PAUSE -> "drain --pause " + name;
       case RESUME -> "drain --resume " + name;
+      case RETRY -> "drain --retry " + asked.getRetry() + only(!name.isEmpty(), " --name " + name);
       case CHANGE_NOT_SET -> "drain";
     };
   }

@@ -90,7 +90,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
             .anyMatch(host -> !ledger.fleet().host(host).hall().equals(given.getHall()))) {
       throw new Refusal(
           "not all those hosts are in %s; drain a hall by itself".formatted(given.getHall()));
-    } else if (name.equals(Goal.EVACUATION) || name.equals(Goal.MOVES)) {
+    } else if (List.of(Goal.EVACUATION, Goal.MOVES, Goal.MOVES_BACK).contains(name)) {
       throw new Refusal("the name %s is taken; give another with --name".formatted(name));
     }
     String hall = inRacks.isEmpty() ? given.getHall() : inRacks.getFirst().hall();
@@ -172,22 +172,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
       next.setGivenUp(drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList()));
       put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
-      Fleet fleet = ledger.fleet();
-      List<String> hosts =
-          Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream()).toList();
-      for (VmState vm : fleet.copyOfAll()) {
-        List<Long> held = vm.request().getCancelledDrainsList();
-        if (held.contains(drain.getId())) {
-          fleet.request(
-              vm.name(),
-              row ->
-                  row.clearCancelledDrains()
-                      .addAllCancelledDrains(Iterables.filter(held, id -> id != drain.getId())));
-        }
-      }
       FailedChecks.accept(ledger, drain.getId());
       put(next.clearPaused(), "resumed");
-      fleet.refreshOn(hosts);
     } else if (!change.getPause().isEmpty()) {
       pause(drain, change.getPause());
     } else {
@@ -199,6 +185,18 @@ record DrainCommands(Ledger ledger, long epochMs) {
               .addBack(host),
           "");
     }
+  }
+
+  /** Lifts the cancel of a VM and its group against one drain, or against all if none is named. */
+  void retry(VmState named, String name) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    long only = name.isEmpty() ? 0 : lookUp(name, "").getId();
+    for (VmState vm : fleet.withMates(List.of(named))) {
+      var held =
+          Iterables.filter(vm.request().getCancelledDrainsList(), id -> only != 0 && id != only);
+      fleet.request(vm.name(), row -> row.clearCancelledDrains().addAllCancelledDrains(held));
+    }
+    fleet.groups().followRequests(named.group());
   }
 
   private int occupied(List<String> hosts) {
@@ -262,7 +260,10 @@ record DrainCommands(Ledger ledger, long epochMs) {
     AskDrain asked = next.getAsked();
     List<String> waiting = List.copyOf(next.getWaitingList());
     int free = asked.getAtOnce() == 0 ? waiting.size() : asked.getAtOnce() - next.getOutCount();
-    int going = next.getPaused().isEmpty() ? Math.min(free, waiting.size()) : 0;
+    // A pause keeps the next host from its turn. Where no host waits for a turn, each is out at
+    // once.
+    boolean rolls = free - next.getBackCount() < waiting.size() && asked.getAtOnce() != 0;
+    int going = next.getPaused().isEmpty() || !rolls ? Math.min(free, waiting.size()) : 0;
     next.addAllOut(waiting.subList(0, going))
         .clearWaiting()
         .addAllWaiting(waiting.subList(going, waiting.size()));

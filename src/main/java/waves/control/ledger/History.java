@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +20,7 @@ public final class History {
 
   private final SequencedMap<String, Action> actions = new LinkedHashMap<>();
   private final List<Usage> usage = new ArrayList<>();
+  private Usage latest = Usage.getDefaultInstance();
   private int namesInReplies;
 
   /** Oldest first. */
@@ -29,6 +31,18 @@ public final class History {
   /** Oldest first, and sparser as the night grows long. */
   public List<Usage> usage() {
     return Collections.unmodifiableList(usage);
+  }
+
+  /** The last point that was logged, for the night or for host drains alone. */
+  public Usage latestUsage() {
+    return latest;
+  }
+
+  /** The points from which {@link #add} makes this history again. */
+  Iterable<Usage> usageToSave() {
+    return latest.equals(Iterables.getLast(usage, Usage.getDefaultInstance()))
+        ? usage
+        : Iterables.concat(usage, List.of(latest.toBuilder().setDrainsOnly(true).build()));
   }
 
   public @Nullable Action action(String commandId) {
@@ -62,13 +76,17 @@ public final class History {
   }
 
   void add(Usage point) {
-    usage.add(point);
+    latest = point;
+    if (!point.getDrainsOnly()) {
+      usage.add(point);
+    }
     if (usage.size() > MOST_POINTS) {
       thin();
     }
   }
 
   void clearUsage() {
+    latest = Usage.getDefaultInstance();
     usage.clear();
   }
 

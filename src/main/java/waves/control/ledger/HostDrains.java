@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,18 @@ public final class HostDrains {
    * @param active the drain is not paused, and the VM not cancelled
    */
   record Claim(long drain, List<String> halls, boolean crosses, boolean active) {}
+
+  /** Of one priority, the earlier deadline goes first. */
+  private record Urgency(int priority, long deadlineEpochMs) {
+    static final Comparator<Urgency> RISING =
+        Comparator.comparingInt(Urgency::priority).thenComparingLong(one -> -one.deadlineEpochMs);
+
+    /** A drain with no deadline takes this one's, and so takes turns with it. */
+    Urgency of(HostDrain drain) {
+      long own = HostDrains.deadlineEpochMs(drain);
+      return new Urgency(drain.getAsked().getPriority(), own == 0 ? deadlineEpochMs : own);
+    }
+  }
 
   private final Drains evacuation;
   private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
@@ -161,14 +174,24 @@ public final class HostDrains {
                 .anyMatch(files::isBeingEmptied));
   }
 
-  /** The controls with these drains. Call it after any change of them, the files or the scopes. */
-  Controls into(Controls controls) {
+  /**
+   * The controls with these drains. Call it after any change of them, the files or the scopes.
+   *
+   * @param nightMs the deadline of an evacuation that has work left, or 0
+   */
+  Controls into(Controls controls, long nightMs) {
     reserved = null;
+    var night = new Urgency(0, nightMs == 0 ? Long.MAX_VALUE : nightMs);
+    List<Urgency> ranks =
+        Stream.concat(Stream.of(night), open().stream().map(night::of))
+            .distinct()
+            .sorted(Urgency.RISING)
+            .toList();
     Map<String, DrainTerms> terms = new TreeMap<>();
     Set<String> later = new TreeSet<>();
     for (HostDrain drain : open()) {
-      AskDrain asked = drain.getAsked();
-      terms.put(asked.getName(), new DrainTerms(asked.getPriority(), 0, deadlineEpochMs(drain)));
+      int rank = ranks.indexOf(night.of(drain)) - ranks.indexOf(night);
+      terms.put(drain.getAsked().getName(), new DrainTerms(rank, 0, deadlineEpochMs(drain)));
       later.addAll(drain.getWaitingList());
     }
     return controls.withDrains(terms, new TreeSet<>(out()), later);

@@ -54,6 +54,7 @@ public final class Ledger {
   private @Nullable DiskRules diskRules;
   private long revision;
   private long workRevision;
+  private long rankedForMs;
   private int assumingMtu;
 
   /**
@@ -127,6 +128,7 @@ public final class Ledger {
     era = other.era;
     controls = other.controls;
     assumingMtu = other.assumingMtu;
+    rankedForMs = other.rankedForMs;
     revise();
   }
 
@@ -168,6 +170,9 @@ public final class Ledger {
     if (fleet.groups().takeGoalsChanged() || started) {
       revise();
       moves.abortUnwanted("its group is no longer to move that way");
+    }
+    if (rankedForMs != nightDeadlineEpochMs() && !controls.drains().isEmpty()) {
+      followDrains();
     }
     changed.forEach(copies::follow);
     fleet.drains().dropUnused();
@@ -380,8 +385,13 @@ public final class Ledger {
 
   /** After any change of the requests or the files. */
   void followDrains() {
-    controls = fleet.hostDrains().into(controls);
+    rankedForMs = nightDeadlineEpochMs();
+    controls = fleet.hostDrains().into(controls, rankedForMs);
     revise();
+  }
+
+  private long nightDeadlineEpochMs() {
+    return fleet.vmsLeft() > 0 ? settings.getDeadlineEpochMs() : 0;
   }
 
   void revise() {

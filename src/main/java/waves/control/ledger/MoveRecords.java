@@ -201,6 +201,8 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
           journey
               .setEarlierSwitchedEpochMs(journey.getSwitchedEpochMs())
               .setSwitchedEpochMs(epochMs)
+              .setEarlierSwitchedTo(journey.getSwitchedTo())
+              .setSwitchedTo(attempt.getDestination())
               .clearFinalCopyS();
           if (commit.hasFinalCopyS()) {
             journey.setFinalCopyS(commit.getFinalCopyS());
@@ -458,6 +460,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         journey ->
             journey
                 .setSwitchedEpochMs(journey.getEarlierSwitchedEpochMs())
+                .setSwitchedTo(journey.getEarlierSwitchedTo())
                 .clearFinalCopyS()
                 .setLastFailure(reason));
     fleet.hostDrains().count(attempt, drain -> drain.setMoved(drain.getMoved() - 1));

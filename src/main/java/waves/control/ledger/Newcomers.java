@@ -43,6 +43,9 @@ record Newcomers(Fleet fleet, Set<String> names) {
           if (isNewHome) {
             journey.clearHome();
           }
+          if (before != null && !before.host().hall().equals(host.hall())) {
+            journey.clearSwitchedTo();
+          }
         });
     if (before != null && endsMoveBack(fleet, before, host)) {
       fleet.assign(name, Assignment.Builder::clearDrain);

@@ -63,7 +63,7 @@ public final class Snapshots {
         .setLastAttempt(ledger.attempts().lastId())
         .addAllAllowances(ledger.attempts().allAllowances())
         .addAllActions(ledger.history().actions())
-        .addAllUsage(ledger.history().usage())
+        .addAllUsage(ledger.history().usageToSave())
         .addAllPast(ledger.archive().records())
         .setEvents(ledger.events().save())
         .setEra(ledger.era())

@@ -171,6 +171,11 @@ public record VmState(
         forDrains);
   }
 
+  /** Whether it has yet to go back to where a host drain took it from. */
+  public boolean undoing() {
+    return present() && !excluded() && request.getUndo().getFromHost().equals(host.name());
+  }
+
   /** The host that a return takes it to. */
   public String home() {
     return journey().getHome().isEmpty() ? host.name() : journey().getHome();

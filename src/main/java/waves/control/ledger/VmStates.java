@@ -113,10 +113,7 @@ final class VmStates {
               vm, heldBy == null ? goal(state, drain, halls, group, fleet) : null, heldBy, false);
     }
     Undo undo = request.getUndo();
-    if (present
-        && !state.excluded()
-        && !group.mustGoOn()
-        && undo.getFromHost().equals(host.name())) {
+    if (state.undoing() && !group.mustGoOn()) {
       List<String> back = List.of(undo.getToHall());
       Absentee mate =
           group.absenteeIn(other -> !back.contains(other) && !back.contains(host.hall()));

@@ -131,6 +131,7 @@ final class Conversion {
             .setAttempts(state.getAttempts())
             .setStartedEpochMs(state.getStartedEpochMs())
             .setSwitchedEpochMs(state.getSwitchedEpochMs())
+            .setSwitchedTo(state.getSwitchedEpochMs() == 0 ? "" : state.getHost())
             .setEarlierSwitchedEpochMs(state.getEarlierSwitchedEpochMs())
             .setLastFailure(state.getLastFailure())
             .setSentBytes(state.getSentBytes())

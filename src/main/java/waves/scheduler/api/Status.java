@@ -117,6 +117,7 @@ public record Status(
    * @param unheard those of the moving and waiting that need a silent agent to answer
    * @param onSilentHosts those in any state whose owner does not answer, so that they may be down
    * @param returning those of the due that have yet to move back into the hall
+   * @param returned those of the moved that are back in the hall
    * @param coldMoves those in any state that cannot move live
    */
   public record Counts(
@@ -131,7 +132,13 @@ public record Status(
       int unknown,
       int onSilentHosts,
       int returning,
-      int coldMoves) {}
+      int returned,
+      int coldMoves) {
+    public String words() {
+      return "%,d of %,d VMs moved".formatted(moved, due)
+          + (returned == 0 ? "" : " (%,d of them back)".formatted(returned));
+    }
+  }
 
   /**
    * One link's load.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param home where it was before its first move
  * @param group its declared group, or empty
  * @param dueIn the hall that it was asked to be in
+ * @param switchedTo where that switchover took it. Another drain may have taken it on since
  * @param sentBytes memory, over all its attempts that have ended
  * @param wireBytes what that came to on the links
  * @param undercounted an attempt's last figures were lost, so bytes and throttle are lower bounds
@@ -36,6 +37,7 @@ public record VmStatus(
     int attempts,
     @Nullable Long startedEpochMs,
     @Nullable Long switchedEpochMs,
+    @Nullable String switchedTo,
     double sentBytes,
     double wireBytes,
     double throttleS,

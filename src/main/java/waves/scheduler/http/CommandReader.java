@@ -105,8 +105,9 @@ final class CommandReader {
     if (command.hasSteerDrain()
         && !steer.getEnd()
         && !steer.getResume()
-        && (steer.getDone() + steer.getSkip() + steer.getPause()).isEmpty()) {
-      throw new BadInput("Give end, resume, a reason to pause, or a host that is done or to skip.");
+        && (steer.getDone() + steer.getSkip() + steer.getPause() + steer.getRetry()).isEmpty()) {
+      throw new BadInput(
+          "Give end, resume, a reason to pause, a VM to retry, or a host that is done or to skip.");
     }
     checkTime(schedule.getStartEpochMs());
     checkDeadline(schedule.hasDeadlineEpochMs(), schedule.getDeadlineEpochMs());

@@ -167,6 +167,33 @@ final class DrainRows {
     return emptyMs + (emptyMs - drain.getAskedEpochMs()) * drain.getWaitingCount() / begun;
   }
 
+  /** The moves that undo those of host drains, while any is left. */
+  Stream<DrainStatus> movesBack() {
+    List<VmState> vms = facts.vms().stream().filter(VmState::undoing).toList();
+    List<VmState> stuck = vms.stream().filter(this::isStuck).toList();
+    State going = stuck.size() == vms.size() ? State.BLOCKED : State.RUNNING;
+    return vms.isEmpty()
+        ? Stream.of()
+        : Stream.of(
+            new DrainStatus(
+                Goal.MOVES_BACK,
+                rows.controls().paused() ? State.PAUSED : going,
+                stuck.isEmpty() ? null : words(rows.row(stuck.getFirst())),
+                0,
+                vms.size(),
+                stuck.size(),
+                0,
+                lastMoveEpochMs(),
+                null,
+                null,
+                null,
+                null,
+                false,
+                vms.stream().map(vm -> vm.request().getUndo().getToHall()).distinct().toList(),
+                0,
+                List.of()));
+  }
+
   /** The evacuation and the moves beside it, as far as either was asked for. */
   List<DrainStatus> ofEvacuation(Status status) {
     Scope emptying = facts.emptying();

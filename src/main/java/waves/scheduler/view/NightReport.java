@@ -270,7 +270,9 @@ public final class NightReport {
         vm.group(),
         vm.memoryBytes(),
         vm.home(),
-        copy != null ? copy.destination() : moved ? vm.host() : null,
+        copy != null
+            ? copy.destination()
+            : moved ? requireNonNullElse(vm.switchedTo(), vm.host()) : null,
         sinceOrNull(vm.startedEpochMs()),
         sinceOrNull(vm.switchedEpochMs()),
         vm.attempts(),

@@ -4,6 +4,7 @@ import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +88,9 @@ public final class StatusSnapshot {
   /** The evacuation, the moves beside it, and then the drains of hosts, oldest first. */
   public List<DrainStatus> drains() {
     DrainRows judge = drainRows.get();
-    return Stream.concat(
+    return Streams.concat(
             judge.ofEvacuation(status()).stream(),
+            judge.movesBack(),
             facts.rows().drains().values().stream().map(judge::row))
         .toList();
   }
@@ -199,10 +201,14 @@ public final class StatusSnapshot {
             .map(split -> ApiRecords.split(split, rows.epochMs(), maxSplitS))
             .toList();
     List<DrainStatus> drains =
-        rows.drains().values().stream()
-            .filter(drain -> drain.getEndedEpochMs() == 0 && !facts.powerOff().closed())
-            .map(drainRows.get()::row)
-            .toList();
+        facts.powerOff().closed()
+            ? List.of()
+            : Stream.concat(
+                    drainRows.get().movesBack(),
+                    rows.drains().values().stream()
+                        .filter(drain -> drain.getEndedEpochMs() == 0)
+                        .map(drainRows.get()::row))
+                .toList();
     var judge =
         new Judge(
             state,

@@ -57,6 +57,7 @@ final class VmCounts {
   private int unknownVms;
   private int onSilentHosts;
   private int returningVms;
+  private int returnedVms;
 
   VmCounts(VmRows rows) {
     this.rows = rows;
@@ -76,6 +77,7 @@ final class VmCounts {
         unknownVms,
         onSilentHosts,
         returningVms,
+        returnedVms,
         cold.size());
   }
 
@@ -153,6 +155,7 @@ final class VmCounts {
     cancelledVms += inHall && state == VmStatus.State.CANCELLED ? 1 : 0;
     if (state == VmStatus.State.MOVED) {
       movedVms++;
+      returnedVms += inHall ? 1 : 0;
       bytesMoved += bytes;
       lastSwitchEpochMs = Math.max(lastSwitchEpochMs, switchedEpochMs);
       lastLeftEpochMs = Math.max(lastLeftEpochMs, inHall ? 0 : switchedEpochMs);

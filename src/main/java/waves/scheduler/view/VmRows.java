@@ -2,6 +2,7 @@ package waves.scheduler.view;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -122,11 +123,11 @@ record VmRows(
     boolean drained = state == State.STAYING && logged.getSwitchedEpochMs() != 0;
     Reason reason = withheld.explain(vm, reason(vm, state));
     if (!vm.drains().isEmpty()) {
-      String name = lastDrainOf(vm);
+
       reason =
           new Reason(
-              "%s Drain %s is to move it.".formatted(reason.text(), name),
-              state == State.CANCELLED ? Shell.option("waves drain --resume", name) : reason.fix(),
+              "%s Drain %s is to move it.".formatted(reason.text(), lastDrainOf(vm)),
+              state == State.CANCELLED ? retry(vm) : reason.fix(),
               reason.routine());
     }
     if (vm.present() && silent.sighting(vm) instanceof String other) {
@@ -156,6 +157,7 @@ record VmRows(
         logged.getAttempts(),
         orNull(logged.getStartedEpochMs()),
         orNull(logged.getSwitchedEpochMs()),
+        Strings.emptyToNull(logged.getSwitchedTo()),
         logged.getSentBytes(),
         logged.getWireBytes(),
         logged.getThrottleS(),
@@ -186,7 +188,11 @@ record VmRows(
     } else if (vm.request().hasUndo()) {
       return Shell.command("waves move --back", vm.name());
     }
-    return vm.drains().isEmpty() ? null : Shell.option("waves drain --resume", lastDrainOf(vm));
+    return vm.drains().isEmpty() ? null : retry(vm);
+  }
+
+  private static String retry(VmState vm) {
+    return Shell.option("waves drain --retry", vm.name());
   }
 
   private String lastDrainOf(VmState vm) {

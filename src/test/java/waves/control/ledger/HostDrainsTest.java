@@ -202,26 +202,28 @@ class HostDrainsTest {
     assertThat(log.ledger.fleet().hasWork()).isFalse();
     assertThat(log.ledger.controls().takesVms("a1")).isFalse();
     steer(named("a1").setResume(true));
+    assertThat(List.of(goal("lone"), goal("db1"))).containsExactly("", "a1[a]");
+    steer(named("").setRetry("lone"));
     assertThat(goal("lone")).isEqualTo("a1[a]");
   }
 
   @Test
-  void resumingOneDrainLeavesACancelStandingAgainstAnother() {
+  void aRetryForOneDrainLeavesACancelStandingAgainstAnother() {
     drain(of("a1").setName("earlier"));
     drain(of("a1").setName("later").addToHalls("b"));
     log.cancel("lone");
-    steer(named("earlier").setResume(true));
+    steer(named("earlier").setRetry("lone"));
     assertThat(goal("lone")).isEqualTo("earlier[a]");
     steer(named("earlier").setEnd(true));
     assertThat(goal("lone")).isEmpty();
   }
 
   @Test
-  void aResumeAlsoFreesAVmThatOnlyLaterLandsOnItsHosts() {
+  void aRetryAlsoFreesAVmThatOnlyLaterLandsOnItsHosts() {
     drain(of("b1", "b2").setName("patch").setAtOnce(1));
     log.cancel("lone");
     log.move("lone", false);
-    steer(named("patch").setResume(true));
+    steer(named("patch").setRetry("lone"));
     log.cross("lone", "b2", false);
     steer(named("patch").setSkip("b1"));
     assertThat(goal("lone")).isEqualTo("patch[b]");
@@ -307,5 +309,27 @@ class HostDrainsTest {
     drain(of("b2").addToHalls("c"));
     log.cross("db2", "c1", true);
     assertThat(Inbound.of(log.ledger).groupByHost()).containsOnlyKeys("b2");
+  }
+
+  @Test
+  void aHostThatFilesGiveToAPausedDrainTakesNoGuests() {
+    drain(of().addRacks("rack-b").addToHalls("c"));
+    steer(named("rack-b").setPause("to look"));
+    log.survey(LedgerFixture.with(SITE, host("b4")));
+    log.restart("b4");
+    assertThat(row("rack-b").getOutList()).contains("b4");
+    log.move("lone", false);
+    assertThat(log.admit("lone", "b4", false)).isZero();
+  }
+
+  @Test
+  void aRetryFreesAWholeGroupAndLeavesAPauseStanding() {
+    drain(of("a1").addToHalls("b"));
+    log.cancel("db1");
+    steer(named("").setRetry("db2"));
+    assertThat(List.of(goal("db1"), goal("db2"))).containsOnly("a1[b]");
+    steer(named("a1").setPause("to look"));
+    steer(named("").setRetry("db2"));
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
   }
 }
