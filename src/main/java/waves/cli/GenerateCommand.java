@@ -1,5 +1,7 @@
 package waves.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -7,6 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,6 +19,7 @@ import waves.world.World;
 import waves.world.WorldWriter;
 import waves.world.generate.Generator;
 import waves.world.generate.Recipe;
+import waves.world.generate.Region;
 import waves.world.generate.Trait;
 
 @Command(
@@ -32,6 +36,15 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Option(names = "--vms", paramLabel = "N", description = "VMs to move (default: 9000).")
   int vms = 9000;
+
+  @Option(names = "--region", paramLabel = "N", description = "Add other halls, for N VMs in all.")
+  @Nullable Integer region;
+
+  @Option(
+      names = "--region-hosts",
+      paramLabel = "N",
+      description = "The hosts of that region (default: one for 10 VMs, up to 50000).")
+  @Nullable Integer regionHosts;
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides all else (default: 1).")
   long seed = 1;
@@ -73,6 +86,9 @@ final class GenerateCommand implements Callable<Integer> {
     if (!Collections.disjoint(with, without)) {
       throw new BadInput("A trait cannot be in both --with and --without.");
     }
+    if (region == null && regionHosts != null) {
+      throw new BadInput("--region-hosts goes with --region.");
+    }
     NewFolder.require(out);
     Set<Trait> traits = EnumSet.noneOf(Trait.class);
     if (!plain) {
@@ -84,7 +100,12 @@ final class GenerateCommand implements Callable<Integer> {
     traits.addAll(with);
     without.forEach(traits::remove);
 
-    World world = Generator.generate(new Recipe(vms, seed, traits));
+    var recipe = new Recipe(vms, seed, traits);
+    World world =
+        region == null
+            ? Generator.generate(recipe)
+            : new Region(region, requireNonNullElse(regionHosts, Math.min(region / 10, 50_000)))
+                .around(recipe);
     double floorS = world.floorS();
     if (faults > 0) {
       world = world.withFaults(FaultDraw.draw(world.site(), seed, floorS, floorS / faults));

@@ -19,8 +19,10 @@ import waves.site.Problems.Place;
 
 /** The rules that every site keeps, whether it was read from files or arrived as JSON. */
 public final class SiteCheck {
-  public static final int MOST_VMS = 500_000;
-  private static final int MOST_HOSTS = 100_000;
+  /** A million, and room for those that have just ended or been created. */
+  public static final int MOST_VMS = 1_250_000;
+
+  public static final int MOST_HOSTS = 100_000;
   private static final int MOST_LINKS = 1_000;
   private static final int MOST_STORES = 10_000;
   public static final int MOST_NAME_CHARS = 255;
