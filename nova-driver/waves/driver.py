@@ -7,6 +7,7 @@ from nova.virt import event as events
 from nova.virt.libvirt import driver
 from oslo_log import log
 
+from . import disks
 from .offer import Offer, announce
 from .records import Records, fail_unoffered, save
 
@@ -25,12 +26,13 @@ class WavesDriver(driver.LibvirtDriver):
         self._manager._reset_live_migration = self._reset_unless_offered
         for offer in Offer.unfinished():
             self._follow(offer, offer.migration(), None)
+        disks.make_folder_for_seeds()
         self._lock = announce()
 
     def _reset_unless_offered(self, context: Any, instance: Any) -> None:
         offer = Offer(instance.name)
         if not offer.is_under_way():
-            if offer.is_booked():
+            if offer.destination():
                 fail_unoffered(context, instance)
             self._reset(context, instance)
 
@@ -38,13 +40,15 @@ class WavesDriver(driver.LibvirtDriver):
                        block_migration: bool = False, migrate_data: Any = None) -> None:
         """It returns once the offer is made, so an offer that waits takes no place in Nova's queue."""
         offer = Offer(instance.name)
-        if not (offer.is_under_way() or offer.is_booked_to(dest)):
+        if not (offer.is_under_way() or offer.destination() == dest):
             super().live_migration(context, instance, dest, post_method, recover_method, block_migration, migrate_data)
             return
         try:
             if offer.is_under_way() or offer.is_closed():
                 raise exception.MigrationError(reason='its booking has been used')
             xml = self._destination_xml(context, instance, dest, migrate_data)
+            if migrate_data.block_migration:
+                disks.share_folder(instance)
             # The database no longer has the source's attachments of volumes.
             migration = save(instance, dest, migrate_data, post_method.keywords['source_bdms'])
             offer.draft(xml, migration)
@@ -61,6 +65,21 @@ class WavesDriver(driver.LibvirtDriver):
         guest.migrate = lambda _uri, destination_xml, **_: made.append(destination_xml)
         self._live_migration_operation(context, instance, dest, False, migrate_data, guest, [])
         return made[0]
+
+    def get_instance_disk_info(self, instance: Any, block_device_info: Any = None) -> str:
+        """The source asks this only to tell a destination of the disks that it must make."""
+        return disks.mark(super().get_instance_disk_info(instance, block_device_info), Offer(instance.name))
+
+    def pre_live_migration(self, context: Any, instance: Any, block_device_info: Any, network_info: Any,
+                           disk_info: str | None, migrate_data: Any) -> Any:
+        data = super().pre_live_migration(context, instance, block_device_info, network_info, disk_info, migrate_data)
+        if disk_info and not data.is_on_shared_storage():
+            disks.make_way(instance, disk_info, self._manager.host)
+        return data
+
+    def post_live_migration_at_destination(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
+        disks.make_readable(instance)
+        super().post_live_migration_at_destination(context, instance, *args, **kwargs)
 
     def _follow(self, offer: Offer, migration: dict[str, Any], context: Any) -> None:
         def to_its_end() -> None:

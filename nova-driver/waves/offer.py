@@ -27,11 +27,9 @@ class Offer:
     def unfinished() -> list['Offer']:
         return [Offer(path.parent.name) for path in FOLDER.glob('*/migration')]
 
-    def is_booked(self) -> bool:
-        return bool(self._read('booking'))
-
-    def is_booked_to(self, host: str) -> bool:
-        return self._read('booking').get('destination') == host
+    def destination(self) -> str | None:
+        """The host that the guest is booked to, if any."""
+        return self._read('booking').get('destination')
 
     def draft(self, xml: str, migration: dict[str, Any]) -> None:
         """Saves the offer, and then all that a restarted nova-compute needs to end the migration."""

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
+import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.DiskMoves;
@@ -275,6 +276,9 @@ final class Guests {
           settle(attempt.getVm(), attempt.getId(), ending);
           if (attempt.hasDisks()) {
             machinery.diskMoves().settleDisks(attempt, ending, mayHaveRun);
+          }
+          if (hypervisor.capability(Bookings.class).orElse(null) instanceof Bookings bookings) {
+            bookings.giveBack(attempt.getVm(), attempt.getId(), ending);
           }
           if (ending == Ending.LEFT && attempt.hasCheck()) {
             String failure = checks.after(attempt);

@@ -13,7 +13,10 @@ public interface Bookings extends Capability {
 
   /**
    * Gives a booking's offer to an attempt, before its {@link Handshake}. The control plane cannot
-   * take it back until the attempt is {@linkplain Hypervisor#settle settled}.
+   * withdraw it until it is given back.
    */
   void take(String vm, long booking, long attempt) throws IOException;
+
+  /** It comes once all else is settled, since the control plane then deletes what it finds here. */
+  void giveBack(String vm, long attempt, Ending ending) throws IOException;
 }

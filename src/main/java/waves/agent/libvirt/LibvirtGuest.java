@@ -549,7 +549,6 @@ final class LibvirtGuest implements DrivenGuest {
         attachment.arriving.remove(vm);
       }
       custody().settle(attempt, ending);
-      attachment.offers.of(vm).settle(attempt, ending);
     } finally {
       jobs.unlock();
     }

@@ -205,6 +205,12 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public void giveBack(String vm, long attempt, Ending ending) throws IOException {
+    attachment.require();
+    attachment.offers.of(vm).settle(attempt, ending);
+  }
+
+  @Override
   public byte[] describe(String vm) throws IOException {
     return Json.MAPPER.writeValueAsBytes(of(vm).describe());
   }
