@@ -1,0 +1,20 @@
+# The journal
+
+Each file tells of one decision: the problem, the options that were tried, their figures, and what failed. Its figures are those of its day.
+[Performance](../docs/performance.md) has the current ones. [bugs/](bugs) has a file for each bug. These are the key decisions.
+
+| question | read |
+| --- | --- |
+| What does the log hold? | [three tables](three-tables.md), [drains](drains.md), [attempts](attempt-lifetime.md), [released formats](released-formats.md) |
+| How does it survive failures and restores? | [Raft](raft-log.md), [the restart rule](restart-rule.md), [eras](eras.md) |
+| Why does a guest never run twice? | [copies and their owners](own-copies.md), [the deputy](deputy.md), [custody under libvirt](libvirt-custody.md), [others' acts](others-acts.md) |
+| When is a rack safe? | [safe racks](safe-racks.md), [served disks](served-disks.md), [one verdict](one-verdict.md) |
+| How is a budget kept? | [leases](leases.md), [room](room.md), [chatter](chatter.md), [paths](paths.md) |
+| Who goes when, and where? | [the cost model](cost-model.md), [order](order.md), [precedence](precedence.md), [placement](placement.md), [groups](groups.md), [windows](windows.md) |
+| What does each rule gain? | [the planner's](planner-rules.md), [the dispatcher's](dispatch-rules.md), [the baseline](baseline.md) |
+| How do bytes move? | [streams](streams.md), [long frames](long-frames.md), [compression](compression-stage.md), [admission](admission-window.md) |
+| How do disks move? | [on the hosts](disks-on-hosts.md), [seeding](seeding.md), [the same volume](same-volume.md) |
+| How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [Nova](nova-driver.md) |
+| How is it rolled out? | [joining](joining.md), [canaries](canaries.md) |
+| How far does it scale? | [ten times the hall](ten-times.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
+| How is it checked? | [the simulator](simulator.md), [the lab](lab.md), [the audit](audit.md), [its excuses](excuses.md), [the outside check](outside-check.md) |
