@@ -93,6 +93,10 @@ public interface ControlPlane {
       CANNOT_MEND
     }
 
+    public boolean isRefusal() {
+      return kind == Kind.HOST_REFUSED || kind == Kind.GUEST_REFUSED;
+    }
+
     public static Standing pending(String why) {
       return new Standing(Kind.PENDING, why);
     }

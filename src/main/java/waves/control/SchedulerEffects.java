@@ -54,6 +54,11 @@ public interface SchedulerEffects {
    */
   default void checkFit() {}
 
+  /** Without one, nothing is booked. */
+  default boolean hasControlPlane() {
+    return false;
+  }
+
   /** Makes the call off the core's thread, and then always gives its answer on that thread. */
   default void callControlPlane(ControlPlane.Call call, Consumer<ControlPlane.Standing> then) {}
 

@@ -17,7 +17,7 @@ import waves.site.Vm;
  *
  * @param site each VM on the host that owns it now, with the operator's changes to its limits
  * @param goals by VM, for those that still have to move, in the inventory's order
- * @param inFlight by VM, the destination on which an undecided attempt holds room
+ * @param inFlight by VM, the destination on which an undecided attempt or a booking holds room
  * @param compressions by VM, those that have been measured
  * @param roundTripsS between the halls for which one is known
  * @param disks by VM, those that must go with it

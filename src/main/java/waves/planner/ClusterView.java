@@ -77,6 +77,10 @@ public interface ClusterView {
   /** Whether the VM has a goal, its host is reachable, and no earlier attempt is in the way. */
   boolean mayStart(String vm);
 
+  default Offers offers() {
+    return Offers.NONE;
+  }
+
   /** What the VM's disks keep it waiting for, if anything. */
   default @Nullable SeedWait seedWait(String vm, double nowS) {
     return null;

@@ -10,6 +10,12 @@ public final class Directives {
   /** Moves to admit. They begin parked, with their destination and lanes made ready. */
   public final List<Admission> admissions = new ArrayList<>();
 
+  /** By VM, the destination to book it to. */
+  public final Map<String, String> bookings = new LinkedHashMap<>();
+
+  /** By VM, the reason to withdraw its booking. */
+  public final Map<String, String> withdrawals = new LinkedHashMap<>();
+
   /** By attempt. A move that is left out keeps its pace. */
   public final Map<Long, Pace> paces = new LinkedHashMap<>();
 

@@ -375,6 +375,11 @@ final class CoreDriver implements Backend, AutoCloseable {
     }
 
     @Override
+    public boolean hasControlPlane() {
+      return !controlPlane.equals(ControlPlane.NONE);
+    }
+
+    @Override
     public void callControlPlane(ControlPlane.Call call, Consumer<Standing> then) {
       Thread.startVirtualThread(() -> {
         Standing standing = standingAfter(call);

@@ -26,6 +26,7 @@ final class Halls {
   final Ports ports = new Ports();
   final Schedule schedule;
   final DiskImages images;
+  final SimulatedControlPlane controlPlane;
   final VirtualSwitches<FlowKey> switches;
   final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
   final List<Stream> streams = new ArrayList<>();
@@ -51,6 +52,7 @@ final class Halls {
     scale = setup.scale();
     network = new Network(scene, setup.roundTripS());
     links = new Links(scene);
+    controlPlane = new SimulatedControlPlane(this, setup.seed());
     switches = VirtualSwitches.keyed(scene.world);
     schedule = new Schedule(scene, scheduleCsv);
     images = new DiskImages(scene.world.site(), scene::nowS, scene::record);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.ControlPlane;
 import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Tuning;
@@ -172,6 +173,16 @@ final class Replica implements SchedulerEffects, Node.Program {
     if (line != null) {
       line.toAgent(message);
     }
+  }
+
+  @Override
+  public boolean hasControlPlane() {
+    return halls.controlPlane.isPresent();
+  }
+
+  @Override
+  public void callControlPlane(ControlPlane.Call call, Consumer<ControlPlane.Standing> then) {
+    halls.controlPlane.call(node, call, then);
   }
 
   @Override

@@ -21,6 +21,7 @@ import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
 import waves.control.host.TransferEffects;
 import waves.control.proto.Attempt;
+import waves.control.proto.Booking;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
@@ -296,6 +297,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
     command(() -> {
       if (scene.has(UNMIGRATABLE, attempt.getVm())) {
         fail(attempt, UNMIGRATABLE.words);
+      } else if (!halls.controlPlane.take(attempt)) {
+        fail(attempt, "the control plane has no open offer for it");
       } else if (attempt.hasDisks()
           && transfers.failure(attempt.getDisks()) instanceof String why) {
         transfers.failed(attempt.getDisks(), why);
@@ -443,7 +446,16 @@ final class SimulatedHost implements HostEffects, Node.Program {
   }
 
   @Override
+  public void keepBookings(List<Booking> bookings) {
+    query(
+        agent -> agent.bookingsKept(halls.controlPlane.keep(node.name, bookings), "", node.nowS()));
+  }
+
+  @Override
   public void settle(Attempt attempt, Outcome outcome) {
+    if (attempt.getSource().equals(node.name)) {
+      halls.controlPlane.settle(attempt, outcome);
+    }
     if (outcome == Outcome.LANDED && attempt.getSource().equals(node.name)) {
       halls.images.setAside(attempt.getDisks(), attempt.getId());
     }

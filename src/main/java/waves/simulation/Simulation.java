@@ -240,6 +240,7 @@ public final class Simulation {
         && !script.awaitsDrains()
         && !ledger.fleet().hasWork()
         && ledger.attempts().all().isEmpty()
+        && ledger.bookings().all().isEmpty()
         && ledger.fleet().all().stream().allMatch(vm -> vm.heldBy() == null)) {
       return true;
     } else if (scene.nightS() < lastOpeningS || script.hasCommandsLeft()) {

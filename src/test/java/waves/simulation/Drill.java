@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -142,6 +143,18 @@ final class Drill {
                 20 * Units.MB,
                 null,
                 List.of()));
+  }
+
+  /** The same world, with every host under a control plane. */
+  static World managed(World world) {
+    Site site = world.site();
+    return world.withSite(
+        site.withHosts(
+            site.hosts().stream()
+                .map(host ->
+                    host.withLabels(
+                        Lists.asList(Host.MANAGED, host.labels().toArray(String[]::new))))
+                .toList()));
   }
 
   static Vm inGroup(Vm vm) {

@@ -21,6 +21,7 @@ import waves.audit.evidence.Event;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
+import waves.control.proto.Booking;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.site.Site;
@@ -53,7 +54,9 @@ final class Ordeal {
     /** The same beside churn and drains of hosts, and most often with a third hall. */
     DRAINS,
     /** A night in which disks move, most often after some preparation, which has faults too. */
-    DISKS
+    DISKS,
+    /** A night under a control plane that has mishaps of its own. */
+    CLOUD
   }
 
   /** How a trial went. */
@@ -99,6 +102,10 @@ final class Ordeal {
             ? new DrainDraw(world.site(), random.split()).until(TROUBLE_S)
             : List.of();
     simulation.script(drains, _ -> {});
+    if (kind == Kind.CLOUD) {
+      simulation.halls.controlPlane.offerS = random.nextDouble(1, 15);
+      simulation.halls.controlPlane.mishapShare = random.nextInt(3) * 0.1;
+    }
     if (kind == Kind.DISKS && random.nextInt(4) > 0) {
       prepare(random.nextDouble(TROUBLE_S), seed, gapS);
     }
@@ -140,12 +147,12 @@ final class Ordeal {
           .forEach(traits::add);
     }
     World hall = Generator.small(seed, traits);
-    Site site = hall.site();
+    Site site = (kind == Kind.CLOUD ? Drill.managed(hall) : hall).site();
     return hall.withSite(site.withLimits(site.limits().withCompression(compresses)));
   }
 
   private static boolean hasDrains(Kind kind, long seed) {
-    return kind == Kind.DRAINS || (kind == Kind.DISKS && seed % 3 == 0);
+    return kind == Kind.DRAINS || (kind != Kind.NIGHT && seed % 3 == 0);
   }
 
   /** Half of the halls stand side by side. */
@@ -172,6 +179,7 @@ final class Ordeal {
       simulation.pass(0.25);
     }
     meddler.restorePower();
+    simulation.halls.controlPlane.mishapShare = 0;
     while (simulation.injector.calmS() < 1) {
       simulation.pass(1);
     }
@@ -250,6 +258,12 @@ final class Ordeal {
         found.add("unsettled: " + Transcript.brief(open));
       }
     }
+    Predicate<Booking> ofSpared =
+        booking -> sparedCopies.contains(List.of(booking.getVm(), booking.getDestination()));
+    ledger.bookings().all().stream()
+        .filter(ofSpared.negate())
+        .forEach(booking -> found.add("unsettled: " + Transcript.brief(booking)));
+    found.addAll(simulation.halls.controlPlane.findings(ofSpared));
     simulation.halls.hosts.forEach((name, host) -> {
       for (Guest guest : host.hypervisor.guests()) {
         if (!sparedCopies.contains(List.of(guest.getVm(), name))

@@ -217,6 +217,7 @@ final class AgentRegistry {
             .setIncarnation(agent.getIncarnation())
             .setNonce(agent.getNonce())
             .addAllAttempts(ledger.attempts().awaiting(session.host))
+            .setBookings(BookingTracker.ofHost(ledger, session.host))
             .addAllTransfers(ledger.transfers().awaiting(session.host));
     if (ledger.hasInventory()) {
       welcome.addAllProgramsOwed(ledger.fleet().programsOwed(session.host));

@@ -44,6 +44,8 @@ final class ImpedimentTracker implements FailingHosts.Records {
   private static final double HUNG_S = 40;
 
   final Misfits misfits = new Misfits(this::refitted);
+  final BookingRefusals bookings =
+      new BookingRefusals(vm -> hasAlternative(vm, _ -> true), this::changed);
   private final Ledger ledger;
   private final CloudLimits cloud;
   private final Predicate<String> reachable;
@@ -74,11 +76,13 @@ final class ImpedimentTracker implements FailingHosts.Records {
               vm,
               new Impediment(obstacle, false),
               (shown, said) -> shown.onTrial() ? said : shown));
-      byVm.replaceAll(this::keepingItsWay);
+
       Map<String, Impediment> byHost = new TreeMap<>(hosts.impediments());
       byHost.putAll(cloud.hosts);
       Map<String, Impediments.Refusal> refusals = new HashMap<>(cloud.refusals);
       misfits.refusals().forEach((vm, own) -> refusals.merge(vm, own, Impediments.Refusal::and));
+      bookings.addTo(byVm, refusals);
+      byVm.replaceAll(this::keepingItsWay);
       snapshot = new Impediments(byVm, byHost, refusals);
     }
     return snapshot;
@@ -127,6 +131,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
 
   boolean mayGoTo(String vm, String host) {
     return !misfits.bars(vm, host)
+        && !bookings.bars(vm, host)
         && !hosts.isClosed(host)
         && !cloud.bars(vm, host)
         && !hosts.prefersOthersTo(vm, host)
@@ -226,6 +231,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
     if (flight.attempt.getOutcome() == Outcome.LANDED) {
       guests.forget(vm);
       guests.vindicated(to);
+      bookings.forget(vm::equals);
       hosts.landed(vm, to, nowS);
     } else if (flight.reports.destinationStep() == Step.LOST) {
       String failure = flight.reports.destination().getFailure();
@@ -265,9 +271,9 @@ final class ImpedimentTracker implements FailingHosts.Records {
         && fleet.site().hosts().stream()
             .filter(host -> goal.halls().contains(host.hall()) && untried.test(host.name()))
             .filter(host -> reachable.test(host.name()) && !hosts.isClosed(host.name()))
-            .filter(host -> !misfits.bars(vm, host.name()))
+            .filter(host -> !misfits.bars(vm, host.name()) && !bookings.bars(vm, host.name()))
             .filter(host -> !cloud.bars(vm, host.name()))
-            .anyMatch(host -> Admissions.fits(ledger, tracked, host));
+            .anyMatch(host -> Admissions.wouldFit(ledger, tracked, host));
   }
 
   /** Gives another try to whatever an accepted command, or an agent's restart, may have mended. */
@@ -298,8 +304,10 @@ final class ImpedimentTracker implements FailingHosts.Records {
         changed();
       }
       guests.retry(Set.copyOf(named)::contains, nowS);
+      bookings.forget(Set.copyOf(named)::contains);
     } else if (asksAfresh) {
       guests.retry(_ -> true, nowS);
+      bookings.forget(_ -> true);
     }
   }
 
@@ -326,6 +334,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
       changed();
     }
     misfits.keepOnly((vm, host) -> !gone.test(vm) && fleet.get(vm).host().name().equals(host));
+    bookings.forget(gone);
     guests.names().stream().filter(gone).forEach(guests::forget);
     hosts.names().stream().filter(host -> fleet.findHost(host) == null).forEach(hosts::forget);
   }
@@ -333,5 +342,6 @@ final class ImpedimentTracker implements FailingHosts.Records {
   void tick(double nowS) {
     hosts.tick(nowS);
     guests.tick(nowS);
+    bookings.tick(nowS);
   }
 }

@@ -83,6 +83,7 @@ public final class Leader {
   private final Flights flights;
   private final Seeder seeder;
   private final Prover prover;
+  private final BookingTracker bookings;
   private final LossWatch losses;
   private final LoweredBudgets budgets;
   private final Granter granter;
@@ -126,6 +127,7 @@ public final class Leader {
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
+    bookings = new BookingTracker(ledger, outbox, registry, prover, effects, nowS);
     losses = new LossWatch(ledger, registry, prover, disks);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
@@ -174,6 +176,7 @@ public final class Leader {
     followRevision();
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
     seeder.seeds().follow(ledger.transfers().changed(), nowS);
+    bookings.follow(nowS);
     if (entry.hasJoined() || entry.getCommand().hasResolveHostOff()) {
       String host =
           entry.hasJoined() ? entry.getJoined().getHost() : entry.getCommand().getResolveHostOff();
@@ -219,7 +222,7 @@ public final class Leader {
 
   private ClusterView newEstate() {
     return new LiveClusterView(
-        ledger, registry, flights, leases, seeder, effects, planner, this::planArrived);
+        ledger, registry, flights, leases, seeder, bookings, effects, planner, this::planArrived);
   }
 
   private void planArrived() {
@@ -288,9 +291,10 @@ public final class Leader {
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
       case BELONGS -> prover.read(_ -> registry.answer(host, message.getBelongs()), nowS);
       case TIME_OF_DAY -> wallClock.hear(host, message.getTimeOfDay(), nowS);
+      case BOOKING_REPORT -> bookings.hear(host, message.getBookingReport(), nowS);
       case AHEAD -> losses.hear(host, message.getAhead(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
-      case INDEX_STATE, BOOKING_REPORT, BODY_NOT_SET -> {}
+      case INDEX_STATE, BODY_NOT_SET -> {}
     }
   }
 
@@ -423,6 +427,7 @@ public final class Leader {
                   flights,
                   leases,
                   seeder,
+                  bookings,
                   budgets,
                   planner.dispatcher(),
                   atS);
@@ -517,6 +522,7 @@ public final class Leader {
     budgets.review(nowS);
     flights.remind(nowS);
     seeder.seeds().tick(nowS);
+    bookings.tick(nowS);
     prover.tick(nowS);
   }
 
@@ -531,6 +537,7 @@ public final class Leader {
     }
     Directives directives = planner.isUp(nowS) ? directives(nowS) : null;
     if (directives != null) {
+      bookings.take(directives);
       steering.follow(directives, nowS);
       seeder.scheduler().steer(flights.undecided(), epochMs, nowS);
     } else {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.flows.TrafficEstimate;
@@ -28,6 +29,7 @@ public final class LeaderView {
   private final Flights flights;
   private final Leases leases;
   private final Seeder seeder;
+  private final BookingTracker bookings;
   private final LoweredBudgets budgets;
   private final @Nullable Dispatcher dispatcher;
   private final double nowS;
@@ -73,6 +75,7 @@ public final class LeaderView {
       Flights flights,
       Leases leases,
       Seeder seeder,
+      BookingTracker bookings,
       LoweredBudgets budgets,
       @Nullable Dispatcher dispatcher,
       double nowS) {
@@ -82,6 +85,7 @@ public final class LeaderView {
     this.flights = flights;
     this.leases = leases;
     this.seeder = seeder;
+    this.bookings = bookings;
     this.budgets = budgets;
     this.dispatcher = dispatcher;
     this.nowS = nowS;
@@ -246,9 +250,13 @@ public final class LeaderView {
     return leases.slowHosts().confirmed();
   }
 
-  /** Says which lowered budgets silent hosts keep from being in force. */
-  public List<String> budgetsNotInForce() {
-    return budgets.warnings(nowS);
+  /**
+   * The lowered budgets that silent hosts keep from being in force, and the control plane's
+   * troubles.
+   */
+  public List<String> warnings() {
+    return Stream.concat(budgets.warnings(nowS).stream(), bookings.warnings(nowS).stream())
+        .toList();
   }
 
   public List<LinkLeases> links() {

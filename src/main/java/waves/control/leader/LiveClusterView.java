@@ -26,6 +26,7 @@ import waves.planner.CostModel;
 import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.LinkState;
+import waves.planner.Offers;
 import waves.planner.SampledTraffic;
 import waves.planner.SeedWait;
 import waves.site.HallPair;
@@ -41,6 +42,7 @@ final class LiveClusterView implements ClusterView {
   private final Flights flights;
   private final Leases leases;
   private final Seeder seeder;
+  private final BookingTracker bookings;
   private final SchedulerEffects effects;
   private final Supervisor planner;
   private final Runnable onBackgroundDone;
@@ -51,6 +53,7 @@ final class LiveClusterView implements ClusterView {
       Flights flights,
       Leases leases,
       Seeder seeder,
+      BookingTracker bookings,
       SchedulerEffects effects,
       Supervisor planner,
       Runnable onBackgroundDone) {
@@ -59,6 +62,7 @@ final class LiveClusterView implements ClusterView {
     this.flights = flights;
     this.leases = leases;
     this.seeder = seeder;
+    this.bookings = bookings;
     this.effects = effects;
     this.planner = planner;
     this.onBackgroundDone = onBackgroundDone;
@@ -186,6 +190,11 @@ final class LiveClusterView implements ClusterView {
   @Override
   public boolean seedsFillLinks(HallPair halls, int priority) {
     return seeder.scheduler().fillsLinks(halls, priority);
+  }
+
+  @Override
+  public Offers offers() {
+    return bookings;
   }
 
   @Override

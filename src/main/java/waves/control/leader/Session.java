@@ -3,6 +3,7 @@ package waves.control.leader;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -93,12 +94,12 @@ final class Session {
 
   /** The memory that its hypervisor starts a guest with, or 0 if it has not listed that guest. */
   long bootBytes(String vm) {
+    return listed(vm).map(guest -> guest.getMemoryBytes() - guest.getPluggedBytes()).orElse(0L);
+  }
+
+  Optional<Guest> listed(String vm) {
     List<Guest> guests = listing == null ? List.of() : listing.getGuestsList();
-    return guests.stream()
-        .filter(guest -> guest.getVm().equals(vm))
-        .mapToLong(guest -> guest.getMemoryBytes() - guest.getPluggedBytes())
-        .findAny()
-        .orElse(0);
+    return guests.stream().filter(guest -> guest.getVm().equals(vm)).findAny();
   }
 
   /** Whether its listing was begun after the request of this number, which this leader made. */

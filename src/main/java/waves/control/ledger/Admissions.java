@@ -3,12 +3,14 @@ package waves.control.ledger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
+import waves.control.proto.Booking;
 import waves.control.proto.Transfer;
 import waves.planner.DiskMove;
 import waves.planner.Goal;
@@ -49,6 +51,13 @@ public final class Admissions {
 
   /** Whether the host may take the VM, beside all that it holds for other attempts. */
   public static boolean fits(Ledger ledger, VmState tracked, Host host) {
+    return !(ledger.bookings().openOf(tracked.name()) instanceof Booking own
+            && !own.getDestination().equals(host.name()))
+        && wouldFit(ledger, tracked, host);
+  }
+
+  /** The same, were the VM not booked elsewhere. */
+  public static boolean wouldFit(Ledger ledger, VmState tracked, Host host) {
     return !ledger.controls().cordoned().contains(host.name())
         && isClear(ledger, tracked, host.name())
         && Inbound.mayEnter(ledger, tracked, host)
@@ -87,12 +96,23 @@ public final class Admissions {
             fleet.absentFrom(host.name()).stream().filter(VmState::keepsPlace))
         .filter(away -> !away.name().equals(tracked.name()) && !coming.contains(away.name()))
         .forEach(away -> others.add(away.vm()));
-    SeedRoom.ahead(ledger, tracked, host.name())
-        .filter(seeded -> !coming.contains(seeded.name()))
-        .forEach(seeded -> others.add(seeded.vm()));
+    Stream.concat(
+            SeedRoom.ahead(ledger, tracked, host.name()), bookedAhead(ledger, tracked, host.name()))
+        .filter(claimant -> coming.add(claimant.name()))
+        .forEach(claimant -> others.add(claimant.vm()));
     // Sums of fractions depend on their order, and replay on these sums.
     others.addFirst(tracked.vm());
     return holds(ledger.usable(host), fleet.site().limits(), others);
+  }
+
+  /** The VMs for which only a booking keeps room on the host, ahead of this one. */
+  private static Stream<VmState> bookedAhead(Ledger ledger, VmState vm, String host) {
+    Fleet fleet = ledger.fleet();
+    return ledger.bookings().ahead(vm.name(), host).stream()
+        .map(fleet::find)
+        .filter(Objects::nonNull)
+        .filter(other -> !other.host().name().equals(host))
+        .filter(other -> !(fleet.groups().isAway(other) && other.leftHost().equals(host)));
   }
 
   static boolean holds(Host host, Limits limits, List<Vm> vms) {
@@ -140,6 +160,9 @@ public final class Admissions {
     }
     if (ledger.transfers().seedOf(vm.name()) instanceof Transfer seed) {
       hosts.add(seed.getDestination());
+    }
+    if (ledger.bookings().openOf(vm.name()) instanceof Booking booking) {
+      hosts.add(booking.getDestination());
     }
     for (Attempt attempt : ledger.attempts().ofVm(vm.name())) {
       Stream.of(attempt.getSource(), attempt.getDestination())

@@ -41,6 +41,9 @@ final class Backlogs {
     Controls controls = withWaysBack(ledger, retreating);
     Scope emptying = ledger.emptying();
     Map<String, String> inFlight = new LinkedHashMap<>();
+    ledger.bookings().all().stream()
+        .filter(one -> Bookings.isOpen(one) && ledger.fleet().get(one.getVm()).goal() != null)
+        .forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
     ledger.attempts().undecided().forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
     return () -> {
       Set<String> named = Set.copyOf(emptying.getWholeHall() ? List.of() : emptying.getHostsList());

@@ -164,6 +164,11 @@ public final class Fleet {
     return drains;
   }
 
+  /** Whether the evacuation empties the host, or a drain has it out. */
+  public boolean isDrained(Host host) {
+    return drains.emptying(host) != 0 || hostDrains().out().contains(host.name());
+  }
+
   public HostDrains hostDrains() {
     return hostDrains;
   }

@@ -37,6 +37,7 @@ public final class Ledger {
 
   private Attempts attempts = new Attempts();
   private Transfers transfers = new Transfers();
+  private Bookings bookings = new Bookings();
   private History history = new History();
   private Archive archive = new Archive();
   private EventHistory events = new EventHistory();
@@ -116,6 +117,7 @@ public final class Ledger {
   private void become(Ledger other) {
     attempts = other.attempts;
     transfers = other.transfers;
+    bookings = other.bookings;
     history = other.history;
     archive = other.archive;
     events = other.events;
@@ -140,6 +142,7 @@ public final class Ledger {
     var moves = new MoveRecords(this, epochMs, changed, told);
     var hosts = new HostRecords(this, moves, presences);
     var copies = new TransferRecords(this, epochMs);
+    var booked = new BookingRecords(this, epochMs);
     transfers.forgetChanges();
     presences.expire();
     Reply reply = null;
@@ -157,6 +160,7 @@ public final class Ledger {
       case REVERT -> moves.revert(entry.getRevert());
       case DISKS -> Eras.apply(this, entry.getDisks(), moves, entry.getEpochMs());
       case SEEDING -> copies.apply(entry.getSeeding(), moves);
+      case BOOKINGS -> booked.apply(entry.getBookings());
       case RULING -> moves.rule(entry.getRuling());
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
@@ -175,8 +179,10 @@ public final class Ledger {
       followDrains();
     }
     changed.forEach(copies::follow);
+    changed.forEach(booked::follow);
     fleet.drains().dropUnused();
     if (entry.hasCommand() || entry.hasReconcile() || workRevision != workBefore) {
+      booked.reviewAll();
       told.review();
     }
     return reply;
@@ -205,6 +211,10 @@ public final class Ledger {
 
   public Transfers transfers() {
     return transfers;
+  }
+
+  public Bookings bookings() {
+    return bookings;
   }
 
   public DiskRules diskRules() {

@@ -18,6 +18,7 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Allowance;
 import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
+import waves.control.proto.Booking;
 import waves.control.proto.Commit;
 import waves.control.proto.Cost;
 import waves.control.proto.EventRecord.Kind;
@@ -52,7 +53,9 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       return;
     }
     boolean staged = move.getStaged() && !tracked.group().isEmpty();
-    if (!Admissions.isWanted(ledger, tracked, destination, staged)
+    Booking booking = ledger.bookings().openOf(tracked.name());
+    if ((booking == null && Bookings.isNeededBy(fleet, tracked))
+        || !Admissions.isWanted(ledger, tracked, destination, staged)
         || !Admissions.mayStart(ledger, tracked)
         || !Admissions.fits(ledger, tracked, destination)) {
       return;
@@ -68,6 +71,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
             .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())
             .setDestination(destination.name())
             .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
+            .setBooking(booking == null ? 0 : booking.getId())
             .setStaged(staged);
     if (ledger.agent(attempt.getSource()).getChecksGuests()) {
       attempt.getCheckBuilder().addAllAddresses(tracked.vm().ips());

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -85,7 +86,7 @@ public record PowerOff(
   public static PowerOff of(Ledger ledger, boolean closed) {
     return new PowerOff(
         ledger.fleet().site().evacuation().from(),
-        settling(ledger.attempts().all()),
+        Set.copyOf(Sets.union(settling(ledger.attempts().all()), ledger.bookings().hosts())),
         Inbound.of(ledger),
         ledger.controls().cordoned(),
         ledger.controls().emptied(),

@@ -59,6 +59,7 @@ public final class Snapshots {
         .setObserved(observed)
         .setRequested(requested)
         .setDiskTable(ledger.transfers().save())
+        .setBookings(ledger.bookings().save())
         .addAllAttempts(ledger.attempts().all())
         .setLastAttempt(ledger.attempts().lastId())
         .addAllAllowances(ledger.attempts().allAllowances())
@@ -104,6 +105,7 @@ public final class Snapshots {
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());
     ledger.transfers().restore(in.getDiskTable());
+    ledger.bookings().restore(in.getBookings());
     in.getPastList().forEach(ledger.archive()::add);
     return ledger;
   }

@@ -205,7 +205,7 @@ final class Explainer {
     }
   }
 
-  Waits waits(Bandwidth bandwidth, double nowS) {
+  Waits waits(Bandwidth bandwidth, BookingWindow bookings, double nowS) {
     Map<String, String> byVm = new HashMap<>();
     String held =
         cluster.controls().paused()
@@ -225,6 +225,7 @@ final class Explainer {
         byVm.put(migration.vm().name(), why);
       }
     }
+    bookings.explain(byVm);
     Map<MoveQueue.Line, String> byLine = new HashMap<>();
     for (MoveQueue.Line line : queue.lines().keySet()) {
       if (cluster.holds(line.drain())) {

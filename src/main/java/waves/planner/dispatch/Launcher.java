@@ -47,7 +47,7 @@ final class Launcher {
    *
    * @param passes how many more units may be passed over
    */
-  private record Look(QueueEntry entry, int passes, int passed) {}
+  private record Look(NavigableSet<QueueEntry> line, QueueEntry entry, int passes, int passed) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
@@ -60,6 +60,7 @@ final class Launcher {
   private final CriticalPaths criticalPaths;
   private final ChatterGuards chatter;
   private final Vacancies vacancies;
+  private final BookingWindow bookings;
   private double lookedAtAllS = Double.NEGATIVE_INFINITY;
 
   // For one round.
@@ -93,6 +94,7 @@ final class Launcher {
     this.windows = windows;
     this.quietSpells = quietSpells;
     this.criticalPaths = criticalPaths;
+    bookings = new BookingWindow(cluster, queue, groups, bandwidth, sampler);
     admissionCheck =
         new AdmissionCheck(cluster, sampler, queue, groups, splits, windows, bandwidth);
   }
@@ -102,8 +104,13 @@ final class Launcher {
     return wave;
   }
 
+  BookingWindow bookings() {
+    return bookings;
+  }
+
   /** Follows a new plan. */
   void adopt() {
+    bookings.adopt();
     wave = 0;
   }
 
@@ -125,7 +132,10 @@ final class Launcher {
     var lines =
         Maps.filterKeys(
             queue.lines(), line -> mayMove(line) && (!clearing || line.halls().isLocal()));
-    launchInTurn(lines.values(), plan, nowS);
+    launchInTurn(lines.values().stream().map(bookings::candidates).toList(), plan, nowS);
+    if (bookings.review(plan.book(), nowS)) {
+      bookAhead(lines.values(), plan, nowS);
+    }
     lines.forEach((line, entries) -> {
       if (entries.isEmpty() && vacancies.isIdle(line.halls())) {
         queue.endFirstWait(line, nowS); // No quiet spell is worth an idle link.
@@ -135,6 +145,31 @@ final class Launcher {
       queue.ready().limit(PREPARED_UNITS).forEach(next -> quietSpells.prepare(next, nowS));
     }
     return launched;
+  }
+
+  private void bookAhead(Collection<NavigableSet<QueueEntry>> lines, Current plan, double nowS) {
+    for (NavigableSet<QueueEntry> line : lines) {
+      if (!line.isEmpty()) {
+        bookings.fill(
+            line,
+            vacancies.isIdle(line.first().unit.halls()) && mayBegin > 0,
+            entry -> book(entry, plan, nowS),
+            nowS);
+      }
+    }
+    windows
+        .releasedWithin(bookings.horizonS(), nowS)
+        .forEach(entry -> bookings.expect(entry, plan.book(), nowS));
+  }
+
+  private boolean book(QueueEntry entry, Current plan, double nowS) {
+    if (!awaitsSeeding(entry, nowS)
+        && !awaitsQuiet(entry, plan, nowS)
+        && admissionCheck.inspect(entry, plan.book(), nowS) instanceof AdmissionCheck.Start start) {
+      bookings.book(entry, start.members(), nowS);
+      return true;
+    }
+    return false;
   }
 
   private boolean mayMove(MoveQueue.Line line) {
@@ -265,10 +300,11 @@ final class Launcher {
         vacancies.reckonFor(line.first().precedence.priority());
         boolean all = due && (vacancies.isIdle(halls) || criticalPaths.of(halls).isPortBound());
         lookedAtAllS = all ? nowS : lookedAtAllS;
-        looks.add(new Look(line.first(), all ? Integer.MAX_VALUE : LOOKAHEAD, 0));
+        looks.add(new Look(line, line.first(), all ? Integer.MAX_VALUE : LOOKAHEAD, 0));
       }
     }
-    while (mayBegin > 0 && looks.poll() instanceof Look(QueueEntry entry, int passes, int passed)) {
+    while (mayBegin > 0
+        && looks.poll() instanceof Look(var line, QueueEntry entry, int passes, int passed)) {
       HallPair halls = entry.unit.halls();
       vacancies.reckonFor(entry.precedence.priority());
       if (!vacancies.wantsMore(halls) && !criticalPaths.of(halls).isPortBound()) {
@@ -283,8 +319,10 @@ final class Launcher {
           && !halls.isLocal()) {
         wave = Math.max(wave, entry.wave);
       }
-      if (passes > over && queue.lineOf(entry).higher(entry) instanceof QueueEntry next) {
-        looks.add(new Look(next, passes - over, passed + over * entry.ports.size()));
+      if (passes > over
+          && !bookings.isBeingBooked(entry)
+          && line.higher(entry) instanceof QueueEntry next) {
+        looks.add(new Look(line, next, passes - over, passed + over * entry.ports.size()));
       }
     }
   }
@@ -323,6 +361,9 @@ final class Launcher {
 
   /** Whether the unit has been set aside to wait for a quiet spell. */
   private boolean awaitsQuiet(QueueEntry entry, Current plan, double nowS) {
+    if (bookings.isBooked(entry)) {
+      return false;
+    }
     double untilS = quietSpells.waitUntilS(entry, plan.chatter(), roomBytesPerS(entry), nowS);
     if (untilS <= nowS || chatter.needsOrder(entry.unit.halls())) {
       return false;
@@ -337,6 +378,12 @@ final class Launcher {
     if (start == null) {
       return false;
     }
+    List<Member> cleared = bookings.book(entry, start.members(), nowS);
+    if (cleared.isEmpty()
+        || (cleared.size() < start.members().size()
+            && !(start.staged() && bookings.isApart(entry)))) {
+      return false;
+    }
     launched = true;
     mayBegin--;
     queue.remove(entry);
@@ -345,7 +392,7 @@ final class Launcher {
     boolean oneAtATime = roomBytesPerS(entry) <= entry.ports.getFirst().topPerS();
     List<Member> members =
         Precedence.ofMembers(
-            start.members(),
+            cleared,
             member -> member.vm().memoryBytes(),
             start.staged() && (Double.isFinite(entry.unit.closesS()) || oneAtATime));
     for (CommitGroup group : groups.launch(entry.unit.name(), members, start.staged())) {

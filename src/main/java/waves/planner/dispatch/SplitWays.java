@@ -129,7 +129,17 @@ final class SplitWays {
           new Member(change.apply(was.vm()), was.writes(), was.compression(), was.from(), was.to()),
           leg.bytes);
     }
-    return crossing.timeS();
+    return crossing.timeS() + legs.stream().mapToDouble(this::offerS).max().orElse(0);
+  }
+
+  /** A member that has just moved must have that recorded before it can be booked again. */
+  private double offerS(Leg leg) {
+    return cluster.offers().delayS()
+        * switch (cluster.offers().state(leg.member.vm().name())) {
+          case CLEARED -> 0;
+          case UNBOOKED, AWAITED -> 1;
+          case HELD -> 2;
+        };
   }
 
   /** Whether some host of the other hall could take the VM now. */

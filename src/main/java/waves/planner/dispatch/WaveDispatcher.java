@@ -271,6 +271,7 @@ public final class WaveDispatcher implements Dispatcher {
         putBack(group, "its chatter would take the room that another VM's window needs", nowS);
         abortIfAbandoned(group, directives);
       }
+      launcher.bookings().drainInto(directives);
       splits.steer(directives, nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && !cluster.isSeeding()
@@ -414,7 +415,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public Waits waits(double nowS) {
-    return explainer.waits(bandwidth, nowS);
+    return explainer.waits(bandwidth, launcher.bookings(), nowS);
   }
 
   @Override

@@ -153,6 +153,18 @@ final class Windows {
     return miss != null || waitS > 0;
   }
 
+  /** The units that are set aside for their windows, and may begin within that time. */
+  List<QueueEntry> releasedWithin(double spanS, double nowS) {
+    double planS = planS();
+    return queue.aside().stream()
+        .takeWhile(entry -> entry.lookAtS <= nowS + spanS)
+        .filter(entry ->
+            entry.blocked == null
+                && entry.unit.releaseS() > planS
+                && entry.unit.releaseS() <= planS + spanS)
+        .toList();
+  }
+
   private @Nullable Obstacle hopeless(Unit unit, boolean splitting) {
     double neededS = unit.staged() ? 0 : LEAST_TIME_SHARE * unit.timeS();
     SwitchWindow window =

@@ -56,7 +56,7 @@ public final class StatusCache {
     if (!dispatcher.equals(takenOf)
         || revision != takenAtRevision
         || view.nowS() > takenAtS + OUTLOOK_KEPT_S) {
-      outlook = LeaderFacts.outlook(dispatcher, view.budgetsNotInForce(), view.nowS());
+      outlook = LeaderFacts.outlook(dispatcher, view.warnings(), view.nowS());
       waits = dispatcher.waits(view.nowS());
       takenOf = dispatcher;
       takenAtRevision = revision;

@@ -1,0 +1,116 @@
+package waves.control.leader;
+
+import org.jspecify.annotations.Nullable;
+import waves.control.ControlPlane;
+import waves.control.ControlPlane.Standing;
+import waves.control.ledger.Bookings;
+import waves.control.proto.Booking;
+import waves.control.proto.BookingReport;
+import waves.control.proto.OfferState;
+
+/** What one leader has heard of one booking, from its source and from the control plane. */
+final class BookingProgress {
+  final RepeatedCall call = new RepeatedCall();
+  final double seenAtS;
+
+  /** An earlier leader logged it, and may have asked for it. */
+  final boolean inherited;
+
+  Booking booking;
+
+  /** Why it is to be withdrawn as soon as no attempt holds it. */
+  @Nullable String withdrawal;
+
+  /** Why its source cannot write it, or empty. */
+  String sourceFailure = "";
+
+  boolean wasOffered;
+  private BookingReport.Kept kept = BookingReport.Kept.getDefaultInstance();
+  private boolean mayBeAsked;
+
+  /** Until then a request whose answer was never heard may yet reach the control plane. */
+  private double strayAskUntilS;
+
+  private boolean agreed;
+
+  BookingProgress(Booking booking, boolean inherited, double nowS) {
+    this.booking = booking;
+    this.inherited = inherited;
+    seenAtS = nowS;
+    mayBeAsked = inherited;
+    strayAskUntilS = inherited ? nowS + ControlPlane.LONGEST_CALL_S : Session.LONG_AGO;
+  }
+
+  void hear(BookingReport.Kept report, String failure) {
+    kept = report;
+    sourceFailure = failure;
+  }
+
+  /** Whether its source has reported it at its present stage. */
+  boolean isKnownAtSource() {
+    return kept.getBooking() != 0 && kept.getStage() == booking.getStage();
+  }
+
+  OfferState state() {
+    return isKnownAtSource() ? kept.getState() : OfferState.UNNOTED;
+  }
+
+  boolean stands() {
+    return Bookings.isOpen(booking) && withdrawal == null;
+  }
+
+  boolean isOffered() {
+    return stands() && state() == OfferState.OFFERED;
+  }
+
+  /** What the control plane is to be asked next, if anything. */
+  ControlPlane.@Nullable Call nextCall(boolean sourceIsOff) {
+    Booking now = booking;
+    if (Bookings.isOpen(now)) {
+      return stands() && state() == OfferState.NOTED ? plane -> plane.ask(now) : null;
+    } else if (agreed || !mayBeAsked) {
+      return null;
+    } else if (now.getStage() == Booking.Stage.WITHDRAWN) {
+      return plane -> plane.withdraw(now);
+    }
+    return sourceIsOff || state() == OfferState.CLOSED ? plane -> plane.record(now) : null;
+  }
+
+  /** Takes the answer to a call that was made at that stage and time. */
+  void answered(Booking.Stage stage, Standing standing, double calledAtS, double nowS) {
+    if (stage == Booking.Stage.OPEN) {
+      mayBeAsked = true;
+      if (standing.kind() == Standing.Kind.PENDING) {
+        strayAskUntilS = nowS + ControlPlane.LONGEST_CALL_S;
+      }
+    } else {
+      agreed =
+          standing.kind() == Standing.Kind.DONE
+              && (stage == Booking.Stage.LANDED || calledAtS >= strayAskUntilS);
+    }
+  }
+
+  /** Whether nothing of it is left in the control plane or its driver, and nothing can appear. */
+  boolean isSettled(boolean sourceIsOff) {
+    boolean letGo = sourceIsOff || state() == OfferState.NOTED || state() == OfferState.CLOSED;
+    return !Bookings.isOpen(booking) && !call.isUnderWay() && (!mayBeAsked || (agreed && letGo));
+  }
+
+  /** What its VM waits for, as a clause. */
+  String waitingFor() {
+    String to = booking.getDestination();
+    String words =
+        switch (booking.getStage()) {
+          case LANDED -> "the control plane has yet to record its move to " + to;
+          case WITHDRAWN, UNRECOGNIZED ->
+              "the control plane has yet to give up its move to %s, which was withdrawn as %s"
+                  .formatted(to, booking.getReason());
+          case OPEN ->
+              state() == OfferState.UNNOTED
+                  ? "the agent of %s has yet to note its booking".formatted(booking.getSource())
+                  : "the control plane has yet to offer its move to " + to;
+        };
+    String why = sourceFailure.isEmpty() ? call.why() : sourceFailure;
+    return why.isEmpty() || words.contains(why) ? words : words + ": " + why;
+  }
+}

@@ -1,0 +1,148 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.control.proto.Booking;
+import waves.control.proto.Cancel;
+import waves.control.proto.Command;
+import waves.scheduler.api.VmStatus;
+import waves.world.Fault;
+import waves.world.World;
+
+class BookingsTest {
+  private static Drill managed(World world) {
+    return new Drill(Drill.managed(world));
+  }
+
+  private static SimulatedControlPlane plane(Drill drill) {
+    return drill.simulation.halls.controlPlane;
+  }
+
+  private static VmStatus vm0(Drill drill) {
+    return drill.look(reader -> reader.vm("vm0"));
+  }
+
+  private static Booking booking(Drill drill) {
+    return Objects.requireNonNull(drill.ledger().bookings().of("vm0"));
+  }
+
+  private static void cancel(Drill drill) {
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+  }
+
+  @Test
+  void aGuestWaitsForItsOfferAndSaysSo() {
+    var drill = managed(Drill.hall(1)).evacuate().pass(10);
+    assertThat(drill.events(Event.Receiving.class)).isEmpty();
+    assertThat(vm0(drill).reason()).contains("has yet to offer its move to b");
+    assertThat(plane(drill).closedHosts()).containsExactly("a0", "a1");
+    assertThat(drill.finish().moved()).isEqualTo(1);
+  }
+
+  @Test
+  void aGroupIsAdmittedOnlyOnceAllOfItIsOffered() {
+    var drill = managed(Drill.hall(3, Drill::inGroup));
+    var asks = new AtomicInteger();
+    plane(drill).refuses = (vm, _) -> vm.equals("vm2") && asks.incrementAndGet() < 4;
+    drill.evacuate().pass(22);
+    assertThat(drill.events(Event.Receiving.class)).isEmpty();
+    assertThat(vm0(drill).reason()).contains("group waits for vm2");
+    Summary summary = drill.finish();
+    assertThat(summary.moved()).isEqualTo(3);
+    assertThat(summary.aborts()).isZero();
+  }
+
+  @Test
+  void aRefusedHostIsReplaced() {
+    var drill = managed(Drill.hall(2));
+    plane(drill).refuses = (_, host) -> !host.equals("b2");
+    drill.evacuate().finish();
+    assertThat(drill.runs("vm0")).containsExactly("a0", "b2");
+    assertThat(drill.runs("vm1")).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void aGuestThatEveryHostIsRefusedIsBlockedUntilThatChanges() {
+    var drill = managed(Drill.hall(1));
+    plane(drill).refuses = (_, _) -> true;
+    drill.evacuate().pass(20);
+    assertThat(vm0(drill).state()).isEqualTo(VmStatus.State.BLOCKED);
+    assertThat(vm0(drill).reason()).contains("did not move it (no valid host)");
+    plane(drill).refuses = (_, _) -> false;
+    assertThat(drill.finish().moved()).isEqualTo(1);
+  }
+
+  @Test
+  void aRetryStaysWithinItsBooking() {
+    var drill = managed(Drill.ofLargeGuests(1)).evacuate().untilSeen(Event.Sending.class);
+    long first = booking(drill).getId();
+    drill.fault(Fault.Action.KILL, "a0", 2).until(() -> drill.runs("vm0").size() > 1);
+    assertThat(booking(drill).getId()).isEqualTo(first);
+    assertThat(drill.finish().aborts()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 5, 25})
+  void aCancelLeavesNoBookingAndOpensTheHosts(double afterS) {
+    var drill = managed(Drill.ofLargeGuests(6)).evacuate().pass(afterS);
+    assertThat(drill.ledger().bookings().all()).isNotEmpty();
+    cancel(drill);
+    assertThat(drill.pass(5).finish().moved()).isZero();
+    assertThat(plane(drill).closedHosts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 25})
+  void aDeletedGuestLeavesNoBooking(double afterS) {
+    var drill = managed(Drill.ofLargeGuests(1)).evacuate().pass(afterS);
+    drill.simulation.halls.host("a0").shutDown("vm0");
+    drill.until(() -> drill.ledger().bookings().all().isEmpty()).pass(1);
+    assertThat(Ordeal.leftovers(drill.simulation)).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderKeepsAWithdrawnBookingWhileTheOldOnesRequestMayArrive() {
+    var drill = managed(Drill.hall(1));
+    plane(drill).downUntilS = drill.simulation.scene.nowS() + 5;
+    drill.evacuate().pass(3).fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
+    cancel(drill);
+    assertThat(booking(drill.pass(20)).getStage()).isEqualTo(Booking.Stage.WITHDRAWN);
+    assertThat(drill.finish().moved()).isZero();
+  }
+
+  @Test
+  void aPauseGivesTheOffersBack() {
+    var drill = managed(Drill.hall(2)).evacuate().pass(5);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    assertThat(drill.pass(120).ledger().bookings().all()).isEmpty();
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    assertThat(drill.finish().moved()).isEqualTo(2);
+  }
+
+  @Test
+  void aSourceIsNotSafeWhileTheRecordsCannotBeMended() {
+    var drill = managed(Drill.hall(1));
+    plane(drill).unmended = "port p1 is still bound to a0";
+    drill.evacuate().pass(60);
+    assertThat(drill.runs("vm0")).hasSize(2);
+    assertThat(drill.lookAtRacks().status().warnings())
+        .anyMatch(words -> words.contains("vm0 needs an operator") && words.contains("port p1"));
+    assertThat(drill.ledger().events().safeRacks()).doesNotContain("r0");
+    plane(drill).unmended = "";
+    assertThat(drill.pass(20).ledger().events().safeRacks()).contains("r0");
+  }
+
+  @Test
+  void onlyTheFirstOfferKeepsTheLinksWaiting() {
+    double aloneS = new Drill(Drill.hall(100)).evacuate().finish().timeS();
+    double bookedS = managed(Drill.hall(100)).evacuate().finish().timeS();
+    assertThat(bookedS - 17).isLessThan(1.05 * aloneS);
+  }
+}
