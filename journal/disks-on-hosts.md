@@ -23,7 +23,7 @@ None of the other ways was built.
 `model/switchover.pml` with `DISKS` holds, and fails in four variants: confirming before the flush, setting aside at the commit, seeding
 from a copy that ran, and dropping libvirt's source through a migration job. The driver did the last to keep shared files' labels, and
 counted on their locks in case a restarted daemon resumed that copy. It now destroys a source whose written files have all been copied.
-A guest with copied disks and a TPM or a memory device, and no shared file, still takes the job, as one on network disks does.
+A TPM or a memory device [still led to that job](bugs/old-copy-is-dropped-with-no-lock.md) at first.
 
 ## What was wrong at first
 

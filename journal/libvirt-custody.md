@@ -16,7 +16,7 @@ in versions older than 11.3, and only the chosen ones were built.
 | **end the job with a cancelled, offline Confirm** | |
 
 With no job, calls that waited for it go ahead. So the source checks that the guest is still stopped and unchanged before it sends
-Perform's cookie. Dropping a copy that writes to files still takes a job for a few milliseconds, and then relies on QEMU's file locks.
+Perform's cookie. Dropping a copy takes a job for a few milliseconds, but [only where a file lock stands behind it](bugs/old-copy-is-dropped-with-no-lock.md).
 
 ## Autostart
 

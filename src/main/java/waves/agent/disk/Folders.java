@@ -40,6 +40,11 @@ public record Folders(Map<String, Path> byStore, String host) {
         .map(Map.Entry::getKey);
   }
 
+  /** Such an image is copied in every move. One in a store is copied only if the store moves. */
+  public boolean isLocal(String file) {
+    return storeOf(file).equals(Optional.of(""));
+  }
+
   Path of(String store) throws IOException {
     Path folder = byStore.get(store);
     if (folder == null) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,6 +204,11 @@ final class LibvirtGuest implements DrivenGuest {
       Optional<String> standing = RunState.obstacle(qmp);
       standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
+      standing =
+          standing.isPresent()
+              ? standing
+              : sharedFiles(domain, diskMoves.folders::isLocal).obstacle();
+      standing = standing.isPresent() ? standing : unopenedDisk(domain);
       return standing.isPresent() ? standing.get() : risks.obstacle(qmp).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
@@ -257,6 +263,9 @@ final class LibvirtGuest implements DrivenGuest {
     risks.forget();
     requireNone(risks.obstacle(client().monitor(domain)));
     requireNone(button.obstacle(domain));
+    SharedFiles files = sharedFiles(domain, path -> diskMoves.isBeingCopied(vm, path));
+    requireNone(files.obstacle());
+    requireNone(unopenedDisk(domain));
     List<Relocation.Chain> chains = Relocation.Chain.all(domain, client());
     Set<Disk> leftBehind =
         Relocation.onlyIn(chains, chain -> diskMoves.isBeingCopied(vm, chain.path()));
@@ -269,8 +278,21 @@ final class LibvirtGuest implements DrivenGuest {
         new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
         Cpu.of(client(), domain),
         new Definitions(client()).read(domain).as(offered),
-        new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, offered),
+        new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, files, offered),
         chains);
+  }
+
+  private SharedFiles sharedFiles(Domain domain, Predicate<String> copied) throws IOException {
+    return SharedFiles.of(attachment.host(client()), domain, copied);
+  }
+
+  private Optional<String> unopenedDisk(Domain domain) throws IOException {
+    return Relocation.unopened(domain, client(), diskMoves.folders).stream()
+        .findFirst()
+        .map(disk ->
+            "its local disk %s is only in its stored definition, so QEMU cannot copy it. Give it"
+                    .formatted(disk.name())
+                + " `virsh attach-disk --live` or `virsh detach-disk --config`");
   }
 
   private boolean hasMovableDisks(Domain domain) throws IOException {
@@ -527,7 +549,8 @@ final class LibvirtGuest implements DrivenGuest {
       }
       endArrival(attempt);
       if (domain != null) {
-        new Phases(client()).discard(domain, diskMoves.leaving(vm, attempt));
+        new Phases(client())
+            .discard(domain, sharedFiles(domain, diskMoves.leaving(vm, attempt)::contains));
       }
       pacing.expectThrottle(false);
     } finally {

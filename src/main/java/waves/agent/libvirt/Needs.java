@@ -24,7 +24,7 @@ record Needs(Need.Host source, Domain domain) {
    *
    * @param offered the text of an {@link Offer}, which may give a volume another name, or empty
    */
-  List<Need> knownToTheSource(Set<Disk> leftBehind, String offered) throws IOException {
+  List<Need> knownToTheSource(Set<Disk> leftBehind, SharedFiles files, String offered) throws IOException {
     List<Element> definitions = definitions();
     Map<Disk, Disk> names = new HashMap<>();
     if (!offered.isEmpty()) {
@@ -33,7 +33,11 @@ record Needs(Need.Host source, Domain domain) {
           DomainDisks.elements(Xml.parse(offered)).stream().map(DomainDisks::imagesOf),
           (here, there) -> Streams.forEachPair(here.stream(), there.stream(), names::put));
     }
-    return known(definitions, false, leftBehind).stream()
+    List<Need> needs = new ArrayList<>(known(definitions, false, leftBehind));
+    if (files.onlyLock().orElse(null) instanceof Disk file) {
+      needs.add(SameVolume.of(file, source));
+    }
+    return needs.stream()
         .map(need ->
             need instanceof SameVolume(Disk disk, Volume volume)
                 ? new SameVolume(names.getOrDefault(disk, disk), volume)
@@ -50,6 +54,8 @@ record Needs(Need.Host source, Domain domain) {
     Set<Disk> movable =
         Relocation.onlyIn(
             Relocation.Chain.all(domain, source.libvirt()), chain -> chain.isIn(diskFolders));
+    // These are the guest's own obstacle, which no destination could remove.
+    movable.addAll(Relocation.unopened(domain, source.libvirt(), diskFolders));
     for (Element definition : definitions) {
       DomainDisks.elements(definition).stream()
           .filter(disk -> !Collections.disjoint(DomainDisks.imagesOf(disk), movable))

@@ -6,10 +6,8 @@ import static waves.agent.libvirt.Libvirt.on;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.w3c.dom.Element;
 
 /**
  * The five phases of a libvirt migration. libvirt's own client calls them in one go, and so leaves
@@ -160,37 +158,14 @@ record Phases(Libvirt libvirt) {
             .integer(cancelled ? 1 : 0));
   }
 
-  /**
-   * Kills a stopped copy of a guest that runs elsewhere. A plain destroy would give its files back
-   * to their first owner and label, and so cut off the other copy. A migration does not, so one is
-   * begun and confirmed. That is for guests with files alone: their locks keep the copy stopped if
-   * a daemon should find this job cancelled.
-   *
-   * @param copied the images that the other copy does not use, and so has not locked
-   */
-  void discard(Domain domain, List<String> copied) throws IOException {
-    Element xml = Xml.parse(libvirt.xml(domain, 0));
-    for (Element disk : DomainDisks.elements(xml)) {
-      if (copied.contains(Relocation.Chain.of(disk, libvirt).path())) {
-        disk.getParentNode().removeChild(disk);
-      }
-    }
-    if (writesFiles(xml)) {
+  /** Kills a stopped copy of a guest that runs elsewhere, in the way that its files make safe. */
+  void discard(Domain domain, SharedFiles files) throws IOException {
+    if (files.haveLock()) {
       var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION, ""); // So it asks QEMU nothing.
       libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
     } else {
       libvirt.destroy(domain);
     }
-  }
-
-  private static boolean writesFiles(Element domain) {
-    Element devices = Xml.child(domain, "devices");
-    return Xml.child(Xml.child(domain, "os"), "nvram") != null
-        || !Xml.children(devices, "tpm|memory").isEmpty()
-        || Xml.children(devices, "disk").stream()
-            .anyMatch(disk ->
-                !disk.getAttribute("type").matches("network|block")
-                    && Xml.child(disk, "readonly") == null);
   }
 
   private static XdrWriter confirmation(Domain domain, int flags, boolean cancelled) {

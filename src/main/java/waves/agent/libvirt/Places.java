@@ -80,11 +80,17 @@ final class Places {
    * as the nearest folder that it can.
    */
   boolean admits(String text) {
+    return isSharedOrIn(text, Stream.concat(declared.stream(), allowed.stream()));
+  }
+
+  /** As {@link #admits}, but only for storage that other hosts reach too. */
+  boolean isShared(String text) {
+    return isSharedOrIn(text, declared.stream());
+  }
+
+  private boolean isSharedOrIn(String text, Stream<String> lines) {
     Path path = RealPath.parse(text);
-    List<String> folders =
-        Stream.concat(declared.stream(), allowed.stream())
-            .filter(line -> line.startsWith("/"))
-            .toList();
+    List<String> folders = lines.filter(line -> line.startsWith("/")).toList();
     if (path.startsWith(DEVICES)
         && !(text + "/").contains("/../")
         && folders.stream().anyMatch(line -> path.startsWith(RealPath.parse(line)))) {

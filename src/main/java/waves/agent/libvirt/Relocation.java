@@ -76,6 +76,18 @@ record Relocation(Map<Disk, MovedDisk> copies) {
     return images;
   }
 
+  /** The local disks that only the guest's next boot would write. */
+  static List<Disk> unopened(Domain domain, Libvirt libvirt, Folders folders) throws IOException {
+    if (folders.byStore().isEmpty()) {
+      return List.of();
+    }
+    List<Disk> open = DomainDisks.of(Xml.parse(libvirt.xml(domain, 0)));
+    return DomainDisks.of(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))).stream()
+        .filter(disk -> disk.hasPath() && !disk.readOnly() && folders.isLocal(disk.name()))
+        .filter(disk -> !open.contains(disk))
+        .toList();
+  }
+
   /** The paths of the copies are this host's own choice, so the check does not see them. */
   Element admit(String definition, DefinitionCheck check) throws IOException {
     if (copies.isEmpty()) {

@@ -82,14 +82,70 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
     return requireNonNull(daemons.get(host)).connect();
   }
 
+  private String virsh() {
+    return "virsh -c qemu+unix:///session?socket=" + LibvirtDaemon.socket(folder.resolve("a"));
+  }
+
+  private void restartWith(String settings, String device) throws IOException {
+    kill("a");
+    try (Libvirt libvirt = connect("a")) {
+      String xml = libvirt.xml(libvirt.find(vm).orElseThrow(), 0);
+      libvirt.start(
+          libvirt.define(
+              xml.replaceFirst("(?s)<cpu .*</cpu>", "")
+                  .replace("</devices>", device + "</devices>" + settings)));
+    }
+  }
+
+  private String obstacle() {
+    return leader.listing("a").getGuestsList().stream()
+        .filter(guest -> guest.getVm().equals(vm))
+        .findAny()
+        .orElseThrow()
+        .getObstacle();
+  }
+
+  /** A daemon that found that job would resume the old copy, and no lock would refuse it. */
+  @Test
+  void anOldCopyThatNoLockHoldsIsNotDroppedThroughAJob() throws IOException {
+    restartWith(
+        "<maxMemory slots='1' unit='G'>1</maxMemory>"
+            + "<cpu><numa><cell cpus='0' memory='14' unit='M'/></numa></cpu>",
+        "<memory model='dimm'><target><size unit='M'>2</size><node>0</node></target></memory>");
+    land(ready());
+    assertThat(folder.resolve("a/cache/libvirt/qemu/log", vm + ".log"))
+        .content()
+        .doesNotContain("reason=migrated")
+        .containsPattern("(?s)initiating migration.*reason=destroyed");
+  }
+
+  @Test
+  void aGuestWhoseOnlySharedFileHasNoLockIsNotMovedLive() throws IOException {
+    Path shared = Files.createDirectories(folder.resolve("shared"));
+    run("truncate -s 1M", shared.resolve("quorum"), shared.resolve("own"));
+    run(virsh(), "attach-disk", vm, shared.resolve("quorum"), "vdc", "--mode=shareable");
+    assertThat(obstacle()).contains("shares the shareable disk " + shared.resolve("quorum"));
+    run(virsh(), "attach-disk", vm, shared.resolve("own"), "vdd");
+    assertThat(obstacle()).isEmpty();
+    endTransfer();
+  }
+
+  @Test
+  void aLocalDiskThatIsOnlyInTheStoredDefinitionIsNamed() throws IOException {
+    run(virsh(), "attach-disk", vm, Files.createFile(image("a", "later")), "vdc", "--config");
+    assertThat(obstacle()).contains(image("a", "later") + " is only in its stored definition");
+    run(virsh(), "detach-disk", vm, "vdc", "--config");
+    assertThat(obstacle()).isEmpty();
+    endTransfer();
+  }
+
   /** A virtio disk leaves once its guest agrees, as the write to the ACPI eject port says here. */
   @Test
   void aDiskThatIsUnpluggedWhileItIsReadIsClosed() throws IOException {
     seedSlowly();
-    String uri = "qemu+unix:///session?socket=" + LibvirtDaemon.socket(folder.resolve("a"));
-    run("virsh -c", uri, "detach-device-alias", vm, "virtio-disk0", "--live");
+    run(virsh(), "detach-device-alias", vm, "virtio-disk0", "--live");
     assertThat(human("a", "o /w 0xae10 0") + human("a", "o /w 0xae08 4")).isBlank();
-    until(() -> run("virsh -c", uri, "domblklist", vm), disks -> !disks.contains("vda"));
+    until(() -> run(virsh(), "domblklist", vm), disks -> !disks.contains("vda"));
     endTransfer();
     assertThat(human("a", "info block -n"))
         .contains(image("a", "raw").toString())
