@@ -33,7 +33,9 @@ What still fails of the drivers' tests, which are written for 10.0.2 and 11.3:
 | 8.2 | a sleeping guest stays asleep; a block job is refused in a bare pause | It is woken. The job is begun. The agent is then meant to cancel the copy, which has not been run. |
 | 8.2, 11.2 | those that expect certain words, or a trace event | They differ. |
 | 11.2 | libvirt resumes a guest without its disk | It does not resume it. |
-| 11.2 | an overlay that somebody has run without its dropped base is mended | QEMU refuses the device the new node. Not traced. The guest stays stopped. |
+
+Under 11.2 an overlay that had run without its dropped base seemed beyond repair, and was listed as a fault of the agent. A trace of the commands
+showed "Node has active parent node": the `cont` had made the disk's latch active. Both drivers remove the latches before a repair. Only the test did not.
 
 ## A hold for the newest machine types
 

@@ -42,6 +42,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
+import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
@@ -289,6 +290,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
     monitor("cont", Map.of());
     monitor("stop", Map.of());
     flipDisk();
+    DiskLatches.open(commands()); // As both drivers do before a repair.
     DiskRepair.mend(commands(), layout);
     monitor("cont", Map.of());
     useDisk("write -P 3 128k 4k");
