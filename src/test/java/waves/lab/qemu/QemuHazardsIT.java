@@ -675,6 +675,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   /** QEMU can abort if its stream has broken when it wakes. */
   @Test
   void theThrottledStreamOfAFrozenQemuIsNotBroken() throws IOException {
+    Files.writeString(root.resolve("a.late"), "-trace migrat*cancel -trace migrate_set_state");
     Process qemu = boot(PLAIN, 64 * MIB);
     source.expectThrottle(VM);
     ReadableByteChannel out = source.startSending(VM, 1);
@@ -684,7 +685,11 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
     run("kill", "-CONT", "" + qemu.pid());
     await().until(() -> !migration().path("status").asText().matches("setup|active|cancelling"));
-    assertThat(migration().path("status").asText()).isEqualTo("cancelled");
+    // QEMU shuts its own socket before it notes a cancel, and so may call the migration failed.
+    assertThat(root.resolve("a.log"))
+        .content()
+        .containsPattern("migrat\\w+_cancel")
+        .doesNotContainPattern("(?s)\\A(?:(?!_cancel).)*state fail");
   }
 
   @ParameterizedTest
