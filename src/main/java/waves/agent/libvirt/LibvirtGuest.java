@@ -440,8 +440,28 @@ final class LibvirtGuest implements DrivenGuest {
     return domain != null && custody().owns(domain, attempt);
   }
 
+  /**
+   * No daemon runs an arriving copy unasked. So one whose daemon is lost before that order is
+   * refused, and its source need not wait for the next daemon.
+   */
   @Override
   public void resume(long attempt) throws IOException {
+    try {
+      run(attempt);
+    } catch (ForeignCopyException e) {
+      throw e;
+    } catch (IOException e) {
+      throw !isConnected() && notes.read(vm, attempt).filter(Note::neverRan).isPresent()
+          ? new ResumeRefusedException(String.valueOf(e.getMessage()), e)
+          : e;
+    }
+  }
+
+  private synchronized boolean isConnected() {
+    return client != null && client.connection.isOpen();
+  }
+
+  private void run(long attempt) throws IOException {
     endDeparture(attempt);
     Domain domain = ownCopy(attempt);
     if (domain == null) {

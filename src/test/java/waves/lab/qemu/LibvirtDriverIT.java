@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -203,7 +204,10 @@ final class LibvirtDriverIT extends HypervisorContract {
     Future<?> resume = beside(() -> destination.resume(VM, 1));
     trapped.take();
     destination = restartLibvirt(DESTINATION);
-    assertFails(resume);
+    assertThat(resume)
+        .failsWithin(LIMIT)
+        .withThrowableThat()
+        .withCauseInstanceOf(ResumeRefusedException.class);
     assertThat(destinationLost).isTrue();
     await().atMost(LIMIT).until(() -> destination.guests().isEmpty());
     assertThat(recovery(destination).neverResumed(VM, 1)).isTrue();
@@ -212,6 +216,31 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(definition(SOURCE)).isEqualTo("autostart");
     await().atMost(LIMIT).until(() -> of(Event.Running.class).size() == 2);
     assertThat(of(Event.Running.class)).allMatch(e -> e.host().equals(SOURCE) && e.state() == 0);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @EnabledIf(value = "waves.lab.qemu.GuestAgentImage#installed", disabledReason = "needs qemu-ga")
+  void aGuestWithAGuestAgentIsGivenTheTimeThatItLost() throws IOException {
+    administer(SOURCE, Libvirt::destroy);
+    String xml = GuestAgentImage.build(root).replacing(xml(SOURCE, 0));
+    administer(SOURCE, (libvirt, _) -> libvirt.start(libvirt.define(xml)));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .untilAsserted(() -> GuestAgentImage.setClock(hosts.daemon(SOURCE), VM));
+    Duration pause = Duration.ofSeconds(3);
+
+    copyWhole(source, destination);
+    Uninterruptibles.sleepUninterruptibly(pause);
+    destination.resume(VM, 1);
+
+    await()
+        .atMost(LIMIT)
+        .ignoreExceptions()
+        .untilAsserted(() ->
+            assertThat(GuestAgentImage.lag(hosts.daemon(DESTINATION), VM))
+                .isBetween(Duration.ZERO, pause.dividedBy(2)));
   }
 
   @Test
