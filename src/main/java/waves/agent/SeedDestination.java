@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.EvictingQueue;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,9 @@ final class SeedDestination {
 
   /** A late copy of one of so many earlier offers does not end the stream that is open. */
   private static final int REMEMBERED = 16;
+
+  /** Stands for the stream of a letter that says why idle copies could not be used. */
+  static final long NO_STREAM = 0;
 
   final Transfer transfer;
   private final Machinery host;
@@ -87,6 +91,28 @@ final class SeedDestination {
     broken.refuse(why);
     LOG.warn(
         "seeding failed vm={} transfer={} cause=\"{}\"", transfer.getVm(), transfer.getId(), why);
+  }
+
+  /** Tells the source again and again if the copies, however idle, could not be used. */
+  void watch(BooleanSupplier wanted, BooleanSupplier moving) {
+    Runnable again = () -> host.later(() -> watch(wanted, moving));
+    if (!wanted.getAsBoolean()) {
+      return;
+    } else if (moving.getAsBoolean()) {
+      again.run();
+      return;
+    }
+    host.commands()
+        .aside(
+            () -> {
+              host.diskMoves().requireRoom(transfer);
+              again.run();
+            },
+            cause -> {
+              new DiskReceiving(host, transfer, DiskMoves.NO_ATTEMPT, NO_STREAM)
+                  .refuse(String.valueOf(cause.getMessage()));
+              again.run();
+            });
   }
 
   /** Ends its stream, if it has one. */

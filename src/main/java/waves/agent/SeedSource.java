@@ -39,6 +39,9 @@ final class SeedSource {
 
   private static final double LONGEST_RETRY_S = 16;
 
+  /** A destination repeats well within this why its idle copies could not be used. */
+  private static final double COMPLAINT_S = 5;
+
   final Transfer transfer;
   private final Machinery host;
   private final StreamSettings settings;
@@ -50,6 +53,9 @@ final class SeedSource {
   private @Nullable Session session;
   private String failure = "";
   private boolean destinationFailed;
+  private String complaint = "";
+  private double complainedAtS = Double.NEGATIVE_INFINITY;
+  private double readBytesPerS;
   private double retryAtS = Double.NEGATIVE_INFINITY;
   private double retryS = FIRST_RETRY_S;
   private Backlog backlog = new Backlog(Stage.UNSTARTED, 0, 0, 0);
@@ -111,6 +117,7 @@ final class SeedSource {
       var begun = new Session();
       session = begun;
       begun.stream.compress(compress);
+      begun.disks.outflow.limitReads(readBytesPerS);
       begun.stream.start(begun.disks.outflow, Codecs.of(host.hypervisor(), transfer.getVm()));
     }
     return owedUntilS;
@@ -123,8 +130,19 @@ final class SeedSource {
     }
   }
 
-  void received(Letter letter) {
+  void limitReads(double bytesPerS) {
+    readBytesPerS = bytesPerS;
     if (session instanceof Session open) {
+      open.disks.outflow.limitReads(bytesPerS);
+    }
+  }
+
+  void received(Letter letter) {
+    if (letter.getDisks().getStream() == SeedDestination.NO_STREAM
+        && letter.getHost().equals(transfer.getDestination())) {
+      complaint = letter.getDisks().getClosed();
+      complainedAtS = host.loop().clock().nowS();
+    } else if (session instanceof Session open) {
       open.refused |=
           letter.getDisks().hasClosed() && letter.getDisks().getStream() == open.disks.number;
       open.disks.received(letter);
@@ -187,13 +205,15 @@ final class SeedSource {
         .post((core, nowS) -> {
           backlog = new Backlog(idle.stage(), idle.remainingBytes(), backlog.dirtyBytesPerS(), 0);
           Progress progress = progress();
+          boolean complains = nowS < complainedAtS + COMPLAINT_S;
+          String why = complains ? complaint : failure;
           TransferReport.Builder figures =
               TransferReport.newBuilder()
                   .setStage(backlog.stage())
                   .setProgress(progress)
-                  .setFailure(trouble.isEmpty() ? failure : trouble)
+                  .setFailure(trouble.isEmpty() ? why : trouble)
                   .setDestinationFailed(
-                      trouble.isEmpty() && !failure.isEmpty() && destinationFailed);
+                      trouble.isEmpty() && !why.isEmpty() && (complains || destinationFailed));
           core.transferProgressed(transfer.getId(), figures.build(), nowS);
         });
   }

@@ -57,7 +57,10 @@ final class Seeds implements TransferEffects {
     if (transfer.getSource().equals(name)) {
       sources.put(transfer.getId(), new SeedSource(transfer, host, settings));
     } else {
-      destinations.put(transfer.getId(), new SeedDestination(transfer, host, streams));
+      var destination = new SeedDestination(transfer, host, streams);
+      destinations.put(transfer.getId(), destination);
+      destination.watch(
+          () -> destinations.containsKey(transfer.getId()), () -> isMoving.test(transfer.getVm()));
     }
   }
 
@@ -69,6 +72,11 @@ final class Seeds implements TransferEffects {
   @Override
   public void compress(Transfer transfer, boolean compress) {
     source(transfer).compress(compress);
+  }
+
+  @Override
+  public void limitReads(Transfer transfer, double bytesPerS) {
+    source(transfer).limitReads(bytesPerS);
   }
 
   @Override

@@ -205,12 +205,16 @@ final class DiskReceiver implements Inflow {
     unlookedBytes += piece.remaining();
     if (unlookedBytes > LOOK_EVERY_BYTES) {
       unlookedBytes = 0;
-      if (copy.fileSystem.getUsableSpace()
-          < Math.min(MOST_SPARE_BYTES, SPARE_SHARE * copy.fileSystem.getTotalSpace())) {
-        throw new IOException("there is no space left for " + copy.label);
-      }
+      requireSpace(copy.fileSystem, copy.label);
     }
     copy.server.writer.write(position - copy.base, piece);
+  }
+
+  static void requireSpace(FileStore fileSystem, String label) throws IOException {
+    if (fileSystem.getUsableSpace()
+        < Math.min(MOST_SPARE_BYTES, SPARE_SHARE * fileSystem.getTotalSpace())) {
+      throw new IOException("there is no space left for " + label);
+    }
   }
 
   /** Zeros cost a qcow2 image tables, so they are written only over data. */

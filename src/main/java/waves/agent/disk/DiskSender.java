@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -67,6 +68,7 @@ final class DiskSender implements Outflow {
   private final CompletableFuture<List<OfferedDisk>> offered = new CompletableFuture<>();
   private final CompletableFuture<Boolean> resting = new CompletableFuture<>();
   private final Semaphore news = new Semaphore(0);
+  private final RateLimiter reads = RateLimiter.create(Double.POSITIVE_INFINITY);
   private final BacklogMeter meter;
   private final Thread thread;
   private volatile @Nullable CopyState state;
@@ -121,6 +123,12 @@ final class DiskSender implements Outflow {
     stream.requireOpen();
     if (!Uninterruptibles.tryAcquireUninterruptibly(news, most) && state != null) {
       stream.put(DiskRecord.IDLE);
+    }
+  }
+
+  private void pace(int readBytes) throws IOException {
+    while (!reads.tryAcquire(readBytes, IDLE_EVERY)) {
+      rest(IDLE_EVERY);
     }
   }
 
@@ -256,6 +264,7 @@ final class DiskSender implements Outflow {
 
     private void put(long at, ByteBuffer piece) throws IOException {
       int length = piece.remaining();
+      pace(length);
       boolean isZero = piece.equals(ZEROS.slice(0, length));
       stream.put(
           isZero ? DiskRecord.ZEROS : DiskRecord.DATA, number(at), isZero ? number(length) : piece);
@@ -267,6 +276,7 @@ final class DiskSender implements Outflow {
       disk.read(
           step,
           (offset, piece) -> {
+            pace(piece.remaining());
             hashed.add(new Extent(offset, piece.remaining()));
             stream.put(
                 DiskRecord.HASH,
@@ -376,6 +386,11 @@ final class DiskSender implements Outflow {
   @Override
   public void awaitRest() throws IOException {
     var _ = Workers.await(resting);
+  }
+
+  @Override
+  public void limitReads(double bytesPerS) {
+    reads.setRate(bytesPerS > 0 ? bytesPerS : Double.POSITIVE_INFINITY);
   }
 
   @Override

@@ -245,30 +245,72 @@ public final class QemuDiskMoves implements DiskMoves {
       throw new ProtocolException("its source has offered other disks than the log names");
     }
     Path file = Seed.file(transfer, folders);
+    if (attempt == NO_ATTEMPT) {
+      takeBackForgotten(transfer);
+    }
     if (Seed.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
-      throw new IOException(
-          "the copies of its disks are in use by an earlier attempt (if wiped schedulers have"
-              + " forgotten that, cancel the move and any preparation, and ask again)");
+      throw new IOException("the copies of its disks are in use by an earlier attempt");
     }
     var _ = closeCopies(receivers.remove(transfer.getVm()));
     List<MovedDisk> moved = new ArrayList<>();
     for (OfferedDisk disk : offered) {
       Path place =
           folders.place(transfer.getDisks(moved.size()).getStore(), disk.getPathInFolder());
-      if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
-        throw new IOException("it already has a file " + place + ", which is not replaced");
-      }
+      requireFree(place);
       moved.add(new MovedDisk(disk.getDisk().getPath(), place, disk.getDisk().getFormat()));
     }
-    Seed seed = Seed.open(transfer, offered, folders, known);
+    Seed seed =
+        Seed.open(transfer, offered, folders, known)
+            .boundFor(file, moved.stream().map(disk -> disk.to().toString()).toList());
     if (attempt != NO_ATTEMPT) {
-      seed = seed.lend(file, attempt, moved.stream().map(MovedDisk::to).toList());
+      seed = seed.lend(file, attempt);
       arriving.put(attempt, moved);
     }
     List<String> labels = moved.stream().map(disk -> "the copy " + disk.to()).toList();
     var receiver = new DiskReceiver(transfer, attempt, seed, file, labels, onState);
     receivers.put(transfer.getVm(), receiver);
     return receiver;
+  }
+
+  private static void requireFree(Path place) throws IOException {
+    if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IOException("it already has a file " + place + ", which is not replaced");
+    }
+  }
+
+  @Override
+  public void requireRoom(Transfer transfer) throws IOException {
+    runLocked(
+        transfer.getVm(),
+        () -> {
+          if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
+              && seed.lentTo() == 0) {
+            for (int i = 0; i < seed.places().size(); i++) {
+              requireFree(Path.of(seed.places().get(i)));
+              DiskReceiver.requireSpace(
+                  Files.getFileStore(folders.of(seed.images().get(i).store())),
+                  "the copy " + seed.places().get(i));
+            }
+          }
+        });
+  }
+
+  /**
+   * A VM is seeded only while the log has no attempt of it here. So copies that are still lent
+   * belong to one that wiped schedulers have forgotten, and whose guest may have run on them.
+   */
+  private void takeBackForgotten(Transfer transfer) throws IOException {
+    String vm = transfer.getVm();
+    for (Path file :
+        folders.hiddenFiles(transfer.getDisks(0).getStore(), Seed.prefix(vm) + "*.json")) {
+      if (Seed.read(file).orElse(null) instanceof Seed seed
+          && seed.lentTo() != 0
+          && !arriving.containsKey(seed.lentTo())
+          && !isOpenIn(vm, seed)) {
+        seed.unlink();
+        setAside(vm, seed, file);
+      }
+    }
   }
 
   /** Returns when the stream last wrote its copies, if that is known. */
@@ -342,24 +384,28 @@ public final class QemuDiskMoves implements DiskMoves {
       return;
     }
     seed.unlink();
-    List<Seed.Image> left =
-        seed.images().stream().filter(image -> Files.exists(image.path())).toList();
     if (!mayHaveRun
-        && left.equals(seed.images())
+        && seed.images().stream().allMatch(image -> Files.exists(image.path()))
         && writtenAt.orElse(seed.writtenAt()).equals(seed.writtenAt())) {
       seed.returned(writtenAt.isPresent()).saved(file);
-      return;
+    } else {
+      setAside(vm, seed, file);
     }
-    for (Seed.Image image : left) {
-      shelf.expect(
-          vm,
-          attempt.getId(),
-          seed.images().indexOf(image),
-          image.store(),
-          image.path(),
-          image.sizeBytes());
+  }
+
+  private void setAside(String vm, Seed lent, Path file) throws IOException {
+    for (Seed.Image image : lent.images()) {
+      if (Files.exists(image.path())) {
+        shelf.expect(
+            vm,
+            lent.lentTo(),
+            lent.images().indexOf(image),
+            image.store(),
+            image.path(),
+            image.sizeBytes());
+      }
     }
-    shelf.take(vm, attempt.getId());
+    shelf.take(vm, lent.lentTo());
     Files.delete(file);
   }
 

@@ -28,7 +28,7 @@ import waves.site.Json;
  * @param checkpoint see {@link Checkpoint}, or empty if the copies must be checked
  * @param filledTo before this position they hold data
  * @param lentTo the attempt whose guest may open them, or 0
- * @param places where that attempt has linked them
+ * @param places the guest's own names for them
  */
 record Seed(
     List<Image> images, String checkpoint, long filledTo, long lentTo, List<String> places) {
@@ -50,7 +50,11 @@ record Seed(
 
   /** How the names of all its files begin. */
   static String prefix(Transfer transfer) {
-    return "seed-" + Folders.key(transfer.getVm()) + "-" + transfer.getId() + ".";
+    return prefix(transfer.getVm()) + transfer.getId() + ".";
+  }
+
+  static String prefix(String vm) {
+    return "seed-" + Folders.key(vm) + "-";
   }
 
   static Optional<Seed> read(Path file) throws IOException {
@@ -141,15 +145,19 @@ record Seed(
     return new Seed(images, point.name(), Math.max(filledTo, reached), lentTo, places);
   }
 
+  Seed boundFor(Path file, List<String> wanted) throws IOException {
+    return wanted.equals(places)
+        ? this
+        : new Seed(images, checkpoint, filledTo, lentTo, wanted).saved(file);
+  }
+
   /** Puts the copies where an attempt's guest will open them. */
-  Seed lend(Path file, long attempt, List<Path> wanted) throws IOException {
-    Seed lent =
-        new Seed(
-                images, checkpoint, filledTo, attempt, wanted.stream().map(Path::toString).toList())
-            .saved(file);
+  Seed lend(Path file, long attempt) throws IOException {
+    Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {
-      Path folder = Files.createDirectories(requireNonNull(wanted.get(i).getParent()));
-      Files.createLink(wanted.get(i), images.get(i).path());
+      Path place = Path.of(places.get(i));
+      Path folder = Files.createDirectories(requireNonNull(place.getParent()));
+      Files.createLink(place, images.get(i).path());
       Folders.sync(folder);
     }
     return lent;
@@ -169,7 +177,7 @@ record Seed(
 
   /** No longer lent. {@code trusted} says that nothing but the agent has written the copies. */
   Seed returned(boolean trusted) {
-    return new Seed(images, trusted ? checkpoint : "", filledTo, 0, List.of());
+    return new Seed(images, trusted ? checkpoint : "", filledTo, 0, places);
   }
 
   List<FileTime> writtenAt() throws IOException {

@@ -42,6 +42,9 @@ public interface DiskMoves extends Capability {
     /** Carries the guest's memory too, and owns that channel. Its end is followed by the disks'. */
     void carry(ReadableByteChannel memory);
 
+    /** Paces all that it reads of the disks, sent or not. 0 is no limit. It does not block. */
+    default void limitReads(double bytesPerS) {}
+
     /** The guest is about to stop. It does not block. */
     void hurry();
 
@@ -96,6 +99,9 @@ public interface DiskMoves extends Capability {
   Inflow receive(
       Transfer transfer, long attempt, List<OfferedDisk> offered, Consumer<CopyState> onState)
       throws IOException;
+
+  /** At a destination. It throws if the copies could not be used as they lie. */
+  default void requireRoom(Transfer transfer) throws IOException {}
 
   /**
    * Follows {@link Hypervisor#settle}, and may be repeated like it. The images of a guest that has

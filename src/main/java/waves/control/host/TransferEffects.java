@@ -17,6 +17,9 @@ public interface TransferEffects {
 
   void compress(Transfer transfer, boolean compress);
 
+  /** Paces what the source reads and does not send, as in a check by hashes. 0 is no limit. */
+  default void limitReads(Transfer transfer, double bytesPerS) {}
+
   /** At the source. Answered by {@link HostAgent#transferProgressed}. */
   void poll(Transfer transfer);
 

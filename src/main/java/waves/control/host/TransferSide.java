@@ -54,6 +54,7 @@ final class TransferSide {
     }
     boolean otherLanes = !order.getLanesList().equals(lanes);
     leaseUntilS = grant.getAskedAtS() + grant.getLeaseS();
+    effects.limitReads(transfer, order.getDiskBytesPerS());
     lease(order.getLanesList());
     if (order.getCompress() != compressing) {
       compressing = order.getCompress();

@@ -56,6 +56,9 @@ final class Flight implements Move {
   /** It is a {@link SeedLease}, whose destination has nothing to report. */
   boolean seeding;
 
+  /** For a transfer, how fast it may read its disks. 0 is no limit. */
+  double diskBytesPerS;
+
   /** The operator has paused it. */
   boolean held;
 

@@ -119,6 +119,7 @@ final class Granter {
         || last.getThrottle() != throttle
         || last.getMaxThrottle() != flight.vm.maxThrottle()
         || last.getExpectsThrottle() != flight.expectsThrottle()
+        || last.getDiskBytesPerS() != flight.diskBytesPerS
         || last.getNearBytes() != flight.markBytes()
         || last.getMayBeReady() != flight.lastCall.hasBegun()
         || last.getStopForS() != stopForS) {
@@ -130,6 +131,7 @@ final class Granter {
               .setThrottle(throttle)
               .setMaxThrottle(flight.vm.maxThrottle())
               .setExpectsThrottle(flight.expectsThrottle())
+              .setDiskBytesPerS(flight.diskBytesPerS)
               .setNearBytes(flight.markBytes())
               .setHandsOn(stopForS > 0 && flight.commitsAlone())
               .setAsksFirst(stopForS > 0 && flight.lastCall.isOrdered())

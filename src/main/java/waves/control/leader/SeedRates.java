@@ -21,6 +21,9 @@ final class SeedRates {
   /** Less than this is only what rounding has left. */
   private static final double LEAST_BYTES_PER_S = 1000;
 
+  /** A read that began at this rate keeps the next waiting for well under a second. */
+  private static final double LEAST_READ_BYTES_PER_S = 100_000;
+
   private enum Kind {
     PORT,
     UPLINK,
@@ -79,6 +82,25 @@ final class SeedRates {
             HallPair.of(from, to), topBytesPerS < LEAST_BYTES_PER_S ? 0 : Math.floor(topBytesPerS));
     claims.forEach(claim -> used.merge(claim.limit, claim.cost * bytesPerS, Double::sum));
     return bytesPerS;
+  }
+
+  /**
+   * How fast a transfer may read its disks, once all have taken their rates, or 0 if nothing limits
+   * that. A check by hashes reads far more than it sends, so what is left is shared out too.
+   */
+  double readBytesPerS(Transfer transfer, double packed, double takenBytesPerS) {
+    Host from = fleet.host(transfer.getSource());
+    return claims(transfer, from, fleet.host(transfer.getDestination()), packed).stream()
+        .filter(claim -> claim.limit.kind == Kind.DISKS || claim.limit.kind == Kind.STORE)
+        .filter(claim -> Double.isFinite(claim.mostBytesPerS))
+        .mapToDouble(claim ->
+            claim.mostBytesPerS
+                * claim.cost
+                * takenBytesPerS
+                / Math.max(1, used.getOrDefault(claim.limit, 0.0)))
+        .map(share -> Math.max(LEAST_READ_BYTES_PER_S, Math.floor(share)))
+        .min()
+        .orElse(0);
   }
 
   /** Counts bytes in place of rates, and returns how long the transfer's busiest limit needs. */

@@ -345,5 +345,10 @@ final class SeedScheduler {
       double bytesPerS = flight.able() ? take(seed, rates) : 0;
       flight.pace = new Pace(bytesPerS, 0, 0).compressed(!turn.halls.isLocal());
     });
+    for (Seed seed : inTurn.values()) {
+      SeedLease lease = requireNonNull(seed.lease);
+      lease.flight.diskBytesPerS =
+          rates.readBytesPerS(seed.transfer, lease.packed(), lease.flight.pace.bytesPerS());
+    }
   }
 }

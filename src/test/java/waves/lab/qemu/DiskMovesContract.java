@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static waves.lab.qemu.ScriptedLeader.until;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,9 +12,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -206,6 +209,53 @@ abstract class DiskMovesContract {
     land(ready());
     assertWhole("b");
     assertThat(seedFiles()).isEmpty();
+  }
+
+  @Test
+  void theCopiesOfAMoveThatTheLogForgotAreSetAsideForTheNext() throws IOException {
+    Attempt attempt = ready();
+    leader.forget(transfer, attempt.getId());
+    until(
+        () -> {
+          try {
+            kill("b");
+          } catch (IOException | NoSuchElementException ended) {
+            // libvirt ends an unfinished copy by itself.
+          }
+          return leader.listing("b").getGuestsList();
+        },
+        guests -> guests.stream().noneMatch(guest -> guest.getVm().equals(vm)));
+    kill("a");
+    boot("a");
+
+    begin("a", "b", "");
+    var _ = seed();
+    assertThat(setAside("b")).hasSize(2);
+    land(ready());
+    assertWhole("b");
+  }
+
+  @Test
+  void anIdleSeedTellsOfAFileInItsWay() throws IOException {
+    var _ = seed();
+    Files.createDirectory(image("b", "raw").getParent());
+    Files.createFile(image("b", "raw"));
+    until(
+        () -> leader.transfer("a", transfer.getId()),
+        seed -> seed.getFailure().contains("already has a file") && seed.getDestinationFailed());
+    endTransfer();
+  }
+
+  @Test
+  void aCheckByHashesReadsNoFasterThanItsOrderAllows() throws IOException {
+    var _ = seed();
+    leader.forget(transfer);
+    begin("a", "b", "");
+    Stopwatch check = Stopwatch.createStarted();
+    leader.order(transfer.getId(), FAST, Order.newBuilder().setDiskBytesPerS(DATA_MIB * MIB / 5.0));
+    var _ = awaitSeeded();
+    assertThat(check.elapsed()).isGreaterThan(Duration.ofSeconds(4));
+    endTransfer();
   }
 
   @Test

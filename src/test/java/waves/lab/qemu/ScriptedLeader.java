@@ -160,8 +160,11 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
   }
 
   /** Loses a transfer as a wiped log does, after which both agents join anew. */
-  void forget(Transfer transfer) throws IOException {
+  void forget(Transfer transfer, long... itsAttempts) throws IOException {
     synchronized (this) {
+      for (long id : itsAttempts) {
+        List.of(attempts, orders).forEach(table -> table.remove(id));
+      }
       List.of(transfers, orders).forEach(table -> table.remove(transfer.getId()));
     }
     restart(transfer.getSource());
