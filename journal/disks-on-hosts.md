@@ -63,5 +63,4 @@ commands from nine to three. An unseeded move also idles for 1.5 s between its s
 ## Left
 
 - A destination's agent that dies in an attempt cannot know whether somebody booted the copy meanwhile, so the whole disk is checked by hashes.
-- That check, and the reading of zeros, are not paced by `disk_mb_s`, since they send almost nothing.
 - Shut-off VMs, block devices and Ceph.

@@ -2,10 +2,6 @@
 
 **Open. Found by** model-run use on real processes, and by reading. None lost data.
 
-- If the schedulers are wiped in a move with disks, its copies keep the guest's names at the destination, and block that VM until they are removed.
-- A local disk that is only in a guest's stored definition blocks its VM, with misleading advice about `libvirt-allowed`.
-- An idle seed reads "seeded" although its destination has filled up, or has a file in the way.
-- `disk_mb_s` does not pace hash checks.
 - Fixed: a store's space was not reserved, so all seeds filled it together and none might end whole. `StoreSpace` now opens only those that fit.
 - Fixed: `plan` gave 13 h for a preparation of 8.7 on `kestrel-disks`. Nothing knows how a disk compresses before it is read, so it says "at most".
 - A drain that is asked while a whole plan is being made waits for it.

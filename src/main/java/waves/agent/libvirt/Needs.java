@@ -24,7 +24,8 @@ record Needs(Need.Host source, Domain domain) {
    *
    * @param offered the text of an {@link Offer}, which may give a volume another name, or empty
    */
-  List<Need> knownToTheSource(Set<Disk> leftBehind, SharedFiles files, String offered) throws IOException {
+  List<Need> knownToTheSource(Set<Disk> leftBehind, SharedFiles files, String offered)
+      throws IOException {
     List<Element> definitions = definitions();
     Map<Disk, Disk> names = new HashMap<>();
     if (!offered.isEmpty()) {

@@ -41,12 +41,13 @@ record GuestAgentImage(Path kernel, Path initramfs) {
     return image;
   }
 
-  /** A lab guest's definition, with this system in place of its firmware. */
+  /** A lab guest's definition, with this system in place of its firmware, and no witness. */
   String replacing(String xml) {
     return xml.replaceFirst(
             "<loader.*</loader>",
             "<kernel>%s</kernel><initrd>%s</initrd><cmdline>console=null</cmdline>"
                 .formatted(kernel, initramfs))
+        .replaceFirst("(?s)<qemu:commandline>.*</qemu:commandline>", "")
         .replaceAll("(?i)(memory unit='KiB'>)\\d+", "$1196608")
         .replace(
             "</devices>",
