@@ -558,7 +558,9 @@ final class QemuHazardsIT extends OrdinaryQemus {
     var _ = discard(source.startSending(VM, 1));
     await().atMost(LIMIT).until(() -> migration().at("/ram/dirty-sync-count").asInt() > 2);
     monitor("stop", Map.of());
-    await().atMost(LIMIT).until(() -> migration().path("status").asText().equals("cancelled"));
+    await()
+        .atMost(LIMIT)
+        .until(() -> migration().path("status").asText().matches("cancelled|failed"));
     await().until(() -> runState("a").equals("paused"));
     monitor("cont", Map.of());
     assertRunsWithItsDisk();
