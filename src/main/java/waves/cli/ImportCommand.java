@@ -1,15 +1,20 @@
 package waves.cli;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import waves.scheduler.openstack.CloudClient;
+import waves.scheduler.openstack.CloudInventory;
 import waves.site.BadInput;
 import waves.site.Flow;
 import waves.site.Site;
@@ -52,29 +57,25 @@ final class ImportCommand {
 
   @Command(
       name = "openstack",
-      description = "Read the lists that openstack prints with -f json.",
+      description = "Read a cloud, or the lists that openstack prints with -f json.",
       sortOptions = false)
   static final class FromOpenStack implements Callable<Integer> {
-    @Option(
-        names = "--servers",
-        required = true,
-        paramLabel = "FILE",
-        description = "server list --all-projects --long")
-    Path servers;
+    @Mixin CloudOptions cloud;
 
     @Option(
-        names = "--flavors",
-        required = true,
+        names = "--servers",
         paramLabel = "FILE",
-        description = "flavor list --all --long")
-    Path flavors;
+        description = "server list --all-projects --long")
+    @Nullable Path servers;
+
+    @Option(names = "--flavors", paramLabel = "FILE", description = "flavor list --all --long")
+    @Nullable Path flavors;
 
     @Option(
         names = "--hypervisors",
-        required = true,
         paramLabel = "FILE",
         description = "hypervisor list --long, at compute API 2.87")
-    Path hypervisors;
+    @Nullable Path hypervisors;
 
     @Option(
         names = "--groups",
@@ -98,6 +99,15 @@ final class ImportCommand {
     @Override
     public Integer call() throws IOException {
       Consumer<String> notes = options.spec.commandLine().getErr()::println;
+      CloudClient client = cloud.client();
+      if (client != null
+          && Stream.of(servers, flavors, hypervisors, groups, aggregates)
+              .allMatch(Objects::isNull)) {
+        return options.write(
+            new CloudInventory(client, Ticker.systemTicker()).export(storage, notes));
+      } else if (client != null || servers == null || flavors == null || hypervisors == null) {
+        throw new BadInput("Give either --cloud NAME, or --servers, --flavors and --hypervisors.");
+      }
       return options.write(
           OpenStack.read(servers, flavors, hypervisors, groups, aggregates, storage, notes));
     }

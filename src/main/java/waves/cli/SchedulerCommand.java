@@ -1,5 +1,6 @@
 package waves.cli;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import waves.control.ControlPlane;
 import waves.control.Tuning;
@@ -25,6 +27,8 @@ import waves.scheduler.counters.CounterSource;
 import waves.scheduler.counters.Endpoint;
 import waves.scheduler.counters.ExporterCounters;
 import waves.scheduler.counters.PrometheusCounters;
+import waves.scheduler.openstack.CloudClient;
+import waves.scheduler.openstack.Nova;
 import waves.scheduler.raft.ReplicaConfig;
 import waves.site.BadInput;
 
@@ -119,6 +123,8 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
       description = "The label that names the link. Default: ${DEFAULT-VALUE}.")
   String label = CounterSource.LINK_LABEL;
 
+  @Mixin CloudOptions cloud;
+
   @Option(
       names = "--listen-raft",
       paramLabel = "HOST:PORT",
@@ -188,6 +194,7 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
     try {
       ClusterFile.Scheduler own = cluster.scheduler(id);
       Credentials credentials = Credentials.load(cluster.credentials(), Identity.scheduler(id));
+      CloudClient client = cloud.client();
       return new Scheduler.Config(
           new ReplicaConfig(cluster, credentials, address(listenRaft, own.raft()), data, runtime)
               .snapshottingEvery(snapshotEntries),
@@ -197,7 +204,7 @@ sealed class SchedulerCommand implements Callable<Integer> permits LabSchedulerC
           WaveDispatcher::new,
           clock,
           sources(clock),
-          ControlPlane.NONE);
+          client == null ? ControlPlane.NONE : new Nova(client, Ticker.systemTicker()));
     } catch (NoSuchFileException e) {
       throw new BadInput(e.getFile() + ": no such file", e);
     } catch (IOException | IllegalArgumentException e) {

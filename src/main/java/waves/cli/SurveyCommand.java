@@ -27,6 +27,7 @@ import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.SampledFlows;
@@ -121,7 +122,10 @@ final class SurveyCommand extends SteeringCommand {
   private int writeSite(ApiClient client, Path folder) throws IOException {
     NewFolder.require(folder);
     FoundHosts found = client.found();
-    Site site = FoundSite.of(found, links, spec.commandLine().getErr()::println);
+    Site site =
+        CloudSurvey.complete(
+            FoundSite.of(found, links, spec.commandLine().getErr()::println),
+            client.ledger().cloud());
     SiteWriter.write(site, folder);
     var written =
         new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
@@ -129,8 +133,8 @@ final class SurveyCommand extends SteeringCommand {
         written,
         out -> {
           out.printf(
-              "%s: %,d VMs on %,d hosts, with no groups and the usual limits. Check it, then run:"
-                  + " waves survey %1$s%n",
+              "%s: %,d VMs on %,d hosts, with no declared groups and the usual limits. Check it,"
+                  + " then run: waves survey %1$s%n",
               folder, written.vms(), written.hosts());
           if (!found.unheard().isEmpty()) {
             out.println(
@@ -177,10 +181,12 @@ final class SurveyCommand extends SteeringCommand {
     Measurements latest =
         cpus.misfits().isEmpty() && measured.refused().isEmpty() ? measured : client.measurements();
     var known = new Ahead<>(() -> new Known(client.status(), client.vms(), latest));
-    var planning = new Ahead<>(() -> new WhatIf(client.ledger(), latest, sampled, 0).ofHall(files));
+    LedgerCopy ledger = client.ledger();
+    var planning = new Ahead<>(() -> new WhatIf(ledger, latest, sampled, 0).ofHall(files));
     Paths paths = trying.get();
     List<String> problems = problems(files, hosts, known.get());
     addColdMoves(problems, known.get().vms(), cpus);
+    problems.addAll(CloudSurvey.problems(ledger.cloud(), known.get().status(), known.get().vms()));
     paths.failures().stream()
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)

@@ -169,6 +169,10 @@ final class CoreDriver implements Backend, AutoCloseable {
     return feed.leads();
   }
 
+  CloudLog cloudLog() {
+    return new CloudLog(loop, core, statusCache, this::leads);
+  }
+
   void counted(LinkReading reading) {
     loop.post(() -> {
       statusCache.counted(reading, clock.nowS());

@@ -97,6 +97,9 @@ public final class Scheduler implements AutoCloseable {
     config
         .counters()
         .forEach(source -> parts.push(new CounterPoller(source, driver::leads, driver::counted)));
+    if (config.controlPlane() instanceof Cloud cloud) {
+      parts.push(new CloudFollower(cloud.inventory(), driver.cloudLog()).start());
+    }
     parts.push(
         new ApiServer(replica.cluster(), replica.credentials(), config.api(), driver, meters));
     EventLog.info("started", "id", replica.id(), "api", config.api(), "agents", config.agents());

@@ -25,7 +25,7 @@ public final class Snapshots {
         DeclaredTable.newBuilder()
             .addAllWithdrawn(ledger.withdrawn().all())
             .setLastVmId(fleet.lastId());
-    if (!fleet.cloud().isEmpty()) {
+    if (fleet.cloud().revision() > 0) {
       declared.setCloud(fleet.cloud().all());
     }
     if (ledger.hasInventory()) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
 import waves.control.ledger.Census;
+import waves.control.ledger.CloudRows;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Snapshots;
 import waves.control.proto.Snapshot;
@@ -39,14 +40,25 @@ public record LedgerCopy(
     }
   }
 
+  /** What the cluster knows of its cloud. */
+  public CloudRows cloud() {
+    var rows = new CloudRows();
+    rows.apply(snapshot().getDeclared().getCloud());
+    return rows;
+  }
+
   /** A ledger of the caller's own. */
   Ledger open() {
+    return Snapshots.restore(snapshot());
+  }
+
+  private Snapshot snapshot() {
     try {
       Snapshot snapshot = Snapshot.parseFrom(Base64.getDecoder().decode(ledger));
       if (snapshot.getVersion() != Ledger.FORMAT_VERSION) {
         throw new BadInput("To plan, use the same release of waves as the schedulers.");
       }
-      return Snapshots.restore(snapshot);
+      return snapshot;
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -79,6 +79,9 @@ public record Status(
     List<DrainStatus> drains,
     DiskStatus disks) {
 
+  /** Begins the warning that the inventory may be out of date. */
+  public static final String CLOUD_TROUBLE = "the cloud's inventory cannot be followed: ";
+
   public static final int MOST_LISTED = 100;
 
   /** A stored record may be from before the verdict or chatter was reported. */

@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
@@ -10,6 +11,7 @@ import waves.planner.Dispatcher;
 import waves.planner.LinkReading;
 import waves.planner.Outlook;
 import waves.planner.Waits;
+import waves.scheduler.api.Status;
 
 /** What one scheduler keeps between reads. Its methods are for the leader's thread. */
 public final class StatusCache {
@@ -24,6 +26,7 @@ public final class StatusCache {
   private @Nullable Dispatcher takenOf;
   private long takenAtRevision;
   private double takenAtS;
+  private List<String> cloudTrouble = List.of();
 
   public StatusCache(String id) {
     this.id = id;
@@ -33,6 +36,11 @@ public final class StatusCache {
     if (!reading.inward()) {
       readings.put(reading.link(), new LatestReading(reading, nowS));
     }
+  }
+
+  /** Takes why the cloud cannot be followed, or nothing once it can. */
+  public void cloudTrouble(String why) {
+    cloudTrouble = why.isEmpty() ? List.of() : List.of(Status.CLOUD_TROUBLE + why);
   }
 
   public StatusReader reader(LeaderView view, long epochMs) {
@@ -56,7 +64,11 @@ public final class StatusCache {
     if (!dispatcher.equals(takenOf)
         || revision != takenAtRevision
         || view.nowS() > takenAtS + OUTLOOK_KEPT_S) {
-      outlook = LeaderFacts.outlook(dispatcher, view.warnings(), view.nowS());
+      outlook =
+          LeaderFacts.outlook(
+              dispatcher,
+              Stream.concat(cloudTrouble.stream(), view.warnings().stream()).toList(),
+              view.nowS());
       waits = dispatcher.waits(view.nowS());
       takenOf = dispatcher;
       takenAtRevision = revision;

@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
 import waves.site.Json;
@@ -35,7 +37,15 @@ public final class OpenStack {
   }
 
   /** One of the lists, and the command that prints it. */
-  private record Listing(String command, List<String> columns) {}
+  private record Listing(String command, List<String> columns) {
+    BadInput expected(BadInput found) {
+      return new BadInput(
+          found.getMessage() + "\nExpected the output of: openstack " + command + " -f json",
+          found);
+    }
+  }
+
+  private record Listed(String where, Listing kind, JsonNode items) {}
 
   private static final Listing SERVERS =
       new Listing("server list --all-projects --long", List.of("id", "name", "status", "host"));
@@ -109,32 +119,58 @@ public final class OpenStack {
       @Nullable Storage storage,
       Consumer<String> notes)
       throws IOException {
-    return new OpenStack(storage, notes).export(servers, flavors, hypervisors, groups, aggregates);
+    var reader = new OpenStack(storage, notes);
+    return reader.export(
+        reader.read(hypervisors, HYPERVISORS),
+        reader.read(servers, SERVERS),
+        reader.read(flavors, FLAVORS),
+        groups == null ? null : reader.read(groups, GROUPS),
+        aggregates == null ? null : reader.read(aggregates, AGGREGATES));
+  }
+
+  /**
+   * Takes such lists from the cloud itself. Its servers may also have a {@code
+   * pinned_availability_zone} and a {@code cold_move_reason}, and its hypervisors {@code traits}.
+   */
+  public static Export of(
+      Collection<?> servers,
+      Collection<?> flavors,
+      Collection<?> hypervisors,
+      Collection<?> groups,
+      Collection<?> aggregates,
+      @Nullable Storage storage,
+      Consumer<String> notes) {
+    return new OpenStack(storage, notes)
+        .export(
+            new Listed("hypervisors", HYPERVISORS, Json.MAPPER.valueToTree(hypervisors)),
+            new Listed("servers", SERVERS, Json.MAPPER.valueToTree(servers)),
+            new Listed("flavors", FLAVORS, Json.MAPPER.valueToTree(flavors)),
+            new Listed("groups", GROUPS, Json.MAPPER.valueToTree(groups)),
+            new Listed("aggregates", AGGREGATES, Json.MAPPER.valueToTree(aggregates)));
   }
 
   private Export export(
-      Path servers,
-      Path flavors,
-      Path hypervisors,
-      @Nullable Path groups,
-      @Nullable Path aggregates)
-      throws IOException {
-    List<Row> machines = rows(hypervisors, HYPERVISORS, problems);
-    List<Row> serverRows = rows(servers, SERVERS, problems);
+      Listed hypervisors,
+      Listed servers,
+      Listed flavors,
+      @Nullable Listed groups,
+      @Nullable Listed aggregates) {
+    List<Row> machines = rows(hypervisors, problems);
+    List<Row> serverRows = rows(servers, problems);
     var names =
         new HypervisorNames(
             machines.stream().map(row -> row.text("hypervisor_hostname")).toList(),
             serverRows.stream().map(row -> row.text("host")).toList());
     var flavorProblems = Problems.keepingAll();
-    for (Flavor flavor : Flavor.all(rows(flavors, FLAVORS, flavorProblems), flavorProblems)) {
+    for (Flavor flavor : Flavor.all(rows(flavors, flavorProblems), flavorProblems)) {
       flavorsById.put(flavor.id(), flavor);
       flavorsByName.put(flavor.name(), flavor);
     }
     if (groups != null) {
-      groups(rows(groups, GROUPS, problems));
+      groups(rows(groups, problems));
     }
     if (aggregates != null) {
-      rows(aggregates, AGGREGATES, problems).forEach(row -> aggregate(row, names));
+      rows(aggregates, problems).forEach(row -> aggregate(row, names));
       addDefaultZone(machines, serverRows, names);
     }
     List<Guest> vms = serverRows.stream().map(row -> vm(row, names)).toList();
@@ -248,8 +284,16 @@ public final class OpenStack {
         WORDS.splitToStream(row.text("networks")).filter(InetAddresses::isInetAddress).toList(),
         flavor == null ? "" : coldMove(row, flavor),
         List.copyOf(softlyApart.get(id)),
-        flavor == null ? List.of() : specs.needs(flavor.properties()),
+        flavor == null ? List.of() : needs(row, flavor),
         zoneLabelByHost.getOrDefault(host, ""));
+  }
+
+  private List<String> needs(Row server, Flavor flavor) {
+    List<String> needs = new ArrayList<>(specs.needs(flavor.properties()));
+    if (!server.text("pinned_availability_zone").isEmpty()) {
+      needs.add(ExtraSpecs.zone(server.text("pinned_availability_zone")));
+    }
+    return needs;
   }
 
   private String coldMove(Row server, Flavor flavor) {
@@ -262,7 +306,7 @@ public final class OpenStack {
     } else if (storage == Storage.LOCAL && bootsFromImage(server)) {
       return "its root disk is local to its host";
     }
-    return "";
+    return server.text("cold_move_reason");
   }
 
   /** Clients print "N/A (booted from volume)", or nothing, for a server that has no image. */
@@ -297,10 +341,11 @@ public final class OpenStack {
         Math.round(row.whole("memory_mb") * Units.MIB),
         row.whole("vcpus"),
         row.text("state").equals("up") && !inDoubt.contains(name),
-        List.copyOf(labelsByHost.get(name)));
+        Stream.concat(labelsByHost.get(name).stream(), WORDS.splitToStream(row.text("traits")))
+            .toList());
   }
 
-  private List<Row> rows(Path file, Listing listing, Problems problems) throws IOException {
+  private Listed read(Path file, Listing listing) throws IOException {
     var unreadable = new Problems();
     Table.readable(file, Table.MOST_BYTES, unreadable);
     unreadable.throwIfAny();
@@ -314,26 +359,34 @@ public final class OpenStack {
             "%s has exactly %,d entries, where OpenStack cuts a list off. If there are more, an older client needs --limit -1"
                 .formatted(file, PAGE));
       }
-      List<Row> rows = new ArrayList<>();
-      if (!list.isEmpty()) {
-        List<String> headings =
-            list.valueStream()
-                .flatMap(JsonNode::propertyStream)
-                .map(Map.Entry::getKey)
-                .distinct()
-                .toList();
-        var maker =
-            new Table(listing.columns(), List.of()).under(headings, file.toString(), problems);
-        for (JsonNode item : list) {
-          var place = new Place(file + "[" + rows.size() + "]", 0);
-          rows.add(maker.apply(place, headings.stream().map(key -> text(item.path(key))).toList()));
-        }
+      return new Listed(file.toString(), listing, list);
+    } catch (BadInput e) {
+      throw listing.expected(e);
+    }
+  }
+
+  private static List<Row> rows(Listed list, Problems problems) {
+    List<Row> rows = new ArrayList<>();
+    if (list.items().isEmpty()) {
+      return rows;
+    }
+    List<String> headings =
+        list.items()
+            .valueStream()
+            .flatMap(JsonNode::propertyStream)
+            .map(Map.Entry::getKey)
+            .distinct()
+            .toList();
+    try {
+      var maker =
+          new Table(list.kind().columns(), List.of()).under(headings, list.where(), problems);
+      for (JsonNode item : list.items()) {
+        var place = new Place(list.where() + "[" + rows.size() + "]", 0);
+        rows.add(maker.apply(place, headings.stream().map(key -> text(item.path(key))).toList()));
       }
       return rows;
     } catch (BadInput e) {
-      throw new BadInput(
-          e.getMessage() + "\nExpected the output of: openstack " + listing.command() + " -f json",
-          e);
+      throw list.kind().expected(e);
     }
   }
 

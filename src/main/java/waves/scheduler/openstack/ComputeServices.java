@@ -1,0 +1,114 @@
+package waves.scheduler.openstack;
+
+import static waves.scheduler.openstack.CloudClient.Service.NOVA;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import waves.control.ControlPlane.Standing;
+
+/** Each host's nova-compute, as Nova last listed it. Any thread may call. */
+final class ComputeServices {
+  /** The mark by which any leader knows the hosts that it may enable again. */
+  static final String DRAINED = "Drained by waves, which enables it again afterwards";
+
+  private static final Duration KEPT = Duration.ofSeconds(4);
+
+  /**
+   * One host's service.
+   *
+   * @param heartbeat changes whenever the service has reported, by the queue and a conductor
+   */
+  record Compute(
+      String id,
+      String host,
+      String zone,
+      boolean up,
+      boolean enabled,
+      String reason,
+      String heartbeat) {
+    boolean isDrained() {
+      return !enabled && reason.equals(DRAINED);
+    }
+
+    /** Why Nova sends no guest there, unless it is only drained. Otherwise empty. */
+    String closed() {
+      if (!enabled && !isDrained()) {
+        return "it is disabled in Nova"
+            + (reason.isEmpty() ? "" : " (" + CloudClient.brief(reason) + ")");
+      }
+      return up ? "" : "its nova-compute is down";
+    }
+  }
+
+  private record Listed(Map<String, Compute> byHost, Stopwatch age) {}
+
+  private final CloudClient cloud;
+  private final Ticker ticker;
+  private volatile @Nullable Listed last;
+
+  ComputeServices(CloudClient cloud, Ticker ticker) {
+    this.cloud = cloud;
+    this.ticker = ticker;
+  }
+
+  /** By host, and at most a few seconds old. */
+  Map<String, Compute> recent() throws IOException {
+    Listed known = last;
+    return known != null && known.age().elapsed().compareTo(KEPT) < 0 ? known.byHost() : fresh();
+  }
+
+  private Map<String, Compute> fresh() throws IOException {
+    Map<String, Compute> byHost = new TreeMap<>();
+    for (JsonNode json : cloud.list("/os-services?binary=nova-compute", "services")) {
+      String host = json.path("host").asText();
+      byHost.put(
+          host,
+          new Compute(
+              json.path("id").asText(),
+              host,
+              json.path("zone").asText(""),
+              json.path("state").asText().equals("up"),
+              !json.path("status").asText().equals("disabled"),
+              json.path("disabled_reason").asText(""),
+              json.path("updated_at").asText("")));
+    }
+    last = new Listed(byHost, Stopwatch.createStarted(ticker));
+    return byHost;
+  }
+
+  /** A host that somebody else has disabled is left as it is, both now and afterwards. */
+  Standing close(Set<String> hosts) throws IOException {
+    Stopwatch spent = Stopwatch.createStarted(ticker);
+    Standing standing = Standing.DONE;
+    for (Compute compute : fresh().values()) {
+      boolean wanted = hosts.contains(compute.host());
+      if (wanted ? !compute.enabled() : !compute.isDrained()) {
+        continue;
+      }
+      try {
+        cloud.call(
+            NOVA,
+            "PUT",
+            "/os-services/" + compute.id(),
+            wanted
+                ? Map.of("status", "disabled", "disabled_reason", DRAINED)
+                : Map.of("status", "enabled"),
+            CloudClient.TIMEOUT.minus(spent.elapsed()));
+      } catch (IOException e) {
+        standing =
+            Standing.pending(
+                "%s is not yet %s: %s"
+                    .formatted(compute.host(), wanted ? "disabled" : "enabled", e.getMessage()));
+      }
+      last = null;
+    }
+    return standing;
+  }
+}

@@ -1,0 +1,75 @@
+package waves.scheduler.openstack;
+
+import static waves.scheduler.openstack.CloudClient.Service.PLACEMENT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads the hosts that run QEMU, with their room and traits in Placement. One thread uses it. */
+final class Hypervisors {
+  /**
+   * One host, by the name of its compute service.
+   *
+   * @param memoryMb what guests may have in all, and so for {@code vcpus}
+   */
+  record Hypervisor(String host, int cores, long memoryMb, long vcpus, List<String> traits) {}
+
+  /** A provider's generation rises with each change of it. */
+  private record Version(String provider, long generation) {}
+
+  private final CloudClient cloud;
+  private final Map<Version, Hypervisor> known = new HashMap<>();
+
+  Hypervisors(CloudClient cloud) {
+    this.cloud = cloud;
+  }
+
+  List<Hypervisor> read() throws IOException {
+    Map<String, Version> versions = new HashMap<>();
+    for (JsonNode provider :
+        cloud.get(PLACEMENT, "/resource_providers").path("resource_providers")) {
+      String id = provider.path("uuid").asText();
+      versions.put(id, new Version(id, provider.path("generation").asLong()));
+    }
+    known.keySet().retainAll(Set.copyOf(versions.values()));
+    List<Hypervisor> all = new ArrayList<>();
+    for (JsonNode json : cloud.list("/os-hypervisors/detail", "hypervisors")) {
+      if (json.path("hypervisor_type").asText().equalsIgnoreCase("QEMU")
+          && versions.get(json.path("id").asText()) instanceof Version version) {
+        if (!known.containsKey(version)) {
+          known.put(version, read(json, "/resource_providers/" + version.provider()));
+        }
+        all.add(known.get(version));
+      }
+    }
+    return all;
+  }
+
+  private Hypervisor read(JsonNode json, String provider) throws IOException {
+    JsonNode stock = cloud.get(PLACEMENT, provider + "/inventories").path("inventories");
+    return new Hypervisor(
+        json.at("/service/host").asText(),
+        json.path("vcpus").asInt(),
+        room(stock.path("MEMORY_MB")),
+        room(stock.path("VCPU")) + room(stock.path("PCPU")),
+        cloud
+            .get(PLACEMENT, provider + "/traits")
+            .path("traits")
+            .valueStream()
+            .map(trait -> trait.asText().intern())
+            .filter(trait -> !trait.equals("COMPUTE_STATUS_DISABLED"))
+            .sorted()
+            .toList());
+  }
+
+  private static long room(JsonNode stock) {
+    return (long)
+        ((stock.path("total").asDouble() - stock.path("reserved").asDouble())
+            * stock.path("allocation_ratio").asDouble());
+  }
+}

@@ -1,0 +1,69 @@
+package waves.scheduler.openstack;
+
+import static waves.scheduler.openstack.CloudClient.Service.NOVA;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import waves.control.proto.Booking;
+
+/**
+ * Nova's record of one move of a server, of any kind.
+ *
+ * @param destination empty until Nova's scheduler has agreed to one
+ */
+record Migration(
+    long id,
+    String uuid,
+    boolean live,
+    String status,
+    String source,
+    String destination,
+    Instant created) {
+  /** Stands for the record of a server that has none. */
+  static final Migration NONE = new Migration(0, "", false, "none", "", "", Instant.EPOCH);
+
+  private static final Set<String> AT_SOURCE = Set.of("queued", "preparing", "running");
+
+  /** A server's records, the newest first. The last is {@link #NONE}. */
+  static List<Migration> of(CloudClient cloud, String server) throws IOException {
+    JsonNode list =
+        cloud
+            .get(NOVA, "/os-migrations?instance_uuid=" + CloudClient.escape(server))
+            .path("migrations");
+    return Stream.concat(list.valueStream().map(Migration::of), Stream.of(NONE))
+        .sorted(Comparator.comparingLong(Migration::id).reversed())
+        .toList();
+  }
+
+  private static Migration of(JsonNode json) {
+    return new Migration(
+        json.path("id").asLong(),
+        json.path("uuid").asText(""),
+        json.path("migration_type").asText().equals("live-migration"),
+        json.path("status").asText(),
+        json.path("source_compute").asText(""),
+        json.path("dest_compute").asText(""),
+        Instant.parse(json.path("created_at").asText().replaceFirst("Z?$", "Z")));
+  }
+
+  /** Whether it is, or may yet become, the booking's move. */
+  boolean fits(Booking booking) {
+    return live
+        && source.equals(booking.getSource())
+        && (destination.isEmpty() || destination.equals(booking.getDestination()));
+  }
+
+  /** Whether the source's nova-compute has it in hand. Only then can it be aborted. */
+  boolean isAtSource() {
+    return AT_SOURCE.contains(status);
+  }
+
+  boolean isOpen() {
+    return isAtSource() || status.equals("accepted");
+  }
+}

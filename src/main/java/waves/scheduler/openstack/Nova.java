@@ -1,0 +1,326 @@
+package waves.scheduler.openstack;
+
+import static waves.scheduler.openstack.CloudClient.Service.NOVA;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import waves.control.ControlPlane.Standing;
+import waves.control.proto.Booking;
+import waves.scheduler.Cloud;
+import waves.scheduler.CloudFollower;
+import waves.scheduler.EventLog;
+import waves.scheduler.openstack.ComputeServices.Compute;
+import waves.site.Problems;
+
+/**
+ * Has Nova begin, give up and record the moves that are booked. Every call looks before it acts.
+ */
+public final class Nova implements Cloud {
+  /** Nova clears up for a moment after it has called a migration over. */
+  private static final Duration LAST_STEPS = Duration.ofSeconds(5);
+
+  private final CloudClient cloud;
+  private final Ticker ticker;
+  private final ComputeServices services;
+  private final LoadingCache<Long, Progress> progress;
+
+  /** The records that were found to be open with nobody at work on them. */
+  private final Set<String> abandoned = ConcurrentHashMap.newKeySet();
+
+  public Nova(CloudClient cloud, Ticker ticker) {
+    this.cloud = cloud;
+    this.ticker = ticker;
+    services = new ComputeServices(cloud, ticker);
+    progress =
+        CacheBuilder.newBuilder()
+            .maximumSize(20_000)
+            .build(CacheLoader.from(() -> new Progress(ticker)));
+  }
+
+  @Override
+  public CloudFollower.Source inventory() {
+    return new CloudInventory(cloud, ticker);
+  }
+
+  @Override
+  public Standing ask(Booking booking) throws IOException {
+    if (booking.getUuid().isEmpty()) {
+      return Standing.guestRefused("Nova lists no such server");
+    }
+    var move = new Move(booking);
+    if (move.newest.isAtSource() && move.isAnswer()) {
+      return Standing.DONE;
+    }
+    return move.server() instanceof Server server
+        ? move.ask(server)
+        : Standing.guestRefused("Nova has no server " + booking.getUuid());
+  }
+
+  @Override
+  public Standing withdraw(Booking booking) throws IOException {
+    if (booking.getUuid().isEmpty()) {
+      return Standing.DONE;
+    }
+    var move = new Move(booking);
+    return move.server() instanceof Server server
+        ? move.withdraw(server)
+        : move.clearUpAfterDeletion();
+  }
+
+  @Override
+  public Standing record(Booking booking) throws IOException {
+    var move = new Move(booking);
+    return move.server() instanceof Server server
+        ? move.record(server)
+        : move.clearUpAfterDeletion();
+  }
+
+  @Override
+  public Standing closeHosts(Set<String> hosts) throws IOException {
+    return services.close(hosts);
+  }
+
+  /** One call about one booking. */
+  private final class Move {
+    private final Stopwatch spent = Stopwatch.createStarted(ticker);
+    private final Booking booking;
+    private final Progress seen;
+    private final String path;
+    private final Migration newest;
+    private final Reconciler reconciler;
+
+    Move(Booking booking) throws IOException {
+      this.booking = booking;
+      seen = progress.getUnchecked(booking.getId());
+      path = Server.path(booking.getUuid());
+      List<Migration> all = Migration.of(cloud, booking.getUuid());
+      newest = all.getFirst();
+      // Each leader may have asked once.
+      all.stream()
+          .filter(one -> one.fits(booking))
+          .limit(3)
+          .forEach(one -> seen.migrations.add(one.uuid()));
+      reconciler = new Reconciler(cloud, booking, seen.migrations);
+    }
+
+    @Nullable Server server() throws IOException {
+      Server server = Server.find(cloud, booking.getUuid());
+      if (server != null) {
+        seen.see(server, newest, services.recent().get(server.host()));
+      }
+      return server;
+    }
+
+    /** Whether the newest record came of this scheduler's request. */
+    boolean isAnswer() {
+      return seen.askedAfter >= 0 && newest.id() > seen.askedAfter && newest.fits(booking);
+    }
+
+    /** A tenant's hard reboot clears the server's task, and its migration goes on. */
+    private boolean isUnderWay(Server server) {
+      boolean recent =
+          newest.created().plus(Progress.PATIENCE).toEpochMilli() > booking.getBookedEpochMs();
+      return server.isMigrating()
+          || (newest.isOpen()
+              && newest.fits(booking)
+              && (recent || isAnswer())
+              && !abandoned.contains(newest.uuid()));
+    }
+
+    private boolean isMovedByOthers(Server server) {
+      return server.isMigrating()
+          && newest.isOpen()
+          && !newest.fits(booking)
+          && newest.id() != seen.askedAfter
+          && !abandoned.contains(newest.uuid());
+    }
+
+    Standing ask(Server server) throws IOException {
+      if (isMovedByOthers(server)) {
+        return Standing.guestRefused(
+            "somebody else is having Nova move it to " + newest.destination());
+      } else if (isAnswer() && !newest.isOpen()) {
+        return refusal();
+      } else if (isUnderWay(server)) {
+        return seen.hasStalled() && !newest.isAtSource()
+            ? Standing.guestRefused("Nova has lost the request")
+            : Standing.DONE;
+      } else if (!server.host().equals(booking.getSource())) {
+        return Standing.guestRefused(
+            "Nova has it on %s, and not on %s"
+                .formatted(Problems.quote(server.host()), booking.getSource()));
+      } else if (!server.task().isEmpty()) {
+        return Standing.guestRefused(busy(server));
+      } else if (!server.status().equals("ACTIVE")) {
+        return Standing.guestRefused("its status in Nova is " + server.status());
+      } else if (isDown(booking.getSource())) {
+        return Standing.guestRefused(
+            "the nova-compute of %s is down".formatted(booking.getSource()));
+      }
+      Compute destination = services.recent().get(booking.getDestination());
+      if (destination == null || !destination.closed().isEmpty()) {
+        return Standing.hostRefused(
+            destination == null ? "Nova has no host of that name" : destination.closed());
+      }
+      return destination.enabled()
+          ? request()
+          : Standing.pending(destination.host() + " is not yet enabled in Nova");
+    }
+
+    /** Nova takes a request only for a server with no task, so a repeat begins no second move. */
+    private Standing request() throws IOException {
+      seen.ports = reconciler.ports();
+      seen.askedAfter = newest.id();
+      var order = Map.of("host", booking.getDestination(), "block_migration", "auto");
+      try {
+        cloud.call(
+            NOVA,
+            "POST",
+            path + "/action",
+            Map.of("os-migrateLive", order),
+            CloudClient.TIMEOUT.minus(spent.elapsed()));
+        return Standing.DONE;
+      } catch (CloudClient.Rejection e) {
+        if (Set.of(400, 403, 404, 409).contains(e.status)) {
+          return Standing.guestRefused(String.valueOf(e.getMessage()));
+        }
+        throw e;
+      }
+    }
+
+    /** Nova tells why only among the events of the server's action, a moment after the failure. */
+    private Standing refusal() throws IOException {
+      String why = "";
+      for (JsonNode action : actions()) {
+        if (action.path("action").asText().equals("live-migration")) {
+          JsonNode events =
+              cloud.get(NOVA, path + "/os-instance-actions/" + action.path("request_id").asText());
+          why =
+              events.findValues("details").stream()
+                  .map(text -> text.asText(""))
+                  .filter(text -> !text.isEmpty())
+                  .distinct()
+                  .collect(Collectors.joining("; "));
+          break;
+        }
+      }
+      if (why.isEmpty() && !seen.isUnchangedFor(Duration.ofSeconds(1))) {
+        return Standing.pending("Nova has given the migration up");
+      }
+      String words =
+          "Nova's migration %d ended as %s%s"
+              .formatted(
+                  newest.id(), newest.status(), why.isEmpty() ? "" : ": " + CloudClient.brief(why));
+      return newest.status().equals("cancelled")
+          ? Standing.guestRefused(words)
+          : Standing.hostRefused(words);
+    }
+
+    /** The newest comes first. */
+    private JsonNode actions() throws IOException {
+      return cloud.get(NOVA, path + "/os-instance-actions").path("instanceActions");
+    }
+
+    Standing withdraw(Server server) throws IOException {
+      if (server.isMigrating()
+          && newest.isAtSource()
+          && newest.fits(booking)
+          && !abandoned.contains(newest.uuid())
+          && !seen.hasStalled()
+          && seen.takeTurnToAbort()) {
+        cloud.delete(NOVA, path + "/migrations/" + newest.id());
+      }
+      return settle(server);
+    }
+
+    Standing record(Server server) throws IOException {
+      String source = booking.getSource();
+      if (!server.host().equals(source) || newest.destination().equals(source)) {
+        return settle(server);
+      }
+      // The guest's traffic must not wait for Nova.
+      reconciler.activations(booking.getDestination()).apply();
+      return seen.hasStalled() || isDown(source)
+          ? Standing.cannotMend(
+              "it runs on %s, but Nova has server %s on %s, and no API can correct that. Start nova-compute on both; until then do not reboot or evacuate the server"
+                  .formatted(booking.getDestination(), server.id(), source))
+          : Standing.pending("Nova has yet to record the move");
+    }
+
+    /** Waits until Nova has left the server alone, and then mends what it has left undone. */
+    private Standing settle(Server server) throws IOException {
+      if (isMovedByOthers(server)) {
+        return seen.migrations.isEmpty() ? Standing.DONE : Standing.pending(busy(server));
+      } else if (isUnderWay(server) && !seen.hasStalled()) {
+        return isDown(server.host())
+            ? Standing.cannotMend(
+                "Nova cannot end its migration until the nova-compute of %s runs"
+                    .formatted(server.host()))
+            : Standing.pending("Nova is still ending its migration");
+      } else if (!server.task().isEmpty() && !server.isMigrating()) {
+        return seen.migrations.isEmpty() ? Standing.DONE : Standing.pending(busy(server));
+      }
+      Reconciler.Repairs repairs = reconciler.repairs(server);
+      if (server.isMigrating() || (server.vmState().equals("error") && failedByMigration())) {
+        reconciler.addReset(server, repairs);
+      }
+      if (!repairs.isEmpty()) {
+        // The records were read one by one, so they count only if the server stood still meanwhile.
+        if (!seen.isUnchangedFor(LAST_STEPS)
+            || !server.equals(Server.find(cloud, server.id()))
+            || !newest.equals(Migration.of(cloud, server.id()).getFirst())) {
+          return Standing.pending("Nova is still clearing up");
+        }
+        noteIfAbandoned();
+        return repairs.apply();
+      }
+      noteIfAbandoned();
+      return Standing.DONE;
+    }
+
+    /** An error that a tenant's own action brought about is not for a move to hide. */
+    private boolean failedByMigration() throws IOException {
+      return newest.fits(booking)
+          && actions().path(0).path("action").asText().matches("live.migration.*|resetState");
+    }
+
+    private void noteIfAbandoned() {
+      if (newest.isOpen() && newest.fits(booking) && abandoned.add(newest.uuid())) {
+        EventLog.warn(
+            "cloud_record_left_open",
+            "vm",
+            booking.getVm(),
+            "migration",
+            newest.uuid(),
+            "status",
+            newest.status(),
+            "advice",
+            "no API can end this record, which keeps no move from being made");
+      }
+    }
+
+    Standing clearUpAfterDeletion() throws IOException {
+      return reconciler.leftovers(seen.ports).apply();
+    }
+
+    private boolean isDown(String host) throws IOException {
+      return !(services.recent().get(host) instanceof Compute compute && compute.up());
+    }
+  }
+
+  private static String busy(Server server) {
+    return "Nova is busy with it (%s)".formatted(server.task());
+  }
+}

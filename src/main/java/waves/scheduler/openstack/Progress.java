@@ -1,0 +1,82 @@
+package waves.scheduler.openstack;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import waves.scheduler.openstack.ComputeServices.Compute;
+
+/**
+ * What this scheduler has seen of one booking. A new leader begins without it, and so at worst
+ * waits again, or asks once more for a move that was refused.
+ */
+final class Progress {
+  /** Nova gives up on a lost call after 60 s by itself, as it is shipped. */
+  static final Duration PATIENCE = Duration.ofSeconds(70);
+
+  /** A longer gap between two heartbeats may have been an outage. */
+  private static final Duration LONGEST_BEAT = Duration.ofSeconds(15);
+
+  /** The id of the server's newest migration when Nova was first asked, or -1 before that. */
+  long askedAfter = -1;
+
+  /** The migrations and ports that Nova will no longer name if the server is deleted. */
+  final Set<String> migrations = new HashSet<>();
+
+  List<String> ports = List.of();
+
+  private final Stopwatch unchanged;
+  private final Stopwatch sinceBeat;
+  private final Stopwatch sinceAbort;
+  private List<?> state = List.of();
+  private String heartbeat = "";
+  private Duration idle = Duration.ZERO;
+
+  Progress(Ticker ticker) {
+    unchanged = Stopwatch.createStarted(ticker);
+    sinceBeat = Stopwatch.createStarted(ticker);
+    sinceAbort = Stopwatch.createUnstarted(ticker);
+  }
+
+  /**
+   * Notes how things stand. Time counts towards a stall only while the source's heartbeats arrive.
+   * They pass through the queue and a conductor, so no order can then be waiting in either.
+   */
+  void see(Server server, Migration newest, @Nullable Compute source) {
+    List<?> now = List.of(server.host(), server.vmState(), server.task(), newest);
+    String beat = source == null ? "" : source.heartbeat();
+    if (!now.equals(state)) {
+      state = now;
+      idle = Duration.ZERO;
+      unchanged.reset().start();
+      sinceBeat.reset().start();
+      sinceAbort.reset();
+    } else if (!beat.equals(heartbeat)) {
+      idle = idle.plus(Comparators.min(sinceBeat.elapsed(), LONGEST_BEAT));
+      sinceBeat.reset().start();
+    }
+    heartbeat = beat;
+  }
+
+  /** Whether Nova could have gone on for a long while, and has not. */
+  boolean hasStalled() {
+    return idle.compareTo(PATIENCE) >= 0;
+  }
+
+  boolean isUnchangedFor(Duration time) {
+    return unchanged.elapsed().compareTo(time) >= 0;
+  }
+
+  /** Nova may lose an abort, but logs each one among the server's actions. */
+  boolean takeTurnToAbort() {
+    boolean due = !sinceAbort.isRunning() || sinceAbort.elapsed().compareTo(LONGEST_BEAT) > 0;
+    if (due) {
+      sinceAbort.reset().start();
+    }
+    return due;
+  }
+}

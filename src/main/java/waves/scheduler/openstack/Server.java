@@ -1,0 +1,88 @@
+package waves.scheduler.openstack;
+
+import static waves.scheduler.openstack.CloudClient.Service.NOVA;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What matters of one of Nova's servers. An absent text is empty.
+ *
+ * @param domain its name in libvirt
+ * @param node the hypervisor on its host
+ * @param flavor as it was when the server got it
+ */
+record Server(
+    String id,
+    String name,
+    String domain,
+    String host,
+    String node,
+    String status,
+    String vmState,
+    String task,
+    boolean running,
+    boolean locked,
+    String project,
+    String image,
+    String pinnedZone,
+    List<String> addresses,
+    JsonNode flavor) {
+  private static final Interner<JsonNode> FLAVORS = Interners.newWeakInterner();
+
+  static Server of(JsonNode json) {
+    return new Server(
+        json.path("id").asText(),
+        json.path("name").asText(""),
+        json.path("OS-EXT-SRV-ATTR:instance_name").asText(""),
+        json.path("OS-EXT-SRV-ATTR:host").asText(""),
+        json.path("OS-EXT-SRV-ATTR:hypervisor_hostname").asText(""),
+        json.path("status").asText(""),
+        json.path("OS-EXT-STS:vm_state").asText(""),
+        json.path("OS-EXT-STS:task_state").asText(""),
+        json.path("OS-EXT-STS:power_state").asInt() == 1,
+        json.path("locked").asBoolean(),
+        json.path("tenant_id").asText(""),
+        json.at("/image/id").asText(""),
+        json.path("pinned_availability_zone").asText(""),
+        json.path("addresses").findValuesAsText("addr"),
+        FLAVORS.intern(json.path("flavor")));
+  }
+
+  /** Null if it has been deleted. */
+  static @Nullable Server find(CloudClient cloud, String id) throws IOException {
+    JsonNode found = cloud.find(NOVA, path(id));
+    Server server = found == null ? null : of(found.path("server"));
+    if (server != null && server.isOutline()) {
+      throw new IOException(
+          "Nova does not say where %s is: its cell is down, or the role admin is lacking"
+              .formatted(id));
+    }
+    return server;
+  }
+
+  static String path(String id) {
+    return "/servers/" + CloudClient.escape(id);
+  }
+
+  /** Whether Nova gave little more than its id. */
+  boolean isOutline() {
+    return domain.isEmpty();
+  }
+
+  boolean isMigrating() {
+    return task.equals("migrating");
+  }
+
+  long memoryBytes() {
+    return flavor.path("ram").asLong() << 20;
+  }
+
+  int vcpus() {
+    return flavor.path("vcpus").asInt();
+  }
+}

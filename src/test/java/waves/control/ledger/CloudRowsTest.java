@@ -1,0 +1,99 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.GIB;
+import static waves.control.ledger.LedgerFixture.SITE;
+import static waves.control.ledger.LedgerFixture.row;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.CloudChanges;
+import waves.control.proto.CloudHost;
+import waves.control.proto.CloudVm;
+import waves.control.proto.Entry;
+
+class CloudRowsTest {
+  private final LedgerFixture fixture = new LedgerFixture();
+
+  private void log(CloudChanges.Builder changes) {
+    fixture.apply(Entry.newBuilder().setCloud(changes));
+  }
+
+  private static CloudChanges.Builder server(String name) {
+    return CloudChanges.newBuilder()
+        .addVms(
+            CloudVm.newBuilder()
+                .setName(name)
+                .setUuid("u-" + name)
+                .setMemoryBytes(2 * GIB)
+                .setVcpus(1)
+                .setSpreadGroup("anti"));
+  }
+
+  private static CloudChanges.Builder host(String name, long bytes, int vcpus) {
+    return CloudChanges.newBuilder()
+        .addHosts(CloudHost.newBuilder().setName(name).setMemoryBytes(bytes).setVcpus(vcpus));
+  }
+
+  @Test
+  void neitherTheFilesNorTheCloudOverwriteTheOther() {
+    log(server("db1"));
+    log(server("lone"));
+    fixture.survey(LedgerFixture.with(SITE, row("lone").withLimits(0.1, 0.5)));
+
+    assertThat(fixture.get("db1").listed())
+        .isEqualTo(row("db1").withMemory(2 * GIB).withUuid("u-db1"));
+    assertThat(fixture.get("lone").vm().spreadGroup()).isEqualTo("anti");
+    assertThat(fixture.get("lone").vm().maxDowntimeS()).isEqualTo(0.1);
+
+    fixture.survey(LedgerFixture.without(SITE, "lone"));
+    log(CloudChanges.newBuilder().addDeletedVms("lone"));
+    assertThat(fixture.get("lone").listed()).isEqualTo(row("lone").withLimits(0.1, 0.5));
+  }
+
+  @Test
+  void aGuestOnAHostOfTheCloudIsManagedBeforeItIsListed() {
+    log(host("a1", 8 * GIB, 8));
+    fixture.list("a1", row("lone"), row("db1"), LedgerFixture.vm("new", "a1", "", ""));
+
+    CloudRows cloud = fixture.ledger.fleet().cloud();
+    assertThat(cloud.manages(fixture.get("new"))).isTrue();
+    assertThat(cloud.manages(fixture.get("spare"))).isFalse();
+    log(server("new"));
+    assertThat(fixture.get("new").vm().uuid()).isEqualTo("u-new");
+  }
+
+  @Test
+  void aHostHasNoMoreRoomThanTheCloudGivesIt() {
+    log(host("b1", 3 * GIB, 8));
+    assertThat(fixture.admit("lone", "b1", false)).isZero();
+    log(host("b1", 8 * GIB, 1));
+    assertThat(fixture.admit("lone", "b1", false)).isPositive();
+    assertThat(fixture.admit("spare", "b1", false)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatIsDeletedJustAfterItsMoveIsNotLost(boolean cloudFirst) {
+    fixture.cross("lone", "b1", false);
+    List<Runnable> news =
+        List.of(
+            () -> log(CloudChanges.newBuilder().addDeletedVms("lone")), () -> fixture.list("b1"));
+    (cloudFirst ? news : news.reversed()).forEach(Runnable::run);
+    log(CloudChanges.newBuilder());
+
+    assertThat(fixture.get("lone").deleted()).isTrue();
+  }
+
+  @Test
+  void onlyItsUuidShowsThatAVmWhichWasNeverSeenHasBeenDeleted() {
+    fixture.survey(LedgerFixture.with(SITE, row("lone").withUuid("u-lone")));
+    fixture.list("a1");
+    log(host("a1", 8 * GIB, 8));
+
+    assertThat(fixture.get("lone").missing()).isFalse();
+    assertThat(fixture.get("db1").missing()).isTrue();
+  }
+}

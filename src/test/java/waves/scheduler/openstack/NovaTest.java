@@ -1,0 +1,199 @@
+package waves.scheduler.openstack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import waves.control.ControlPlane;
+import waves.control.ControlPlane.Standing;
+import waves.control.proto.Booking;
+
+class NovaTest {
+  @AutoClose final MockCloud mock = new MockCloud();
+  private final CloudClient client;
+  private final Booking booking =
+      Booking.newBuilder()
+          .setId(1)
+          .setVm("instance-s")
+          .setUuid("s")
+          .setSource("a")
+          .setDestination("b")
+          .setBookedEpochMs(mock.now().toEpochMilli())
+          .build();
+  private Nova nova;
+
+  NovaTest(@TempDir Path folder) throws IOException {
+    client = mock.client(folder);
+    nova = new Nova(client, mock);
+    mock.boot("s", "a");
+  }
+
+  private void failOver() {
+    nova = new Nova(client, mock);
+  }
+
+  /** The conductor has claimed room on the host, and bound the port there. */
+  private ObjectNode conduct(String status, String host) {
+    int id = mock.migrations.size() + 1;
+    ObjectNode migration =
+        MockCloud.json(
+                "{'id':%d,'uuid':'m%1$d','migration_type':'live-migration','status':'%s','source_compute':'a'}",
+                id, status)
+            .put("dest_compute", status.equals("accepted") ? null : host)
+            .put("created_at", mock.now().toString().replace("Z", ".000000"));
+    mock.migrations.add(migration);
+    mock.task("s", "migrating");
+    mock.allocations.putAll(Map.of("s", host, "m" + id, "a"));
+    mock.bindings.put(host, "INACTIVE");
+    return migration;
+  }
+
+  /** Repeats the call for so long, while the source reports every ten seconds. */
+  private Standing during(int timeS, ControlPlane.Call call) throws IOException {
+    for (int passed = 0; passed < timeS; passed += 10) {
+      call.on(nova);
+      mock.pass(10);
+      mock.services.values().forEach(service -> service.put("updated_at", mock.now().toString()));
+    }
+    return call.on(nova);
+  }
+
+  private void assertAtRestOn(String host) {
+    assertThat(mock.allocations).isEqualTo(Map.of("s", host));
+    assertThat(mock.bindings).isEqualTo(Map.of(host, "ACTIVE"));
+    Server server = Server.of(mock.change("s"));
+    assertThat(List.of(server.status(), server.task())).containsExactly("ACTIVE", "");
+  }
+
+  @Test
+  void asksOnceThroughALostAnswerAndAFailover() throws IOException {
+    mock.losesAnswers = true;
+    assertThatThrownBy(() -> nova.ask(booking)).isInstanceOf(IOException.class);
+    assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    failOver();
+    assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    conduct("queued", "b");
+
+    assertThat(during(200, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
+    assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
+  }
+
+  @Test
+  void hearsItsOwnRefusalAndNotAnEarlierOne() throws IOException {
+    conduct("error", "b");
+    mock.task("s", null);
+    assertThat(during(20, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
+    conduct("error", "b");
+
+    assertThat(nova.ask(booking))
+        .isEqualTo(
+            Standing.hostRefused("Nova's migration 2 ended as error: No valid host was found"));
+  }
+
+  @Test
+  void leavesAnotherMigrationAlone() throws IOException {
+    conduct("running", "c");
+
+    assertThat(nova.ask(booking).kind()).isEqualTo(Standing.Kind.GUEST_REFUSED);
+    assertThat(during(200, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(mock.writes()).isEmpty();
+  }
+
+  @Test
+  void abortsOnceAndMendsWhatTheRollbackLeaves() throws IOException {
+    ObjectNode migration = conduct("running", "b");
+    nova.withdraw(booking);
+    assertThat(nova.withdraw(booking).kind()).isEqualTo(Standing.Kind.PENDING);
+    assertThat(mock.writes()).containsExactly("DELETE /v2.1/servers/s/migrations/1");
+    migration.put("status", "error");
+    mock.task("s", null);
+
+    assertThat(during(20, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertAtRestOn("a");
+  }
+
+  @Test
+  void givesUpOnADeadConductorOnlyWhileHeartbeatsArrive() throws IOException {
+    nova.ask(booking);
+    conduct("accepted", "b");
+    nova.ask(booking);
+    mock.pass(1000);
+    assertThat(during(40, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(40, plane -> plane.ask(booking)).kind())
+        .isEqualTo(Standing.Kind.GUEST_REFUSED);
+    assertThat(during(10, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertAtRestOn("a");
+
+    mock.requests.clear();
+    nova.ask(booking.toBuilder().setId(2).build());
+    assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
+  }
+
+  @Test
+  void mendsALandingThatTheDestinationMissed() throws IOException {
+    conduct("error", "b");
+    mock.place("s", "b").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
+    mock.task("s", null);
+
+    assertThat(during(20, plane -> plane.record(booking))).isEqualTo(Standing.DONE);
+    assertAtRestOn("b");
+  }
+
+  @Test
+  void keepsAnErrorThatATenantsActionCaused() throws IOException {
+    conduct("error", "b");
+    mock.change("s").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
+    mock.task("s", null);
+    mock.lastAction = "reboot";
+
+    assertThat(during(20, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(mock.change("s").get("status").asText()).isEqualTo("ERROR");
+  }
+
+  @Test
+  void saysThatItCannotCorrectTheHostButBindsThePorts() throws IOException {
+    conduct("running", "b");
+    mock.service("a").put("state", "down");
+
+    Standing standing = nova.record(booking);
+    assertThat(standing.kind()).isEqualTo(Standing.Kind.CANNOT_MEND);
+    assertThat(standing.why()).contains("runs on b", "server s on a");
+    assertThat(mock.writes()).containsExactly("PUT /v2.1/v2.0/ports/port/bindings/b/activate");
+  }
+
+  @Test
+  void clearsUpAfterADeletedServer() throws IOException {
+    nova.ask(booking);
+    conduct("queued", "b");
+    nova.ask(booking);
+    mock.servers.clear();
+    mock.migrations.clear();
+    mock.allocations.remove("s");
+    mock.bindings.remove("a");
+
+    assertThat(during(10, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(mock.allocations).isEmpty();
+    assertThat(mock.bindings).isEmpty();
+  }
+
+  @Test
+  void enablesOnlyTheHostsThatItDisabled() throws IOException {
+    mock.service("b").put("status", "disabled").put("disabled_reason", "bad fan");
+    assertThat(nova.closeHosts(Set.of("a", "b"))).isEqualTo(Standing.DONE);
+    assertThat(mock.service("a").get("status").asText()).isEqualTo("disabled");
+    failOver();
+    assertThat(nova.closeHosts(Set.of())).isEqualTo(Standing.DONE);
+
+    assertThat(mock.services.values())
+        .extracting(one -> one.get("status").asText())
+        .containsExactly("enabled", "disabled", "enabled");
+  }
+}
