@@ -9,5 +9,9 @@ older, so a gain shows a fast clock, and the rates in that host's grants are div
 
 **Test.** `LinkLimitsTest.aSourceWhoseClockGainsIsGivenThatMuchLess`.
 
+**Again, on a busy machine,** one second held 100.37%. That run's record was not kept. The next showed two ways to come close: the onset of the drift, and
+spells of a report or two in which the rate was not lowered. The highest pace had been held for a second and then replaced by the latest, which is 1 if
+that one report is late. It is now the highest of the last second (`AgentClockTest`). The onset is as before.
+
 **Cost.** A host whose reports were all held up for seconds is leased less for a second after that ends. A drift is seen
 only at the next report, and not at all under 1%.

@@ -17,12 +17,14 @@ final class AgentClock {
   /** Less than this cannot be told from the noise of a quick network. */
   private static final double LEAST_GAIN_S = 0.002;
 
-  /** A gain is believed for this long, through reports that are held up. */
+  /** Each gain is believed for this long, through reports that are held up. */
   private static final double HELD_S = 1;
 
+  private record Reading(double pace, double atS) {}
+
   private final Deque<Ask> recent = new ArrayDeque<>();
+  private final Deque<Reading> readings = new ArrayDeque<>();
   private double pace = 1;
-  private double pacedAtS = Session.LONG_AGO;
 
   void hear(Ask report) {
     double nowS = report.arrivedAtS();
@@ -33,9 +35,10 @@ final class AgentClock {
             .max(Comparator.comparingDouble(AgentClock::aheadS))
             .map(quickest -> paceBetween(quickest, report))
             .orElse(Double.POSITIVE_INFINITY);
-    if (seen <= ClockCheck.MOST_PACE && (seen >= pace || nowS - pacedAtS > HELD_S)) {
-      pace = seen;
-      pacedAtS = nowS;
+    if (seen <= ClockCheck.MOST_PACE) {
+      readings.removeIf(old -> nowS - old.atS() > HELD_S || old.pace() <= seen);
+      readings.add(new Reading(seen, nowS));
+      pace = readings.getFirst().pace();
     }
     if (recent.isEmpty() || nowS - recent.getLast().arrivedAtS() >= LEAST_SPAN_S / 4) {
       recent.add(report);
