@@ -16,7 +16,17 @@
 The forecast's curve was fitted again, on seven halls that its test does not use, where nights at 15, 16 and 17 ms
 had taken 1.29, 1.15 and 1.13 times the plan. At 18 ms the plan is 13% long.
 
-**What is left.** A switchover takes 12.5 ms give or take 2.5 in the simulator, so the slowest commit after the latest confirmation can still
-pass 15 ms. That is why such a hall is said not to fit.
+**What was left.** A switchover takes 12.5 ms give or take 2.5 in the simulator, so the slowest commit after the latest confirmation could still
+pass 15 ms. These are 600 seeds each, of 30 VMs of 1 GiB.
+
+| limit, ms | guests moved | past the limit | longest pause, ms |
+| ---: | ---: | ---: | ---: |
+| 15 | 17,226 | 1 | 15.0 |
+| 16 | 17,593 | 0 | 15.2 |
+| 17 | 17,886 | 0 | 16.1 |
+| 20 | 18,000 | 0 | 17.0 |
+
+Any margin that would close that gap stops the night, as the last option shows. So the least limit is now 16 ms, and a VM with less is blocked, with the reason.
+The forecast keeps its curve.
 
 **Test.** `PlanAndNightTest.switchoversThatWillBeGivenUpAreForecast`, which found it.

@@ -11,8 +11,8 @@ public final class PauseBudget {
   /** The least time from a stop until the source is ready, beside the final copy. */
   private static final double HANDOVER_S = 0.01;
 
-  /** No shorter pause limit leaves time for a final copy, the handover and the commit. */
-  static final double LEAST_LIMIT_S = 0.015;
+  /** No shorter pause limit leaves time for a final copy, the handover and a slow commit. */
+  static final double LEAST_LIMIT_S = 0.016;
 
   /** A limit of 20 ms leaves just over this. At 17 ms one switchover in five is given up. */
   private static final double LEAST_SURE_COPY_S = 0.0049;
@@ -21,7 +21,7 @@ public final class PauseBudget {
    * The share of a copy that is lost at the least limit, to switchovers that are given up and to
    * waits for a quick log. journal/bugs/plan-is-short-on-small-halls.md has the measurements.
    */
-  private static final double LOST_AT_LEAST_LIMIT = 0.64;
+  private static final double LOST_AT_LEAST_LIMIT = 0.469;
 
   /**
    * No greater share of switchovers is given up, since guests then wait for a quick log instead.

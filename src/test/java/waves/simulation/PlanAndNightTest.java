@@ -142,7 +142,7 @@ class PlanAndNightTest {
 
   /** Each switchover is a matter of luck, so the hall is large enough to even that out. */
   @ParameterizedTest
-  @ValueSource(doubles = {0.015, 0.017})
+  @ValueSource(doubles = {0.016, 0.017})
   void switchoversThatWillBeGivenUpAreForecast(double limitS) {
     World world = Drill.hall(150, vm -> vm.withLimits(limitS, 0.99));
     Assessment plan = plan(world);
@@ -389,7 +389,7 @@ class PlanAndNightTest {
 
   @Test
   void aPauseLimitThatOnlyLuckKeepsDoesNotFit() {
-    Assessment plan = plan(Drill.hall(1, vm -> vm.withLimits(0.015, 0.99)));
+    Assessment plan = plan(Drill.hall(1, vm -> vm.withLimits(0.016, 0.99)));
     assertThat(plan.fits()).isFalse();
     assertThat(plan.remedies())
         .containsExactly("allow a longer pause: waves limits --max-downtime-ms 100 vm0");
@@ -398,7 +398,7 @@ class PlanAndNightTest {
 
   @Test
   void waitingForAQuickLogIsNotCountedAsBytes() {
-    Assessment plan = plan(Drill.hall(12, vm -> vm.withLimits(0.015, 0.99)));
+    Assessment plan = plan(Drill.hall(12, vm -> vm.withLimits(0.016, 0.99)));
     // Simulated nights send 1.4 to 1.9 times their memory.
     assertThat(plan.wireBytes() / plan.memoryBytes()).isBetween(1.4, 1.9);
   }
