@@ -42,7 +42,7 @@ public final class Audit {
     var disks = new DisksCheck(night);
     Map<String, Findings> checks = new LinkedHashMap<>();
     checks.put(Summary.ONE_HOST, disks.keepsWrites(oneHost.findings));
-    checks.put("budget", budget.findings);
+    checks.put("budget", ReadsCheck.keepsLimits(night, budget.findings));
     checks.put(
         "durable",
         DrainsCheck.onEach(night, inEach(night, DurableCheck::check), DrainsCheck::durable));
@@ -50,7 +50,7 @@ public final class Audit {
         "progress",
         DrainsCheck.onEach(night, inEach(night, ProgressCheck::check), DrainsCheck::progress));
     checks.put("affinity", inEach(night, new AffinityCheck()::check));
-    checks.put("tenants", TenantsCheck.check(night));
+    checks.put("tenants", ReadsCheck.keepsOptOuts(night, TenantsCheck.check(night)));
     checks.put(
         "safe-racks", SafeRacksCheck.withEmptyHosts(night, inEach(night, SafeRacksCheck::check)));
     checks.put("placement", disks.keepsSpace(PlacementCheck.check(night)));

@@ -132,7 +132,10 @@ final class DisksCheck {
         .findFirst();
   }
 
-  /** Until the last disk was seeded, or else until the night began. 0 with no preparation. */
+  /**
+   * Until the last disk was seeded and indexed, or else until the night began. 0 with no
+   * preparation.
+   */
   double prepareS() {
     double fromS = preparedFromS().orElse(night.startS);
     double untilS = fromS;
@@ -145,6 +148,14 @@ final class DisksCheck {
                   .mapToDouble(Event::atS)
                   .findFirst()
                   .orElse(night.startS));
+    }
+    Map<String, Double> indexedS = new HashMap<>();
+    night.indexes.forEach(index -> indexedS.putIfAbsent(index.vm(), index.atS()));
+    for (Event.DiskRead read : night.diskReads) {
+      untilS =
+          read.referred()
+              ? untilS
+              : Math.max(untilS, indexedS.getOrDefault(read.vm(), night.startS));
     }
     return Math.min(untilS, night.startS) - fromS;
   }

@@ -70,6 +70,7 @@ final class Figures {
         round(disks.prepareS(), 2),
         round(disks.prepareBytes() / 1e12, 6),
         round(disks.nightBytes() / 1e12, 6),
+        movedBytes == 0 ? 0 : round(ReadsCheck.referredBytes(night) / movedBytes, 4),
         pauseMs(50),
         pauseMs(99),
         pauseMs(100),

@@ -50,6 +50,8 @@ public final class Night {
   final List<Event.RacksRead> racksReads;
   final List<Event.Image> images;
   final List<Event.DiskSent> diskStreams;
+  final List<Event.DiskRead> diskReads;
+  final List<Event.Indexed> indexes;
   final List<Event.DrainsRead> drainsReads;
   final List<Event.PortPeak> portPeaks;
 
@@ -116,6 +118,8 @@ public final class Night {
     racksReads = only(Event.RacksRead.class, events);
     images = only(Event.Image.class, events);
     diskStreams = only(Event.DiskSent.class, events);
+    diskReads = only(Event.DiskRead.class, events);
+    indexes = only(Event.Indexed.class, events);
     drainsReads = only(Event.DrainsRead.class, events);
     portPeaks = only(Event.PortPeak.class, events);
     drains = run == null ? DrainHistory.of(requests, drainsReads) : run.drains;

@@ -17,9 +17,11 @@ import waves.site.Json;
  * @param late whether the last switchover came after the deadline
  * @param bytesRatio memory sent over memory moved; none where nothing moved
  * @param linkRatio likewise for the bytes on the links
- * @param prepareS from the start of the preparation until every disk was seeded, or the night began
+ * @param prepareS from the start of the preparation until every disk was seeded and indexed, or the
+ *     night began
  * @param prepareTb all that the links carried in the preparation
  * @param diskTb the bytes of disks that they carried in the night
+ * @param referredShare memory sent as references over memory moved
  * @param longPauses pauses past their limit, whether or not a fault explains them
  * @param bytesPerRealByte the lab's scale, or 0 in a simulation
  * @param findings the grounds for each verdict other than held
@@ -39,6 +41,7 @@ public record Summary(
     double prepareS,
     double prepareTb,
     double diskTb,
+    double referredShare,
     double p50PauseMs,
     double p99PauseMs,
     double longestPauseMs,

@@ -66,6 +66,12 @@ final class DisksCommand extends SteeringCommand {
         .filter(seed -> seed.state() != DiskStatus.SeedState.MOVED)
         .limit(mostSeeds)
         .forEach(seed -> out.printf("  %s: %s%n", seed.vm(), seed.words()));
+    if (disks.indexes() instanceof DiskStatus.Indexes indexes) {
+      out.println("  " + indexes.words());
+      indexes.failures().stream()
+          .limit(Math.max(1, mostSeeds))
+          .forEach(index -> out.printf("  %s: its index is %s%n", index.vm(), index.words()));
+    }
     if (disks.setAsideCount() > 0) {
       out.printf(
           "  Set aside: %,d, with %,.1f GiB, until you run: waves disks --delete-all%n",

@@ -82,6 +82,17 @@ final class PlanText {
           "  zstd      its gain is measured or stated for %.0f%% of guests; others count as raw%n",
           100 * plan.packedShare());
     }
+    if (plan.referredShare() > 0) {
+      out.printf(
+          "  on disk   %.0f%% of memory crosses as references, as measured or stated%n",
+          100 * plan.referredShare());
+    }
+    if (plan.indexS() instanceof Double indexS && indexS > 0) {
+      out.printf(
+          "  indexes   not counted on; waves prepare needs about %s to make them, and measure their"
+              + " gain%n",
+          words(indexS));
+    }
     if (plan.diskBytes() > 0) {
       out.printf(
           "  disks     %,.0f GiB of them cross in the night; to seed that beforehand takes %s%n",

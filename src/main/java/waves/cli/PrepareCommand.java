@@ -19,7 +19,7 @@ import waves.site.SiteReader;
 
 @Command(
     name = "prepare",
-    description = "Seed the disks that the site's evacuation must move, and keep them fresh.")
+    description = "Seed and index disks for the site's evacuation, and keep the seeds fresh.")
 final class PrepareCommand extends SteeringCommand {
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
@@ -29,7 +29,9 @@ final class PrepareCommand extends SteeringCommand {
       description = "The site's folder. Default: the inventory that the cluster has.")
   @Nullable Path siteDir;
 
-  @Option(names = "--watch", description = "Wait until each disk is seeded or blocked.")
+  @Option(
+      names = "--watch",
+      description = "Wait until each disk is seeded and indexed, or cannot be.")
   boolean watch;
 
   @Option(
@@ -84,12 +86,20 @@ final class PrepareCommand extends SteeringCommand {
     try (var progress = new Progress()) {
       for (boolean listed = false; ; Thread.sleep(LOOK_EVERY)) {
         DiskStatus disks = client.status().disks();
-        if (listed && disks.seeded() + disks.blocked() == disks.vms()) {
+        boolean seeded = disks.seeded() + disks.blocked() == disks.vms();
+        DiskStatus.Indexes indexes = disks.indexes();
+        if (listed
+            && seeded
+            && (indexes == null || indexes.indexed() + indexes.failed() == indexes.vms())) {
           return disks;
         }
         listed = listed || client.measurements().uncheckedHosts() == 0;
-        progress.update(
-            1 - disks.leftBytes() / Math.max(1, disks.bytes()), DisksCommand.line(disks));
+        if (seeded && indexes != null) {
+          progress.update((double) indexes.indexed() / indexes.vms(), indexes.words());
+        } else {
+          progress.update(
+              1 - disks.leftBytes() / Math.max(1, disks.bytes()), DisksCommand.line(disks));
+        }
       }
     }
   }

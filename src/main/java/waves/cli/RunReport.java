@@ -150,14 +150,19 @@ final class RunReport {
       figures.add(new Figure("Time over floor", ratio));
     }
     figures.addAll(Figures.costs(vms, summary.linkGb() * 1e9));
-    if (summary.prepareTb() > 0) {
+    if (summary.prepareS() + summary.prepareTb() > 0) {
       figures.add(
           new Figure(
               "Preparation",
-              "%s, seeded in %s"
+              "%s, ready in %s"
                   .formatted(
                       Figures.memory(summary.prepareTb() * 1e12),
                       Times.words(summary.prepareS()))));
+    }
+    if (summary.referredShare() > 0) {
+      figures.add(
+          new Figure(
+              "Memory sent as references", "%.0f%%".formatted(100 * summary.referredShare())));
     }
     if (summary.diskTb() > 0) {
       figures.add(new Figure("Disks in the night", Figures.memory(summary.diskTb() * 1e12)));

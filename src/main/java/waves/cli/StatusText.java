@@ -46,7 +46,8 @@ final class StatusText {
     status.warnings().forEach(warning -> out.println("  WARNING   " + warning));
     printLinks(status.links(), out);
     printVms(status, out);
-    if (status.disks().vms() + status.disks().setAsideCount() > 0) {
+    if (status.disks().vms() + status.disks().setAsideCount() > 0
+        || status.disks().indexes() != null) {
       out.printf("%nDisks%n");
       DisksCommand.describe(status.disks(), MOST_SHOWN, out);
       out.println("  For more, run: waves disks");

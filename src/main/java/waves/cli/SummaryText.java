@@ -61,10 +61,13 @@ final class SummaryText {
     out.printf(
         "  guests   %.0f throttle seconds; longest split %.1f s; %d groups staged%n",
         s.throttleS(), s.longestSplitS(), s.stagedGroups());
-    if (s.prepareTb() + s.diskTb() > 0) {
+    if (s.prepareS() + s.prepareTb() + s.diskTb() > 0) {
       out.printf(
-          "  disks    %.3f TB in preparation, seeded after %.1f s; %.3f TB in the night%n",
+          "  disks    %.3f TB in preparation, ready after %.1f s; %.3f TB in the night%n",
           s.prepareTb(), s.prepareS(), s.diskTb());
+    }
+    if (s.referredShare() > 0) {
+      out.printf("  on disk  %.1f%% of memory crossed as references%n", 100 * s.referredShare());
     }
     if (s.bytesPerRealByte() > 0) {
       out.printf("  scale    one real byte stood for %.0f%n", s.bytesPerRealByte());

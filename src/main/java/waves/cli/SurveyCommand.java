@@ -35,6 +35,7 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.WhatIf;
 import waves.site.BadInput;
+import waves.site.OnDisk;
 import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.SiteWriter;
@@ -416,7 +417,12 @@ final class SurveyCommand extends SteeringCommand {
     Map<String, Steps<GuestMemory>> memories = new HashMap<>();
     for (Measurements.Guest guest : measured.guests()) {
       if (guest.compression() instanceof Compression sample) {
-        var found = new GuestMemory(Math.min(1, sample.packed()), sample.coreBytesPerS());
+        double packed = Math.min(1, sample.packed());
+        OnDisk onDisk =
+            sample.onDisk() instanceof OnDisk known
+                ? new OnDisk(known.share(), Math.clamp(known.packedRest(), 0.001, 1))
+                : new OnDisk(0, packed);
+        var found = new GuestMemory(packed, sample.coreBytesPerS(), onDisk);
         memories.put(guest.vm(), Steps.constant(found));
       }
       long all = memory.getOrDefault(guest.vm(), 0L);

@@ -31,6 +31,9 @@ final class VmText {
     if (vm.disks() instanceof DiskStatus.SeedStatus disks) {
       out.printf("  Its disks: %s.%n", disks.words());
     }
+    if (vm.index() instanceof DiskStatus.IndexStatus index) {
+      out.printf("  The index of its disks: %s.%n", index.words());
+    }
     if (vm.wave() != null) {
       out.printf("  It is in wave %d.%n", vm.wave());
     }
@@ -83,7 +86,7 @@ final class VmText {
     if (copy.round() == 0) {
       return route + ", not begun";
     }
-    return "%s, round %d, %.1f GiB left at %.2f Gbps%s%s"
+    return "%s, round %d, %.1f GiB left at %.2f Gbps%s%s%s"
         .formatted(
             route,
             copy.round(),
@@ -91,6 +94,9 @@ final class VmText {
             copy.memoryBytesPerS() / GBPS,
             copy.memoryBytesPerS() > copy.bytesPerS()
                 ? " (%.2f on the links)".formatted(copy.bytesPerS() / GBPS)
+                : "",
+            copy.referredBytes() > 0
+                ? ", %.1f GiB sent as references".formatted(copy.referredBytes() / GIB)
                 : "",
             copy.throttle() > 0 ? ", throttled %.0f%%".formatted(copy.throttle() * 100) : "");
   }

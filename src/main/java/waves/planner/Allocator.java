@@ -94,22 +94,27 @@ public final class Allocator {
   }
 
   /**
-   * Trades a compressed move's rate for all that it can have raw, if that copies its memory faster.
+   * Trades a move's rate for all that it can have in a plainer encoding, if that copies its memory
+   * faster.
    *
-   * @return its raw rate, or 0 if it keeps what it holds
+   * @return its new rate, or 0 if it keeps what it holds
    */
-  public double rawInstead(Needs compressed, double heldPerS) {
-    Needs raw = compressed.raw();
+  public double trade(Needs compressed, double heldPerS, Needs plainer) {
     double leastPerS =
         Math.max(
             QUICKER * heldPerS / compressed.packed(),
-            LEAST_RAW_SHARE * Math.min(raw.topPerS(), links.usable().between(raw.halls())));
+            LEAST_RAW_SHARE * Math.min(plainer.topPerS(), links.usable().between(plainer.halls())));
     release(compressed, heldPerS);
-    if (free(raw) > leastPerS) {
-      return grant(raw, 0, Double.POSITIVE_INFINITY);
+    if (free(plainer) > leastPerS) {
+      return grant(plainer, 0, Double.POSITIVE_INFINITY);
     }
     charge(compressed, heldPerS);
     return 0;
+  }
+
+  /** The same, for sending it raw. */
+  public double rawInstead(Needs compressed, double heldPerS) {
+    return trade(compressed, heldPerS, compressed.raw());
   }
 
   /** Counts a rate that is in use whether or not there is room for it. */

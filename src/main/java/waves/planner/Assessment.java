@@ -27,6 +27,8 @@ import waves.site.Vm;
  * @param wireBytes what the links carry for that, compressed and with the headers that are counted
  * @param diskBytes what the night has to carry of disks
  * @param prepareS how much more preparation would take that out of the night
+ * @param indexS how long a preparation needs to index the disks that stay, and lack an index
+ * @param referredShare of memory, what is counted on to cross as references
  * @param measuredShare of the moving VMs, those whose writes were measured
  * @param guessedShare those that have only the operator's guess
  * @param packedShare those whose compression was measured or stated; the others count as raw
@@ -55,6 +57,8 @@ public record Assessment(
     double chatterBytes,
     double diskBytes,
     @Nullable Double prepareS,
+    @Nullable Double indexS,
+    double referredShare,
     double measuredShare,
     double guessedShare,
     double packedShare,
@@ -157,6 +161,8 @@ public record Assessment(
         Math.rint(forecast.chatterBytes()),
         Math.rint(forecast.seeding().bytes()),
         rounded(forecast.seeding().timeS()),
+        rounded(Indexing.timeS(backlog)),
+        Indexing.referredBytes(plan) / Math.max(1, memoryBytes),
         1 - (double) unmeasured.size() / Math.max(1, moving.size()),
         (double) guessed / Math.max(1, moving.size()),
         (double) moving.stream().filter(backlog::knowsCompression).count()

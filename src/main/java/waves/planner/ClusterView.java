@@ -81,6 +81,11 @@ public interface ClusterView {
     return Offers.NONE;
   }
 
+  /** See {@link Storage#readBy}. */
+  default List<Storage> storageAt(Host destination, String vm) {
+    return List.of();
+  }
+
   /** What the VM's disks keep it waiting for, if anything. */
   default @Nullable SeedWait seedWait(String vm, double nowS) {
     return null;

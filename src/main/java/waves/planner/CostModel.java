@@ -69,7 +69,7 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
    * @param later those for catching up, which may be raw where the first are not
    */
   public Price price(Copy copy, Needs first, Needs later, WireRate room) {
-    if (!copy.firstRound() || first.isCompressed() == later.isCompressed()) {
+    if (!copy.firstRound() || (!first.refers() && first.isCompressed() == later.isCompressed())) {
       return on(later).price(copy, later.top(room));
     }
     double firstS = copy.unsent().bytes() / top(first, room).bytesPerS();
@@ -82,7 +82,25 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
   /** The ports for round one of a move that is to catch up on the later ones. */
   public Needs first(Copy copy, Needs ports, Needs later, WireRate room) {
     var memory = new MemoryBytes((double) copy.vm().memoryBytes());
-    return later.isCompressed() ? later : cheaper(ports, copy.writes(), memory, room);
+    Needs pages =
+        later.isCompressed() ? later : cheaper(ports.pages(), copy.writes(), memory, room);
+    return ports.refers() && gains(copy.vm(), copy.writes(), ports, pages, room) ? ports : pages;
+  }
+
+  /**
+   * Whether references beat sending the pages. Hashing and reading can slow round one, which then
+   * leaves more to send again, and might miss a window.
+   */
+  public boolean gains(Vm vm, Writes writes, Needs referring, Needs pages, WireRate room) {
+    double bytes = (double) vm.memoryBytes();
+    double withS = bytes / top(referring, room).bytesPerS();
+    double withoutS = bytes / top(pages, room).bytesPerS();
+    if (!Double.isFinite(withS) || (withS > withoutS && vm.rules().notAfter() != null)) {
+      return false;
+    }
+    double moreBytes =
+        withS > withoutS ? writes.dirtyAfter(withS) - writes.dirtyAfter(withoutS) : 0;
+    return bytes * referring.packed() + moreBytes * pages.packed() < bytes * pages.packed();
   }
 
   /** The longest final copy that this pause limit leaves. */

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.site.HallPair;
 import waves.site.Host;
-import waves.site.Limits;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -297,9 +296,8 @@ final class Job {
 
   /** Lists what its moves need of the resources, on the hosts that they have now. */
   void route(Resources resources, Backlog backlog) {
-    Limits limits = backlog.site().limits();
     for (PlannedMove move : moves) {
-      move.ports = resources.between(move.from, move.to, limits, backlog.compression(move.vm));
+      move.ports = resources.planned(move.vm, move.from, move.to, backlog);
     }
   }
 

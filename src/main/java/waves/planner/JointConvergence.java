@@ -62,7 +62,7 @@ public final class JointConvergence {
       @Nullable Shortfall shortfall) {
     /** The member's ports for catching up. */
     public Needs later(int member, Needs ports) {
-      return compressed.get(member) ? ports : ports.raw();
+      return compressed.get(member) ? ports.pages() : ports.raw();
     }
 
     /** Any throttle is milder than a shortfall. */

@@ -74,6 +74,9 @@ public interface Move {
   /** The memory that has gone through its compressor so far. */
   double compressorBytes();
 
+  /** The memory that has crossed as references so far. */
+  double referredBytes();
+
   /** Whether it carries less than its lease because its source's cores are busy. */
   boolean shortOfCores();
 

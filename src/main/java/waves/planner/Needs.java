@@ -1,6 +1,8 @@
 package waves.planner;
 
 import java.util.Arrays;
+import java.util.function.DoubleFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.site.HallPair;
 
@@ -24,6 +26,21 @@ public final class Needs {
   /** The same move without compression, if this one has any. */
   private final @Nullable Needs raw;
 
+  /** Set if this move sends references. */
+  private final @Nullable Referral referral;
+
+  /**
+   * How a move that sends references would go otherwise.
+   *
+   * @param pages without any
+   * @param inPart with references in only a given part of the memory that it sends
+   */
+  record Referral(Needs pages, DoubleFunction<Needs> inPart) {
+    private Referral changed(UnaryOperator<Needs> change) {
+      return new Referral(change.apply(pages), part -> change.apply(inPart.apply(part)));
+    }
+  }
+
   private Needs(
       HallPair halls,
       boolean onLinks,
@@ -31,7 +48,9 @@ public final class Needs {
       double[] costs,
       double streamPerS,
       Compression compression,
-      @Nullable Needs raw) {
+      @Nullable Needs raw,
+      @Nullable Referral referral) {
+    this.referral = referral;
     this.halls = halls;
     this.onLinks = onLinks;
     this.compression = compression;
@@ -52,7 +71,8 @@ public final class Needs {
   }
 
   static Needs stream(double perS, HallPair halls) {
-    return new Needs(halls, false, new Resource[0], new double[0], perS, Compression.RAW, null);
+    return new Needs(
+        halls, false, new Resource[0], new double[0], perS, Compression.RAW, null, null);
   }
 
   /** This raw move, compressed. Its stream's limit counts memory, so it fills less of a link. */
@@ -62,7 +82,33 @@ public final class Needs {
     Needs all = and(sourceCores, nanos);
     all = otherCores == null ? all : all.and(otherCores, nanos / Compression.UNPACK_SPEEDUP);
     return new Needs(
-        halls, onLinks, all.resources, all.costs, share * streamPerS, compression, this);
+        halls, onLinks, all.resources, all.costs, share * streamPerS, compression, this, null);
+  }
+
+  /**
+   * This raw move, which has been given its cores and its storage, with references.
+   *
+   * @param overall the share that crosses, and the speed of hashing and compressing together
+   * @param memoryPerS the most memory for which the storage could serve the references
+   */
+  Needs referring(Compression overall, double memoryPerS, Referral otherwise) {
+    double perS = overall.packed() * Math.min(streamPerS, memoryPerS);
+    return new Needs(
+        halls, onLinks, resources, costs, perS, overall, otherwise.pages.raw(), otherwise);
+  }
+
+  /** The same move without references, as it is after round one. */
+  public Needs pages() {
+    return referral == null ? this : referral.pages;
+  }
+
+  public boolean refers() {
+    return referral != null;
+  }
+
+  /** Its mean needs over a whole move, of whose memory this part is sent in round one. */
+  public Needs overAllRounds(double part) {
+    return referral == null ? this : referral.inPart.apply(part);
   }
 
   public Needs raw() {
@@ -101,7 +147,8 @@ public final class Needs {
         moreCosts,
         streamPerS,
         compression,
-        raw == null ? null : raw.and(resource, cost));
+        raw == null ? null : raw.and(resource, cost),
+        referral == null ? null : referral.changed(each -> each.and(resource, cost)));
   }
 
   /** The same needs, and the paths between its halls too. */
@@ -113,7 +160,8 @@ public final class Needs {
         costs,
         streamPerS,
         compression,
-        raw == null ? null : raw.withLinks());
+        raw == null ? null : raw.withLinks(),
+        referral == null ? null : referral.changed(Needs::withLinks));
   }
 
   public HallPair halls() {

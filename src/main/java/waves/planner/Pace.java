@@ -12,13 +12,15 @@ package waves.planner;
  * @param expectsThrottle a throttle is foreseen, which QEMU must know before the copy begins
  * @param compress the source compresses what it sends, if {@link Move#mayCompress}. It may change
  *     until the guest is told to stop.
+ * @param readBytesPerS what its references are expected to make the destination read; 0 for none
  */
 public record Pace(
     double bytesPerS,
     double throttle,
     double stopBelowBytes,
     boolean expectsThrottle,
-    boolean compress) {
+    boolean compress,
+    double readBytesPerS) {
   public static final Pace PARKED = new Pace(0, 0, 0);
 
   public Pace(double bytesPerS, double throttle, double stopBelowBytes) {
@@ -26,10 +28,14 @@ public record Pace(
   }
 
   public Pace(double bytesPerS, double throttle, double stopBelowBytes, boolean expectsThrottle) {
-    this(bytesPerS, throttle, stopBelowBytes, expectsThrottle, false);
+    this(bytesPerS, throttle, stopBelowBytes, expectsThrottle, false, 0);
   }
 
   public Pace compressed(boolean wanted) {
-    return new Pace(bytesPerS, throttle, stopBelowBytes, expectsThrottle, wanted);
+    return new Pace(bytesPerS, throttle, stopBelowBytes, expectsThrottle, wanted, 0);
+  }
+
+  public Pace reading(double perS) {
+    return new Pace(bytesPerS, throttle, stopBelowBytes, expectsThrottle, compress, perS);
   }
 }

@@ -199,6 +199,10 @@ final class Predictor {
     move.memoryBytes =
         copy.unsent().bytes()
             + costs.on(later).encoding().memory(new WireBytes(resentBytes)).bytes();
+    if (move.ports.refers()) {
+      move.ports = move.ports.overAllRounds(copy.unsent().bytes() / move.memoryBytes);
+      move.topBytesPerS = move.ports.top(room).bytesPerS();
+    }
   }
 
   private void priceAlone(PlannedMove move, Member member, Copy copy) {

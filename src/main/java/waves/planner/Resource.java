@@ -12,7 +12,11 @@ public record Resource(int index, Kind kind, String name, double perS) {
     RACK,
     HOST,
     /** A host's cores for migration, in nanoseconds of their time. */
-    CORES
+    CORES,
+    /** The reads of a host's local disks. */
+    DISKS,
+    /** The reads of a shared store. */
+    STORE
   }
 
   String words() {
@@ -20,11 +24,13 @@ public record Resource(int index, Kind kind, String name, double perS) {
       case RACK -> "rack " + name;
       case HOST -> "host " + name;
       case CORES -> "the cores of " + name;
+      case DISKS -> "the disks of " + name;
+      case STORE -> "store " + name;
     };
   }
 
   /** Whether it is a host's port or cores. */
   public boolean isOfHost() {
-    return kind == Kind.HOST || kind == Kind.CORES;
+    return kind == Kind.HOST || kind == Kind.CORES || kind == Kind.DISKS;
   }
 }

@@ -6,11 +6,16 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Resource.Kind;
 import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Limits;
+import waves.site.OnDisk;
+import waves.site.Site;
+import waves.site.Vm;
 
 /** The list of resources that a site's moves share. Each is listed when a move first needs it. */
 public final class Resources {
@@ -40,14 +45,86 @@ public final class Resources {
   /** The same and both hosts' cores, where the site and those hosts let the move be compressed. */
   public Needs between(Host from, @Nullable Host to, Limits limits, Compression compression) {
     Needs raw = between(from, to, limits);
-    boolean cores = from.migrationCores() > 0 && (to == null || to.migrationCores() > 0);
-    return limits.compression() && cores && !compression.isRaw()
+    return mayCompress(from, to, limits) && compression.shrinks()
         ? raw.compressed(compression, cores(from), to == null ? null : cores(to))
         : raw;
   }
 
+  /**
+   * The same with references, if the guest has an index and there is storage to serve them.
+   *
+   * @param waitsForStore whether a shared store counts among its resources. A move that is only
+   *     planned waits for no store, since it can send pages instead
+   */
+  public Needs between(
+      Host from,
+      Host to,
+      Limits limits,
+      Compression compression,
+      List<Storage> storage,
+      boolean waitsForStore) {
+    Needs pages = between(from, to, limits, compression);
+    if (compression.onDisk() == null || storage.isEmpty() || !mayCompress(from, to, limits)) {
+      return pages;
+    }
+    return referring(pages, from, to, compression, storage, waitsForStore, 1);
+  }
+
+  private Needs referring(
+      Needs pages,
+      Host from,
+      Host to,
+      Compression compression,
+      List<Storage> storage,
+      boolean waitsForStore,
+      double part) {
+    OnDisk onDisk = Objects.requireNonNull(compression.onDisk()).inPart(part, pages.packed());
+    double sent = onDisk.sentShare();
+    double coreBytesPerS = onDisk.coreBytesPerS(compression.coreBytesPerS());
+    double unpackedPerS =
+        onDisk.coreBytesPerS(Compression.UNPACK_SPEEDUP * compression.coreBytesPerS());
+    Needs all =
+        pages
+            .raw()
+            .and(cores(from), NANOS_A_SECOND / (sent * coreBytesPerS))
+            .and(cores(to), NANOS_A_SECOND / (sent * unpackedPerS));
+    double memoryPerS = Double.POSITIVE_INFINITY;
+    for (Storage each : storage) {
+      memoryPerS = Math.min(memoryPerS, each.bytesPerS() / onDisk.share());
+      if (Double.isFinite(each.bytesPerS() / onDisk.share()) && (waitsForStore || !each.shared())) {
+        Kind kind = each.shared() ? Kind.STORE : Kind.DISKS;
+        all = all.and(named(kind, each.name(), each.bytesPerS()), onDisk.share() / sent);
+      }
+    }
+    DoubleFunction<Needs> inPart =
+        other -> referring(pages, from, to, compression, storage, waitsForStore, other);
+    return all.referring(
+        new Compression(sent, coreBytesPerS), memoryPerS, new Needs.Referral(pages, inPart));
+  }
+
+  /** What round one of a VM of the backlog needs. */
+  public Needs planned(Vm vm, Host from, @Nullable Host to, Backlog backlog) {
+    Site site = backlog.site();
+    Compression compression = backlog.compression(vm);
+    return to == null || compression.gainPerRead() == 0
+        ? between(from, to, site.limits(), compression)
+        : between(
+            from,
+            to,
+            site.limits(),
+            compression,
+            Storage.readBy(to, from, vm, backlog.disks().get(vm.name()), site),
+            false);
+  }
+
   public Needs of(JointConvergence.Member member, Limits limits) {
     return between(member.from(), member.to(), limits, member.compression());
+  }
+
+  private static boolean mayCompress(Host from, @Nullable Host to, Limits limits) {
+    return limits.compression()
+        && from.migrationCores() > 0
+        && (to == null || to.migrationCores() > 0);
   }
 
   private Resource cores(Host host) {

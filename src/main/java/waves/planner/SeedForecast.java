@@ -40,10 +40,11 @@ public record SeedForecast(
   /** The work as it will stand after so much preparation. Each disk is taken to get its share. */
   public static Backlog after(double preparedS, Backlog backlog, Map<Hop, LinkState> links) {
     if (preparedS == 0 || backlog.disks().isEmpty()) {
-      return backlog;
+      return Indexing.withinStorage(preparedS == 0 ? backlog : Indexing.after(preparedS, backlog));
     }
     double neededS = Planner.plan(backlog, Map.of(), links).forecast().seeding().timeS();
-    return backlog.prepared(Math.min(1, preparedS / neededS));
+    return Indexing.withinStorage(
+        Indexing.after(preparedS, backlog.prepared(Math.min(1, preparedS / neededS))));
   }
 
   /** Puts off the rehearsed jobs until their disks are seeded, and returns the longer night. */

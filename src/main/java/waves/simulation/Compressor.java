@@ -12,6 +12,14 @@ final class Compressor {
   private double inBytes;
   private double outBytes;
   private double coreS;
+  private double hashedBytes;
+  private double referredBytes;
+
+  /** It sends references now. */
+  private boolean refers;
+
+  /** The most memory a second that it may send as references. */
+  private double referBytesPerS;
 
   Compressor(Steps<GuestMemory> memories) {
     this.memories = memories;
@@ -26,6 +34,36 @@ final class Compressor {
     on = compress;
   }
 
+  void allowReferences(double bytesPerS) {
+    referBytesPerS = bytesPerS;
+  }
+
+  boolean refers() {
+    return refers;
+  }
+
+  /**
+   * A real stream sends as pages what its allowed rate leaves over. A schedule cannot say that, so
+   * this one is held to that rate or sends no references, whichever is quicker on such a lease.
+   */
+  void choose(boolean possible, double wireBytesPerS, double streamBytesPerS) {
+    double pagesBytesPerS = Math.min(wireBytesPerS / memory.packed(), streamBytesPerS);
+    refers = on && possible && referBytesPerS > 0 && mostMemoryBytesPerS() >= pagesBytesPerS;
+  }
+
+  private double mostMemoryBytesPerS() {
+    return referBytesPerS / memory.onDisk().share();
+  }
+
+  /** The rate on the wire at which it sends as much memory as it can. */
+  double topBytesPerS(double streamBytesPerS) {
+    return packed() * (refers ? Math.min(streamBytesPerS, mostMemoryBytesPerS()) : streamBytesPerS);
+  }
+
+  double referredBytes() {
+    return referredBytes;
+  }
+
   /** Takes the guest's memory as it is at this time. */
   void follow(double atS) {
     memory = memories.at(atS);
@@ -37,23 +75,37 @@ final class Compressor {
 
   /** The bytes on the wire for each byte of memory. */
   double packed() {
-    return on ? memory.packed() : 1;
+    return refers ? memory.onDisk().sentShare() : on ? memory.packed() : 1;
   }
 
-  /** The cores that it takes to fill this rate on the wire. */
-  double cores(double wireBytesPerS) {
-    return on ? wireBytesPerS / memory.packed() / memory.coreBytesPerS() : 0;
+  /**
+   * The cores that this rate on the wire takes, at an end that is so many times as quick at zstd.
+   */
+  double cores(double wireBytesPerS, double speedup) {
+    if (refers) {
+      return wireBytesPerS
+          / packed()
+          / memory.onDisk().coreBytesPerS(speedup * memory.coreBytesPerS());
+    }
+    return on ? wireBytesPerS / memory.packed() / memory.coreBytesPerS() / speedup : 0;
   }
 
   void sent(double memoryBytes) {
     if (on) {
-      inBytes += memoryBytes;
-      outBytes += memoryBytes * memory.packed();
-      coreS += memoryBytes / memory.coreBytesPerS();
+      double pageBytes = refers ? memoryBytes * (1 - memory.onDisk().share()) : memoryBytes;
+      hashedBytes += refers ? memoryBytes : 0;
+      referredBytes += memoryBytes - pageBytes;
+      inBytes += pageBytes;
+      outBytes += pageBytes * (refers ? memory.onDisk().packedRest() : memory.packed());
+      coreS += pageBytes / memory.coreBytesPerS();
     }
   }
 
   void report(Progress.Builder progress) {
     progress.setCompressorInBytes(inBytes).setCompressorOutBytes(outBytes).setCoreS(coreS);
+    progress
+        .setHashedBytes(hashedBytes)
+        .setHashCoreS(hashedBytes / memory.onDisk().hashBytesPerS())
+        .setReferredBytes(referredBytes);
   }
 }

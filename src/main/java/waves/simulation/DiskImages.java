@@ -86,6 +86,11 @@ public final class DiskImages {
         : List.of();
   }
 
+  /** The store of the disk that the guest runs on, or empty. */
+  public synchronized String storeOf(String vm) {
+    return inUse.get(vm) instanceof Image image ? image.store : "";
+  }
+
   /** The host's folders and its set-aside images. A hall without disks has no folders. */
   public synchronized Listing facts(Host host) {
     Listing.Builder facts = Listing.newBuilder();

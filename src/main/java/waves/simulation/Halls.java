@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import waves.control.flows.FlowKey;
 import waves.control.proto.Attempt;
@@ -27,6 +29,13 @@ final class Halls {
   final Schedule schedule;
   final DiskImages images;
   final SimulatedControlPlane controlPlane;
+
+  /** The VMs whose disks have an index. */
+  final Set<String> indexed = new HashSet<>();
+
+  /** Those whose index was made in another hall, and lies on their store. */
+  final Set<String> stored = new HashSet<>();
+
   final VirtualSwitches<FlowKey> switches;
   final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
   final List<Stream> streams = new ArrayList<>();

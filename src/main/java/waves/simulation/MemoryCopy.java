@@ -69,6 +69,11 @@ final class MemoryCopy {
     return memoryBytes - (double) load.hotBytes();
   }
 
+  /** What the round under way has yet to send. */
+  double unsentBytes() {
+    return unsentBytes;
+  }
+
   void throttle(double share) {
     throttle = share;
   }

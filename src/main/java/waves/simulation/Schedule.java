@@ -36,6 +36,10 @@ final class Schedule {
     row(vm, compress ? "compress" : "raw", "", "", "", "");
   }
 
+  void refer(String vm) {
+    row(vm, "refer", "", "", "", "");
+  }
+
   void throttle(String vm, double throttle) {
     row(vm, "throttle", "", "", "", Double.toString(throttle * 100));
   }

@@ -22,14 +22,17 @@ import waves.control.host.HostEffects;
 import waves.control.host.TransferEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
+import waves.control.proto.Compressibility;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.IndexDisks;
 import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
 import waves.control.proto.Progress;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.site.Host;
+import waves.site.OnDisk;
 import waves.world.Fault;
 import waves.world.GuestMemory;
 
@@ -51,6 +54,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
 
   private final SimulatedSwitch virtualSwitch;
   private final SimulatedTransfers transfers;
+  private final SimulatedIndexes indexes;
   private final Halls halls;
   private final Scene scene;
   private final List<Stream> outgoing = new ArrayList<>();
@@ -69,6 +73,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     node = new Node(host.name(), host.hall(), scene, this);
     virtualSwitch = new SimulatedSwitch(halls, node);
     transfers = new SimulatedTransfers(halls, this);
+    indexes = new SimulatedIndexes(halls, this);
   }
 
   @Override
@@ -120,6 +125,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     agent = null;
     incoming.clear();
     transfers.killed();
+    indexes.killed();
     halls.streams.forEach(Stream::checkAdmission);
     // Lanes are set to reset, so the kernel drops what it held for them.
     List.copyOf(outgoing).forEach(Stream::close);
@@ -272,12 +278,40 @@ final class SimulatedHost implements HostEffects, Node.Program {
         agent -> {
           if (hypervisor.condition(vm) == GuestState.RUNNING) {
             GuestMemory memory = scene.world.memory(vm, scene.nightS());
-            // Where nothing compresses, no choice of pages says otherwise.
             double error = scene.random.nextGaussian(0, COMPRESSION_SAMPLE_ERROR);
-            double packed = memory.packed() * (1 + error * (1 - memory.packed()));
-            agent.sampledCompression(vm, packed, memory.coreBytesPerS() * (1 - error));
+            double packed = sampled(memory.packed(), error);
+            var figures =
+                Compressibility.newBuilder()
+                    .setPacked(packed)
+                    .setCoreBytesPerS(memory.coreBytesPerS() * (1 - error));
+            if (halls.indexed.contains(vm)) {
+              OnDisk truth = memory.onDisk();
+              figures
+                  .getDiskMatchBuilder()
+                  .setOnDisk(
+                      sampled(
+                          truth.share(), scene.random.nextGaussian(0, COMPRESSION_SAMPLE_ERROR)))
+                  .setPackedRest(sampled(truth.packedRest(), error))
+                  .setHashBytesPerS(truth.hashBytesPerS() * (1 - error));
+            }
+            agent.sampledCompression(vm, figures.build());
           }
         });
+  }
+
+  /** Where a share is all of the memory, no choice of pages says otherwise. */
+  private static double sampled(double share, double error) {
+    return share * (1 + error * (1 - share));
+  }
+
+  @Override
+  public void index(IndexDisks order) {
+    indexes.index(order);
+  }
+
+  @Override
+  public void refer(Attempt attempt, double bytesPerS) {
+    stream(attempt).refer(bytesPerS);
   }
 
   @Override

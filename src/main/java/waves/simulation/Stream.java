@@ -68,6 +68,11 @@ final class Stream {
 
   private double pace = 1;
   private double passedS;
+
+  /** Up to when the destination's reads are on record, and what they came to. */
+  private double recordedS;
+
+  private double recordedReadBytes;
   private double heardAtS = NEVER_HEARD_S;
 
   /** As of the last refresh. */
@@ -140,6 +145,43 @@ final class Stream {
       }
       refresh();
     }
+  }
+
+  void refer(double bytesPerS) {
+    pass();
+    compressor.allowReferences(halls.indexed.contains(attempt.getVm()) ? bytesPerS : 0);
+    refresh();
+  }
+
+  /** References last for round one, and never into a pause. */
+  private void chooseReferences() {
+    boolean before = compressor.refers();
+    compressor.choose(
+        copy != null && copy.round == 1 && !copy.stopped(),
+        offeredBytesPerS(),
+        scene.world.site().limits().streamBytesPerS());
+    if (compressor.refers() && !before) {
+      halls.schedule.refer(attempt.getVm());
+    } else if (before && !compressor.refers()) {
+      halls.schedule.compress(attempt.getVm(), compressor.isOn());
+    }
+    if (before != compressor.refers()) {
+      recordReads();
+    }
+  }
+
+  private void recordReads() {
+    double bytes = compressor.referredBytes() - recordedReadBytes;
+    if (bytes > 0) {
+      String vm = attempt.getVm();
+      String store =
+          attempt.hasDisks() ? attempt.getDisks().getDisks(0).getStore() : halls.images.storeOf(vm);
+      scene.record(
+          new Event.DiskRead(
+              scene.nowS(), recordedS, vm, destination.node.name, store, bytes, true));
+    }
+    recordedReadBytes = compressor.referredBytes();
+    recordedS = scene.nowS();
   }
 
   private void turnCompressor(boolean compress) {
@@ -307,6 +349,7 @@ final class Stream {
       lane.offer(nowS, leased, admitted, through, phase == Phase.COPYING);
       answered |= lane.answered();
     }
+    chooseReferences();
     hearing = answered && leased;
     heardAtS = hearing ? nowS : heardAtS;
     for (int i = 0; i < lanes.size(); i++) {
@@ -379,13 +422,14 @@ final class Stream {
 
   /** The rate on the wire at which its hypervisor hands over memory as fast as it can. */
   double topBytesPerS() {
-    return compressor.packed() * scene.world.site().limits().streamBytesPerS();
+    return compressor.topBytesPerS(scene.world.site().limits().streamBytesPerS());
   }
 
   /** The cores that it would use on one of its hosts, if they were free. */
   double coresNeededAt(SimulatedHost host) {
-    double cores = compressor.cores(Math.min(offeredBytesPerS(), topBytesPerS()));
-    return host.equals(source) ? cores : cores / GuestMemory.DECOMPRESSION_SPEEDUP;
+    return compressor.cores(
+        Math.min(offeredBytesPerS(), topBytesPerS()),
+        host.equals(source) ? 1 : GuestMemory.DECOMPRESSION_SPEEDUP);
   }
 
   /** What one of its hosts gets through of what its lanes offer. */
@@ -408,6 +452,9 @@ final class Stream {
     for (SimulatedLane lane : lanes) {
       payloadBytesPerS += lane.payloadBytesPerS();
       show(lane);
+    }
+    if (compressor.refers() && memoryBytesPerS != payloadBytesPerS / compressor.packed()) {
+      recordReads();
     }
     memoryBytesPerS = payloadBytesPerS / compressor.packed();
     diskBytesPerS = diskShare() * payloadBytesPerS / diskPacked();
@@ -444,6 +491,9 @@ final class Stream {
     diskSentBytes += bytes;
     diskWireBytes += bytes * diskPacked();
     compressor.sent(isSeeding() ? bytes : 0);
+    if (disk.isSeeded()) {
+      halls.indexed.add(attempt.getVm());
+    }
     halls.images.reached(
         attempt.getDisks(), disk.isSeeded() ? Event.ImageState.SEEDED : Event.ImageState.PARTIAL);
     return Math.max(0, 1 - diskShare() * bytes / (diskBytesPerS * spanS));
@@ -458,6 +508,8 @@ final class Stream {
       nextS = Math.min(nextS, scene.nowS() + disk.remainingBytes() / diskBytesPerS + 1e-6);
     } else if (copy != null && copy.stopped() && memoryBytesPerS > 0) {
       nextS = Math.min(nextS, scene.nowS() + copy.remainingBytes() / memoryBytesPerS + 1e-6);
+    } else if (copy != null && compressor.refers() && memoryBytesPerS > 0) {
+      nextS = Math.min(nextS, scene.nowS() + copy.unsentBytes() / memoryBytesPerS + 1e-6);
     }
     return Math.min(nextS, scene.whenNightIs(compressor.nextChangeS(scene.nightS())));
   }

@@ -291,6 +291,12 @@ public final class SiteCheck {
     if (packed != null) {
       positive(place, "packed", packed, 1);
     }
+    if (vm.compression().onDisk() instanceof Double share) {
+      fromZero(place, "on_disk", share, 1);
+    }
+    if (vm.compression().packedRest() instanceof Double rest) {
+      positive(place, "packed_rest", rest, 1);
+    }
   }
 
   private void rules(Place place, VmRules rules) {

@@ -56,7 +56,9 @@ public final class SiteReader {
               "uuid",
               "store",
               "disk_gib",
-              "disk_write_mb_s"));
+              "disk_write_mb_s",
+              "on_disk",
+              "packed_rest"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
@@ -146,10 +148,7 @@ public final class SiteReader {
     return site.withLimits(site.limits().withCompression(true))
         .withVms(
             site.vms().stream()
-                .map(vm ->
-                    vm.withCompression(
-                        new CompressionPolicy(
-                            asked.contains(vm.name()), vm.compression().packed())))
+                .map(vm -> vm.withCompression(vm.compression().allowing(asked.contains(vm.name()))))
                 .toList());
   }
 
@@ -304,7 +303,10 @@ public final class SiteReader {
         words(row, "ips"),
         row.text("cold_move_reason"),
         new CompressionPolicy(
-            row.parsed("compress", Settings::truth, true), row.optional("packed", 1)),
+            row.parsed("compress", Settings::truth, true),
+            row.optional("packed", 1),
+            row.optional("on_disk", 1),
+            row.optional("packed_rest", 1)),
         new VmRules(
             words(row, "needs"),
             row.parsed("spread_by", SiteReader::byRack, false),

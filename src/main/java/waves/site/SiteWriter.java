@@ -71,6 +71,8 @@ public final class SiteWriter {
         vm.uuid(),
         vm.store(),
         vm.disks().bytes() == 0 ? "" : vm.disks().bytes() / GIB,
-        vm.disks().writeBytesPerS() instanceof Double rate ? rate / MB : "");
+        vm.disks().writeBytesPerS() instanceof Double rate ? rate / MB : "",
+        Objects.requireNonNullElse(vm.compression().onDisk(), ""),
+        Objects.requireNonNullElse(vm.compression().packedRest(), ""));
   }
 }

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import waves.site.Flow;
 import waves.site.Link;
+import waves.site.OnDisk;
 import waves.site.Problems;
 import waves.site.Row;
 import waves.site.Site;
@@ -30,7 +31,8 @@ import waves.world.Steps.Change;
 public final class WorldReader {
   static final Table GUESTS =
       new Table(List.of("vm", "at_s", "dirty_mb_s"), List.of("hot_gib", "tail_mb_s"));
-  static final Table MEMORY = new Table(List.of("vm", "packed", "core_mb_s"), List.of("at_s"));
+  static final Table MEMORY =
+      new Table(List.of("vm", "packed", "core_mb_s"), List.of("on_disk", "packed_rest", "at_s"));
   static final Table DISKS =
       new Table(List.of("vm", "write_mb_s", "hot_gib"), List.of("tail_mb_s", "packed"));
   static final Table LINKS = new Table(List.of("link", "at_s", "gbps", "tenant_gbps"), List.of());
@@ -189,7 +191,15 @@ public final class WorldReader {
     if (coreMbS < 1 || coreMbS > 1e6) {
       problems.add(row.place(), "core_mb_s must be from 1 to 1000000");
     }
-    return new GuestMemory(packed, coreMbS * MB);
+    double onDisk = row.number("on_disk", 0);
+    if (onDisk < 0 || onDisk > 1) {
+      problems.add(row.place(), "on_disk must be from 0 to 1");
+    }
+    double rest = row.number("packed_rest", packed);
+    if (rest != packed && (rest < LEAST_PACKED || rest > 1)) {
+      problems.add(row.place(), "packed_rest must be from 0.001 to 1");
+    }
+    return new GuestMemory(packed, coreMbS * MB, new OnDisk(onDisk, rest));
   }
 
   private LinkLoad linkLoad(Row row) {

@@ -51,7 +51,12 @@ public final class WorldWriter {
           WorldReader.MEMORY,
           lab.resolve("memory.csv"),
           memories,
-          memory -> List.of(memory.packed(), memory.coreBytesPerS() / MB));
+          memory ->
+              List.of(
+                  memory.packed(),
+                  memory.coreBytesPerS() / MB,
+                  memory.onDisk().share(),
+                  memory.onDisk().packedRest()));
     }
     var disks = new TreeMap<>(Maps.filterKeys(world.disks(), listed::contains));
     if (disks.isEmpty()) {

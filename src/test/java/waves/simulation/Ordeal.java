@@ -56,7 +56,9 @@ final class Ordeal {
     /** A night in which disks move, most often after some preparation, which has faults too. */
     DISKS,
     /** A night under a control plane that has mishaps of its own. */
-    CLOUD
+    CLOUD,
+    /** A prepared night with references, on a store or on disks that move. */
+    CACHED
   }
 
   /** How a trial went. */
@@ -106,7 +108,7 @@ final class Ordeal {
       simulation.halls.controlPlane.offerS = random.nextDouble(1, 15);
       simulation.halls.controlPlane.mishapShare = random.nextInt(3) * 0.1;
     }
-    if (kind == Kind.DISKS && random.nextInt(4) > 0) {
+    if (kind == Kind.CACHED || (kind == Kind.DISKS && random.nextInt(4) > 0)) {
       prepare(random.nextDouble(TROUBLE_S), seed, gapS);
     }
   }
@@ -139,6 +141,9 @@ final class Ordeal {
         .forEach(traits::add);
     if (kind == Kind.DISKS) {
       traits.add(Trait.DISKS);
+    }
+    if (kind == Kind.CACHED) {
+      traits.addAll(seed % 3 == 0 ? Set.of(Trait.CACHED, Trait.DISKS) : Set.of(Trait.CACHED));
     }
     if (hasDrains(kind, seed)) {
       traits.add(Trait.CHURN);

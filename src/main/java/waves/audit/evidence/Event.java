@@ -33,6 +33,8 @@ import java.util.Map;
   @Type(Event.Compared.class),
   @Type(Event.Image.class),
   @Type(Event.DiskSent.class),
+  @Type(Event.DiskRead.class),
+  @Type(Event.Indexed.class),
   @Type(Event.Arrived.class),
   @Type(Event.Flowing.class),
   @Type(Event.Relayed.class),
@@ -124,6 +126,25 @@ public sealed interface Event {
    */
   record Image(double atS, String vm, String host, String store, long transfer, ImageState state)
       implements Event {}
+
+  /**
+   * A host has read a guest's disk, evenly since {@code fromS}.
+   *
+   * @param store the one that it read, or empty for its own disks
+   * @param referred it read for references, and not for an index
+   */
+  record DiskRead(
+      double atS,
+      double fromS,
+      String vm,
+      String host,
+      String store,
+      double bytes,
+      boolean referred)
+      implements Event {}
+
+  /** A guest's disk has been read through for its index. */
+  record Indexed(double atS, String vm) implements Event {}
 
   /** A stream has closed, after so many bytes of a disk, as compression left them. */
   record DiskSent(double atS, double openedS, String from, String to, double wireBytes)

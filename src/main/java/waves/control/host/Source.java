@@ -70,6 +70,9 @@ final class Source extends Side {
   private boolean compressing;
   private double referBytesPerS;
 
+  /** References have been allowed for all that was sent since the last progress. */
+  private boolean referredThroughout;
+
   private Progress progress = Progress.getDefaultInstance();
   private double progressAtS = Double.NEGATIVE_INFINITY;
   private Grant progressGrant = Grant.getDefaultInstance();
@@ -124,6 +127,7 @@ final class Source extends Side {
     }
     if (order.getReferBytesPerS() != referBytesPerS && step != Step.STOPPED) {
       referBytesPerS = order.getReferBytesPerS();
+      referredThroughout = referBytesPerS > 0 && (referredThroughout || !started);
       effects.refer(attempt, referBytesPerS);
     }
     if (step == Step.ASSIGNED && order.getCopy()) {
@@ -232,7 +236,8 @@ final class Source extends Side {
     progress = news;
     progressAtS = nowS;
     progressGrant = polledGrant;
-    compression.hear(news, nowS);
+    compression.hear(news, referredThroughout, nowS);
+    referredThroughout = referBytesPerS > 0;
     if (streaming() && step == Step.COPYING) {
       watchThrottle(nowS);
     }
@@ -535,7 +540,7 @@ final class Source extends Side {
     if (left <= nearBytes) {
       return URGENT_REPORT_S;
     }
-    double memoryBytesPerS = bytesPerS / packed();
+    double memoryBytesPerS = bytesPerS / (referBytesPerS > 0 ? compression.sentShare() : packed());
     return Math.clamp((left - NEAR_AIM * nearBytes) / memoryBytesPerS, leastPollS, Timing.REPORT_S);
   }
 

@@ -175,9 +175,10 @@ final class Flight implements Move {
   /**
    * The memory that so many bytes a second carry. Compression counts only once it has been
    * measured, and for no more than the hypervisor can hand over and the cores can compress.
+   * References end before a final copy, so what was measured beside them counts for nothing.
    */
   double memoryBytesPerS(double bytesPerS) {
-    if (!(compressionInForce() instanceof Compression measured)) {
+    if (!(compressionInForce() instanceof Compression measured) || measured.onDisk() != null) {
       return bytesPerS;
     }
     // Memory for which no core is free goes as it is, if it goes at all.
@@ -198,7 +199,7 @@ final class Flight implements Move {
     if (!(compressionInForce() instanceof Compression measured)) {
       return false;
     }
-    double fullBytesPerS = measured.packed() * lease.streamLimitBytesPerS();
+    double fullBytesPerS = measured.firstRoundShare() * lease.streamLimitBytesPerS();
     return shortOfCores()
         || (leasedBytesPerS() > OVER_LEASED * fullBytesPerS
             && likelyBytesPerS() > HostRate.SHORT_SHARE * fullBytesPerS);
@@ -363,7 +364,9 @@ final class Flight implements Move {
 
   @Override
   public double memoryBytesPerS() {
-    return memoryBytesPerS(leasedBytesPerS());
+    return reports.source().getReferring() && compressionInForce() instanceof Compression measured
+        ? Math.min(leasedBytesPerS() / measured.firstRoundShare(), lease.streamLimitBytesPerS())
+        : memoryBytesPerS(leasedBytesPerS());
   }
 
   @Override
@@ -384,6 +387,11 @@ final class Flight implements Move {
   @Override
   public double compressorBytes() {
     return reports.progress().getCompressorInBytes();
+  }
+
+  @Override
+  public double referredBytes() {
+    return reports.progress().getReferredBytes() - reports.progress().getMissedBytes();
   }
 
   @Override

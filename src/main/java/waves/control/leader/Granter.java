@@ -22,6 +22,7 @@ final class Granter {
   private final long term;
   private final Ledger ledger;
   private final Leases leases;
+  private final ReadLeases reads;
   private final LoweredBudgets budgets;
   private final SchedulerEffects effects;
   private final Grant.Builder draft = Grant.newBuilder();
@@ -29,10 +30,16 @@ final class Granter {
   private long seq;
 
   Granter(
-      long term, Ledger ledger, Leases leases, LoweredBudgets budgets, SchedulerEffects effects) {
+      long term,
+      Ledger ledger,
+      Leases leases,
+      ReadLeases reads,
+      LoweredBudgets budgets,
+      SchedulerEffects effects) {
     this.term = term;
     this.ledger = ledger;
     this.leases = leases;
+    this.reads = reads;
     this.budgets = budgets;
     this.effects = effects;
   }
@@ -111,10 +118,12 @@ final class Granter {
     boolean copy = flight.leasedBytesPerS() > 0 && !flight.lease.isYielding();
     double throttle = flight.grantedThrottle();
     flight.throttled |= throttle > 0;
+    double readBytesPerS = reads.grant(flight, seq);
     Order last = flight.lease.order;
     if (stateLanes(flight)
         || last.getAttempt() != flight.attempt()
         || last.getCopy() != copy
+        || last.getReferBytesPerS() != readBytesPerS
         || last.getCompress() != flight.compresses()
         || last.getThrottle() != throttle
         || last.getMaxThrottle() != flight.vm.maxThrottle()
@@ -127,6 +136,7 @@ final class Granter {
           Order.newBuilder()
               .setAttempt(flight.attempt())
               .setCopy(copy)
+              .setReferBytesPerS(readBytesPerS)
               .setCompress(flight.compresses())
               .setThrottle(throttle)
               .setMaxThrottle(flight.vm.maxThrottle())

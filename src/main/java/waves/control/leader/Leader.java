@@ -131,7 +131,7 @@ public final class Leader {
     losses = new LossWatch(ledger, registry, prover, disks);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
-    granter = new Granter(term, ledger, leases, budgets, effects);
+    granter = new Granter(term, ledger, leases, seeder.reads(), budgets, effects);
     gate = flights.gate();
     rightOfWay = flights.rightOfWay();
     wallClock = new WallClockCheck(ledger, registry, effects);
@@ -177,6 +177,7 @@ public final class Leader {
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
     seeder.seeds().follow(ledger.transfers().changed(), nowS);
     bookings.follow(nowS);
+    seeder.indexer().follow(ledger.transfers().changed());
     if (entry.hasJoined() || entry.getCommand().hasResolveHostOff()) {
       String host =
           entry.hasJoined() ? entry.getJoined().getHost() : entry.getCommand().getResolveHostOff();
@@ -294,7 +295,8 @@ public final class Leader {
       case BOOKING_REPORT -> bookings.hear(host, message.getBookingReport(), nowS);
       case AHEAD -> losses.hear(host, message.getAhead(), nowS);
       case FLOWS -> registry.flows.received(host, message.getFlows(), nowS);
-      case INDEX_STATE, BODY_NOT_SET -> {}
+      case INDEX_STATE -> seeder.indexer().hear(host, message.getIndexState(), nowS);
+      case BODY_NOT_SET -> {}
     }
   }
 
@@ -305,7 +307,9 @@ public final class Leader {
     } else if (session.hear(report, nowS)) {
       clock.hear(session);
       prover.ask(session);
-      budgets.obeyed(session, report.getTerm() == term ? report.getGrantSeq() : 0);
+      long grantSeq = report.getTerm() == term ? report.getGrantSeq() : 0;
+      budgets.obeyed(session, grantSeq);
+      roundSoon(seeder.reads().obeyed(session, grantSeq) ? Urgency.FOLLOW_UP : Urgency.NONE);
       roundSoon(flights.hear(session, report, nowS));
       roundSoon(seeder.seeds().hear(session.host, report, nowS));
       if (!session.sending.isEmpty() && session.leaseLeftS(nowS) < Timing.LEASE_S / 2) {
@@ -324,6 +328,7 @@ public final class Leader {
   private void sampled(String host, CompressionSampled sampled, double nowS) {
     if (owns(host, sampled.getVm())
         && Reports.compression(sampled.getCompressibility()) instanceof Compression measured) {
+      seeder.indexer().sampled(sampled.getVm(), measured.onDisk());
       planner.tell(dispatcher -> dispatcher.sampledCompression(sampled.getVm(), measured, nowS));
     }
   }
@@ -487,6 +492,7 @@ public final class Leader {
       steers.run(() -> steer(tick, nowS), nowS);
     }
     boolean needsLog = leases.grant(nowS);
+    seeder.reads().review(toGrant, nowS);
     if (!steeringWaits) {
       dueAtS = Math.min(dueAtS, switchovers.order(flights.undecided(), nowS));
     }
@@ -523,6 +529,7 @@ public final class Leader {
     flights.remind(nowS);
     seeder.seeds().tick(nowS);
     bookings.tick(nowS);
+    seeder.indexer().tick(nowS);
     prover.tick(nowS);
   }
 

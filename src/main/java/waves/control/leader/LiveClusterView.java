@@ -29,6 +29,7 @@ import waves.planner.LinkState;
 import waves.planner.Offers;
 import waves.planner.SampledTraffic;
 import waves.planner.SeedWait;
+import waves.planner.Storage;
 import waves.site.HallPair;
 import waves.site.Hop;
 import waves.site.Host;
@@ -180,6 +181,11 @@ final class LiveClusterView implements ClusterView {
     return ledger.fleet().find(vm) instanceof VmState known && known.goal() != null
         ? seeder.placer().waitOf(known, nowS)
         : null;
+  }
+
+  @Override
+  public List<Storage> storageAt(Host destination, String vm) {
+    return seeder.reads().storageAt(destination, vm);
   }
 
   @Override

@@ -3,9 +3,11 @@ package waves.control.leader;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Compressibility;
+import waves.control.proto.DiskMatch;
 import waves.control.proto.Progress;
 import waves.control.proto.Step;
 import waves.planner.Compression;
+import waves.site.OnDisk;
 
 /** The latest that an attempt's two hosts have said of it to this leader. */
 final class Reports {
@@ -33,7 +35,18 @@ final class Reports {
     double packed = figures.getPacked();
     double coreBytesPerS = figures.getCoreBytesPerS();
     return packed > 0 && coreBytesPerS > 0 && Double.isFinite(packed + coreBytesPerS)
-        ? new Compression(packed, coreBytesPerS)
+        ? new Compression(packed, coreBytesPerS, onDisk(figures.getDiskMatch()))
+        : null;
+  }
+
+  private static @Nullable OnDisk onDisk(DiskMatch match) {
+    var found = new OnDisk(match.getOnDisk(), match.getPackedRest(), match.getHashBytesPerS());
+    return found.share() >= 0
+            && found.share() <= 1
+            && found.sentShare() > 0
+            && found.hashBytesPerS() > 0
+            && Double.isFinite(found.packedRest() + found.hashBytesPerS())
+        ? found
         : null;
   }
 

@@ -27,6 +27,7 @@ public record SeedFacts(
     List<HostSetAside> setAside,
     Map<Long, Figures> figures,
     Map<String, Obstacle> homeless,
+    IndexFacts indexes,
     double leftS) {
   /**
    * One transfer as its source last reported it.
@@ -42,11 +43,20 @@ public record SeedFacts(
 
   /** As the log alone has them. */
   public static SeedFacts of(Ledger ledger) {
-    return of(ledger, Map.of(), Map.of(), 0);
+    return of(
+        ledger,
+        Map.of(),
+        Map.of(),
+        new IndexFacts(ledger.fleet().site(), ledger.diskRules(), Map.of()),
+        0);
   }
 
   static SeedFacts of(
-      Ledger ledger, Map<Long, Figures> figures, Map<String, Obstacle> homeless, double leftS) {
+      Ledger ledger,
+      Map<Long, Figures> figures,
+      Map<String, Obstacle> homeless,
+      IndexFacts indexes,
+      double leftS) {
     Transfers all = ledger.transfers();
     return new SeedFacts(
         ledger.diskRules(),
@@ -56,6 +66,7 @@ public record SeedFacts(
         List.copyOf(all.setAside()),
         figures,
         homeless,
+        indexes,
         leftS);
   }
 

@@ -12,6 +12,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.Transfer;
+import waves.planner.Storage;
 import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Store;
@@ -39,9 +40,11 @@ final class SeedRates {
   private final Fleet fleet;
   private final DiskRules rules;
   private final Accounts accounts;
+  private final ReadLeases reads;
   private final Map<Object, Double> used = new HashMap<>();
 
-  SeedRates(Ledger ledger, Accounts accounts, Collection<Flight> moves) {
+  SeedRates(Ledger ledger, Accounts accounts, ReadLeases reads, Collection<Flight> moves) {
+    this.reads = reads;
     fleet = ledger.fleet();
     rules = ledger.diskRules();
     this.accounts = accounts;
@@ -75,7 +78,8 @@ final class SeedRates {
       topBytesPerS =
           Math.min(
               topBytesPerS,
-              (claim.mostBytesPerS - used.getOrDefault(claim.limit, 0.0)) / claim.cost);
+              (claim.mostBytesPerS - othersBytesPerS(claim) - used.getOrDefault(claim.limit, 0.0))
+                  / claim.cost);
     }
     double bytesPerS =
         takeLinks(
@@ -94,13 +98,28 @@ final class SeedRates {
         .filter(claim -> claim.limit.kind == Kind.DISKS || claim.limit.kind == Kind.STORE)
         .filter(claim -> Double.isFinite(claim.mostBytesPerS))
         .mapToDouble(claim ->
-            claim.mostBytesPerS
+            (claim.mostBytesPerS - othersBytesPerS(claim))
                 * claim.cost
                 * takenBytesPerS
                 / Math.max(1, used.getOrDefault(claim.limit, 0.0)))
         .map(share -> Math.max(LEAST_READ_BYTES_PER_S, Math.floor(share)))
         .min()
         .orElse(0);
+  }
+
+  /** What references and indexing take of a limit. */
+  private double othersBytesPerS(Claim claim) {
+    Kind kind = claim.limit.kind;
+    return kind == Kind.STORE || kind == Kind.DISKS
+        ? reads.heldBytesPerS(
+            new Storage(kind == Kind.STORE, claim.limit.name, claim.mostBytesPerS))
+        : 0;
+  }
+
+  /** What the transfers have been given of the storage. */
+  double usedBytesPerS(Storage storage) {
+    return used.getOrDefault(
+        new Limit(storage.shared() ? Kind.STORE : Kind.DISKS, storage.name()), 0.0);
   }
 
   /** Counts bytes in place of rates, and returns how long the transfer's busiest limit needs. */

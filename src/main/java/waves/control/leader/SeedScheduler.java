@@ -66,6 +66,7 @@ final class SeedScheduler {
   private final Ledger ledger;
   private final Seeds seeds;
   private final Leases leases;
+  private final ReadLeases reads;
   private final AgentRegistry registry;
   private final Map<Seed, Turn> turns = new HashMap<>();
   private final SortedMap<Turn, Seed> queue = new TreeMap<>(Turn.ORDER);
@@ -78,7 +79,9 @@ final class SeedScheduler {
   private Map<String, Double> forecastsS = Map.of();
   private double forecastAtS = Session.LONG_AGO;
 
-  SeedScheduler(Ledger ledger, Seeds seeds, Leases leases, AgentRegistry registry) {
+  SeedScheduler(
+      Ledger ledger, Seeds seeds, Leases leases, ReadLeases reads, AgentRegistry registry) {
+    this.reads = reads;
     this.ledger = ledger;
     this.seeds = seeds;
     this.leases = leases;
@@ -114,7 +117,7 @@ final class SeedScheduler {
         && filled.computeIfAbsent(
             List.of(halls, priority),
             _ -> {
-              var rates = new SeedRates(ledger, leases.accounts(), List.of());
+              var rates = new SeedRates(ledger, leases.accounts(), reads, List.of());
               return queue.entrySet().stream()
                   .takeWhile(entry ->
                       entry.getKey().need == Need.DUE && entry.getKey().drainPriority >= priority)
@@ -148,7 +151,7 @@ final class SeedScheduler {
             .mapToDouble(SeedLease::packed)
             .average()
             .orElse(1);
-    var work = new SeedRates(ledger, leases.accounts(), List.of());
+    var work = new SeedRates(ledger, leases.accounts(), reads, List.of());
     Map<String, Double> byDrain = new HashMap<>();
     queue.forEach((turn, seed) -> {
       if (turn.need != Need.STALE && !seed.hasFailed() && isInInventory(seed.transfer)) {
@@ -189,6 +192,8 @@ final class SeedScheduler {
     }
     if (!leased.isEmpty()) {
       share(moves);
+    } else {
+      reads.seeding(_ -> 0);
     }
   }
 
@@ -277,7 +282,7 @@ final class SeedScheduler {
 
   /** Gives a lease to each transfer whose turn has come. */
   private void choose(Collection<Flight> moves, double nowS) {
-    var rates = new SeedRates(ledger, leases.accounts(), moves);
+    var rates = new SeedRates(ledger, leases.accounts(), reads, moves);
     Multiset<HallPair> standingBy = HashMultiset.create();
     int fullWays = 0;
     for (Map.Entry<Turn, Seed> entry : queue.entrySet()) {
@@ -333,7 +338,8 @@ final class SeedScheduler {
   }
 
   private void share(Collection<Flight> moves) {
-    var rates = new SeedRates(ledger, leases.accounts(), moves);
+    var rates = new SeedRates(ledger, leases.accounts(), reads, moves);
+    reads.seeding(rates::usedBytesPerS);
     SortedMap<Turn, Seed> inTurn = new TreeMap<>(Turn.ORDER);
     leased.forEach((seed, lease) -> {
       if (!lease.isClosing()) {

@@ -5,8 +5,12 @@ import java.util.Map;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
 
-/** The leader's part in moving disks: it follows transfers, places them, and leases to them. */
-record Seeder(Seeds seeds, SeedPlacer placer, SeedScheduler scheduler) {
+/**
+ * The leader's part in moving disks: it follows transfers, places them, and leases to them. It also
+ * has disks indexed.
+ */
+record Seeder(
+    Seeds seeds, SeedPlacer placer, SeedScheduler scheduler, ReadLeases reads, Indexer indexer) {
   SeedFacts facts(Ledger ledger, double nowS) {
     Map<Long, SeedFacts.Figures> figures = new HashMap<>();
     seeds.all().forEach(seed -> figures.put(seed.transfer.getId(), seed.figures(nowS)));
@@ -14,6 +18,7 @@ record Seeder(Seeds seeds, SeedPlacer placer, SeedScheduler scheduler) {
         ledger,
         figures,
         placer.homeless(),
+        indexer.facts(),
         scheduler.forecastsS(nowS).values().stream().reduce(0.0, Math::max));
   }
 
@@ -25,9 +30,12 @@ record Seeder(Seeds seeds, SeedPlacer placer, SeedScheduler scheduler) {
       Leases leases,
       SchedulerEffects effects) {
     var seeds = new Seeds(term, ledger, outbox, registry, leases, effects);
+    var reads = new ReadLeases(ledger);
     return new Seeder(
         seeds,
         new SeedPlacer(ledger, outbox, registry, seeds),
-        new SeedScheduler(ledger, seeds, leases, registry));
+        new SeedScheduler(ledger, seeds, leases, reads, registry),
+        reads,
+        new Indexer(ledger, registry, reads, effects, leases));
   }
 }

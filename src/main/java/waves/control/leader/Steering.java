@@ -118,6 +118,7 @@ final class Steering {
     flight.pace = flight.isSwitching() ? pace.compressed(before.compress()) : pace;
     if (pace.throttle() != before.throttle()
         || flight.pace.compress() != before.compress()
+        || flight.pace.readBytesPerS() != before.readBytesPerS()
         || pace.stopBelowBytes() > 2 * before.stopBelowBytes()) {
       toGrant.add(flight.sender);
     }

@@ -148,6 +148,8 @@ public final class Inventories {
       out.setHotBytes(vm.hotBytes());
     }
     Optional.ofNullable(vm.compression().packed()).ifPresent(out::setPacked);
+    Optional.ofNullable(vm.compression().onDisk()).ifPresent(out::setOnDisk);
+    Optional.ofNullable(vm.compression().packedRest()).ifPresent(out::setPackedRest);
     Optional.ofNullable(vm.rules().notBefore())
         .map(Inventories::encode)
         .ifPresent(out::setNotBefore);
@@ -250,7 +252,11 @@ public final class Inventories {
         in.hasHotBytes() ? in.getHotBytes() : null,
         List.copyOf(in.getIpsList()),
         in.getColdMoveReason(),
-        new CompressionPolicy(!in.getNoCompression(), in.hasPacked() ? in.getPacked() : null),
+        new CompressionPolicy(
+            !in.getNoCompression(),
+            in.hasPacked() ? in.getPacked() : null,
+            in.hasOnDisk() ? in.getOnDisk() : null,
+            in.hasPackedRest() ? in.getPackedRest() : null),
         new VmRules(
             List.copyOf(in.getNeedsList()),
             in.getSpreadByRack(),

@@ -147,6 +147,17 @@ final class Bandwidth implements StartRule {
         measured(from), measured(to), cluster.inventory().limits(), compression);
   }
 
+  /** The same with references, where the destination can read the VM's disks. */
+  Needs referring(String vm, Host from, Host to, Compression compression) {
+    return resources.between(
+        measured(from),
+        measured(to),
+        cluster.inventory().limits(),
+        compression,
+        cluster.storageAt(to, vm),
+        true);
+  }
+
   /** All that the links have. */
   LinkRates usable() {
     return allocator.links().usable();

@@ -18,6 +18,7 @@ import waves.planner.WireRate;
 import waves.planner.Writes;
 import waves.site.HallPair;
 import waves.site.Host;
+import waves.site.OnDisk;
 import waves.site.Vm;
 
 /**
@@ -60,6 +61,16 @@ final class Migration {
 
   private Needs needs = UNPLACED;
   private boolean heldCompressed = true;
+
+  /** The same for round one, with references if it can have any. */
+  private Needs referringPorts = UNPLACED;
+
+  private Needs referringNeeds = UNPLACED;
+
+  /** Whether it sends references just now. */
+  private boolean refers;
+
+  private boolean referred;
 
   /** Whether it is sent compressed just now, if it can be. */
   private boolean compressed;
@@ -133,6 +144,11 @@ final class Migration {
 
   /** Its hosts and racks. */
   Needs ports() {
+    return refers ? referringPorts : pages();
+  }
+
+  /** The same for the pages that it sends as they are, as all that its guest writes. */
+  private Needs pages() {
     return compressed ? ports : ports.raw();
   }
 
@@ -143,6 +159,11 @@ final class Migration {
 
   /** Its hosts and racks, and the links. */
   Needs needs() {
+    return refers ? referringNeeds : pageNeeds();
+  }
+
+  /** The same without references. */
+  Needs pageNeeds() {
     return compressed ? needs : needs.raw();
   }
 
@@ -155,6 +176,12 @@ final class Migration {
     compression = known();
     ports = destination == null ? UNPLACED : bandwidth.ports(from, destination, compression);
     needs = ports.withLinks();
+    referringPorts =
+        destination == null || gainPerRead() == 0
+            ? ports
+            : bandwidth.referring(vm.name(), from, destination, compression);
+    referringNeeds = referringPorts.refers() ? referringPorts.withLinks() : needs;
+    refers &= referringPorts.refers() && !isStopping();
     compressed = isStopping() ? requireNonNull(move()).pace().compress() : heldCompressed;
   }
 
@@ -162,9 +189,15 @@ final class Migration {
     Move move = move();
     if (move != null && stage() != Stage.PREPARING && !move.mayCompress()) {
       return Compression.RAW;
-    } else if (move != null && move.compression() != null) {
-      hasShrunk |= !Compression.of(vm, estimator.compression).equals(Compression.RAW);
-      estimator.compression = move.compression();
+    } else if (move != null && move.compression() instanceof Compression lately) {
+      Compression sample = estimator.compression;
+      if (lately.onDisk() == null) {
+        hasShrunk |= !Compression.of(vm, sample).equals(Compression.RAW);
+        estimator.compression = lately.with(sample == null ? null : sample.onDisk());
+      } else if (sample != null) {
+        // The pages that references leave say little of those that will be sent again.
+        return new Compression(sample.packed(), lately.coreBytesPerS(), lately.onDisk());
+      }
     }
     return Compression.of(vm, estimator.compression);
   }
@@ -189,10 +222,51 @@ final class Migration {
             || (ports.isCompressed()
                 && !isPastRoundOne()
                 && paths().costs().first(copy(), ports, later(), room()).isCompressed());
+    referred = refers;
+    refers = referringPorts.refers() && !isPastRoundOne() && gainsByReferences();
+  }
+
+  /** Memory comes in stretches, so one that finds less than its sample did goes on looking. */
+  private boolean gainsByReferences() {
+    return share(compression) < share(estimator.compression) / 2
+        || paths().costs().gains(vm, estimator.writes, referringPorts, pages(), room());
+  }
+
+  private static double share(@Nullable Compression figures) {
+    return figures != null && figures.onDisk() instanceof OnDisk onDisk ? onDisk.share() : 0;
+  }
+
+  boolean refers() {
+    return refers;
+  }
+
+  /** Whether it did before its encoding was last chosen. */
+  boolean referred() {
+    return referred;
+  }
+
+  /** By the sample of all its memory. See {@link Compression#gainPerRead}. */
+  double gainPerRead() {
+    return estimator.compression instanceof Compression sample ? sample.gainPerRead() : 0;
+  }
+
+  /** What its references may make its destination read at its present rate. */
+  double readBytesPerS() {
+    return refers
+        ? bytesPerS
+            / referringPorts.packed()
+            * Math.max(share(compression), share(estimator.compression) / 2)
+        : 0;
+  }
+
+  /** Sends no references until its encoding is next chosen. */
+  void sendPages() {
+    refers = false;
   }
 
   /** Sends it raw until its encoding is next chosen. */
   void sendRaw() {
+    refers = false;
     compressed = false;
   }
 
@@ -377,7 +451,10 @@ final class Migration {
   }
 
   double leftBytes() {
-    return encoding().wire(left()).bytes();
+    double bytes = encoding().wire(left()).bytes();
+    double referredShare =
+        refers ? Math.min(1, copy().unsent().bytes() / Math.max(1, left().bytes())) : 0;
+    return bytes * (1 - referredShare * (1 - ports().packed() / pages().packed()));
   }
 
   /** What it would take to carry all its writes. */
@@ -453,7 +530,8 @@ final class Migration {
     return price == null ? 0 : price.wire().bytes();
   }
 
+  /** That of its {@link #pages}. */
   Encoding encoding() {
-    return paths().costs().on(ports()).encoding();
+    return paths().costs().on(pages()).encoding();
   }
 }

@@ -52,15 +52,19 @@ final class PlannedQueue {
       entry.urgent =
           priority > 0 || unit.halls().isLocal() || (goal != null && goal.priority() > 0);
       double packedBytes = 0;
+      double pagesBytes = 0;
       for (Vm vm : unit.vms()) {
         byVm.put(vm.name(), entry);
         Host from = requireNonNull(hosts.get(vm.host()));
         Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
-        Needs ports = resources.between(from, to, site.limits(), plan.backlog().compression(vm));
+        Needs ports = resources.planned(vm, from, to, plan.backlog());
         entry.ports.add(ports);
         packedBytes += ports.packed() * (double) vm.memoryBytes();
+        pagesBytes += ports.pages().packed() * (double) vm.memoryBytes();
       }
-      entry.resendFactor = Math.max(1, payloadShare * unit.bytes() / packedBytes);
+      entry.resendFactor =
+          Math.max(1, (payloadShare * unit.bytes() + (pagesBytes - packedBytes)) / pagesBytes);
+      entry.ports.replaceAll(ports -> ports.overAllRounds(1 / entry.resendFactor));
       lines.computeIfAbsent(entry.line, _ -> new TreeSet<>(MoveQueue.BY_PLACE)).add(entry);
     }
     for (Wave wave : plan.waves()) {

@@ -95,6 +95,7 @@ final class RateScheduler {
   private final CriticalPaths criticalPaths;
   private final List<Place> line = new ArrayList<>();
   private final Vacancies vacancies;
+  private final StoreShares stores = new StoreShares();
   private final List<Migration> probing = new ArrayList<>();
   private final Map<CommitGroup, Double> finishingSinceS = new HashMap<>();
 
@@ -147,6 +148,12 @@ final class RateScheduler {
     line.clear();
     turns.clear();
 
+    for (CommitGroup group : groups) {
+      group
+          .members()
+          .forEach(group.isStopping() ? Migration::sendPages : Migration::chooseEncoding);
+    }
+    stores.choose(groups);
     groups.forEach(group -> enter(group, nowS));
     line.sort(null);
     awaitLeads();
@@ -175,6 +182,7 @@ final class RateScheduler {
             .toList();
     roomy.forEach(group -> speedUp(group, true));
     roomy.forEach(group -> speedUp(group, false));
+    stores.served();
     line.forEach(place -> publish(place.group, paces, nowS));
     vacancies.standBy();
   }
@@ -220,7 +228,6 @@ final class RateScheduler {
       keep(group);
       return;
     }
-    group.members().forEach(Migration::chooseEncoding);
     if (group.isActive()) {
       group.schedule().advance(criticalPaths.of(group.halls()).flowBytesPerS(group), nowS);
       ease(group);
@@ -360,8 +367,9 @@ final class RateScheduler {
   }
 
   /**
-   * Sends raw those members that want all the rate that they can get, where the links have enough
-   * left to make that quicker. Their cores come free, so the launcher starts others on them.
+   * Sends raw, or without references, those members that want all the rate that they can get, where
+   * the links have enough left to make that quicker. Their cores come free, so the launcher starts
+   * others on them.
    *
    * @param starved only those that have got no rate
    */
@@ -372,8 +380,12 @@ final class RateScheduler {
       boolean hurried = member.usable(member.schedule().wantedBytesPerS()) >= member.topBytesPerS();
       if (packed.isCompressed() && hurried && member.isAble() && (!starved || rate == 0)) {
 
-        double raw = allocator.rawInstead(packed, rate);
-        if (raw > 0) {
+        double plain = packed.refers() ? allocator.trade(packed, rate, member.pageNeeds()) : 0;
+        double raw = plain > 0 ? 0 : allocator.rawInstead(packed, rate);
+        if (plain > 0) {
+          member.sendPages();
+          member.setRate(plain);
+        } else if (raw > 0) {
           member.sendRaw();
           member.setRate(raw);
         }
@@ -466,10 +478,17 @@ final class RateScheduler {
       if (rate != before.bytesPerS()
           || throttle != before.throttle()
           || member.compresses() != before.compress()
+          || member.readBytesPerS() != before.readBytesPerS()
           || Math.abs(stopBelow - before.stopBelowBytes()) > 0.05 * stopBelow) {
         paces.put(
             move.attempt(),
-            new Pace(rate, throttle, stopBelow, member.throttle() > 0, member.compresses()));
+            new Pace(
+                rate,
+                throttle,
+                stopBelow,
+                member.throttle() > 0,
+                member.compresses(),
+                member.readBytesPerS()));
       }
     }
   }

@@ -14,6 +14,7 @@ import waves.planner.ClusterView;
 import waves.planner.Compression;
 import waves.planner.Destinations;
 import waves.planner.HallTraffic;
+import waves.planner.Indexing;
 import waves.planner.LinkState;
 import waves.planner.Plan;
 import waves.planner.Planner;
@@ -211,7 +212,7 @@ final class Replanner {
             current == null || revised ? Set.of() : current.plan.missedWindows());
     cluster.background(
         () -> {
-          Backlog now = backlog.get().withCompressions(compressions.get());
+          Backlog now = Indexing.withinStorage(backlog.get().withCompressions(compressions.get()));
           Map<String, Writes> known = writes.get();
           Plan plan =
               amendable == null ? null : Amendment.of(amendable, now, known, links, progress);

@@ -138,7 +138,10 @@ final class Sampler {
     return strangers.isEmpty() ? 1 : (double) round.size() / (round.size() + strangers.size());
   }
 
-  /** How many guests have been found to compress, or 0 while more are being found. */
+  /**
+   * How often a guest has been found to compress, or to be on its disk, or 0 while more are being
+   * found.
+   */
   int compressible(double nowS) {
     return nowS - compressibleAtS > DirtyRateEstimator.SHORT_S ? compressible : 0;
   }
@@ -174,7 +177,10 @@ final class Sampler {
 
   void sampledCompression(String vm, Compression compression, double nowS) {
     if (estimators.get(vm) instanceof DirtyRateEstimator estimator) {
-      if (estimator.compression == null && compression.pays()) {
+      Compression before = estimator.compression;
+      if (before == null
+          ? compression.pays()
+          : before.onDisk() == null && compression.gainPerRead() > 0) {
         compressible++;
         compressibleAtS = nowS;
       }

@@ -18,6 +18,7 @@ import waves.site.Units;
  * @param forecastEpochMs when those that are being seeded will be, if any are
  * @param seeds what needs attention first. Status has only the first hundred
  * @param setAside status has only the first hundred
+ * @param indexes null where no move could send references
  */
 public record DiskStatus(
     @Nullable Long preparingSinceEpochMs,
@@ -31,9 +32,10 @@ public record DiskStatus(
     int setAsideCount,
     double setAsideBytes,
     List<SeedStatus> seeds,
-    List<SetAsideImage> setAside) {
+    List<SetAsideImage> setAside,
+    @Nullable Indexes indexes) {
   public static final DiskStatus NONE =
-      new DiskStatus(null, 0, 0, 0, 0, 0, 0, null, 0, 0, List.of(), List.of());
+      new DiskStatus(null, 0, 0, 0, 0, 0, 0, null, 0, 0, List.of(), List.of(), null);
 
   /** How far one VM's disks have come, in the order in which they are listed. */
   public enum SeedState {
@@ -88,6 +90,52 @@ public record DiskStatus(
    * @param deleting a command has said to delete it, and its host has yet to
    */
   public record SetAsideImage(String vm, String host, String path, long bytes, boolean deleting) {}
+
+  /**
+   * The indexes by which memory is sent as references.
+   *
+   * @param vms those whose moves could use one
+   * @param failed those whose last try failed. They are tried again, and can move without one
+   * @param leftBytes what has yet to be read
+   * @param onDiskBytes the memory that samples have found in the indexes
+   * @param failures the first hundred
+   */
+  public record Indexes(
+      int vms,
+      int indexed,
+      int failed,
+      double leftBytes,
+      double onDiskBytes,
+      List<IndexStatus> failures) {
+    public String words() {
+      return "%,d of %,d VMs indexed%s%s; %,.1f GiB of their memory is on disk"
+          .formatted(
+              indexed,
+              vms,
+              failed > 0 ? ", %,d FAILED".formatted(failed) : "",
+              leftBytes > 0 ? ", %,.1f GiB left to read".formatted(leftBytes / Units.GIB) : "",
+              onDiskBytes / Units.GIB);
+    }
+  }
+
+  /**
+   * The index of one VM's disks.
+   *
+   * @param onDisk the share of its memory that was found in it; null until there is one
+   * @param failure why the last try failed
+   */
+  public record IndexStatus(
+      String vm, double leftBytes, @Nullable Double onDisk, @Nullable String failure) {
+    /** All but the VM's name, for people. */
+    public String words() {
+      if (onDisk != null) {
+        return "made; %.0f%% of its memory can cross as references".formatted(100 * onDisk);
+      }
+      return failure != null
+          ? "not made: " + failure
+          : "not made yet; waves prepare has %,.1f GiB to read".formatted(leftBytes / Units.GIB);
+    }
+  }
 
   /** The counts, for people. */
   public String words() {

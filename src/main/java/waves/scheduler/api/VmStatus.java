@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fix the command that would free it
  * @param coldMove set if it has yet to leave, or is due somewhere, and cannot move live
  * @param wave its wave in the present plan, while it waits
+ * @param index of its disks, if its move could send references
  */
 public record VmStatus(
     String vm,
@@ -53,7 +54,8 @@ public record VmStatus(
     @Nullable String lastFailure,
     @Nullable ColdMove coldMove,
     @Nullable Integer wave,
-    DiskStatus.@Nullable SeedStatus disks) {
+    DiskStatus.@Nullable SeedStatus disks,
+    DiskStatus.@Nullable IndexStatus index) {
 
   /**
    * Why a VM has to be shut down and started elsewhere, unless the cause is removed.
@@ -98,6 +100,7 @@ public record VmStatus(
    *
    * @param round from 1; 0 before the copy begins
    * @param sentBytes memory, like what remains
+   * @param referredBytes the part of that which crossed as references
    * @param bytesPerS its lease, on the wire
    * @param memoryBytesPerS the memory that its lease is enough for
    * @param stoppedForS 0 while the guest runs
@@ -109,6 +112,7 @@ public record VmStatus(
       int round,
       double sentBytes,
       double wireBytes,
+      double referredBytes,
       double remainingBytes,
       double bytesPerS,
       double memoryBytesPerS,

@@ -30,6 +30,7 @@ import waves.planner.Fit;
 import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.planner.Impediments.Impediment;
+import waves.planner.Indexing;
 import waves.planner.LinkState;
 import waves.planner.Obstacle;
 import waves.planner.PastMoves;
@@ -155,7 +156,7 @@ public record WhatIf(
 
     /** The verdict alone of {@link #plan}, which is quicker. */
     public Fit fit() {
-      return Fit.of(backlog, writes(), links(), pastMoves());
+      return Fit.of(Indexing.withinStorage(backlog), writes(), links(), pastMoves());
     }
 
     /**

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import org.jspecify.annotations.Nullable;
 import waves.report.Report.Tone;
+import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
@@ -72,6 +73,21 @@ final class StatusMetrics {
         "memory.bytes.per.second",
         "Memory that the leases are enough for",
         status.memoryBytesPerS());
+    if (status.disks().indexes() instanceof DiskStatus.Indexes indexes) {
+      String indexHelp = "VMs whose moves could send references, by the state of their index";
+      gauge("index.vms", indexHelp, indexes.indexed(), "state", "indexed");
+      gauge("index.vms", indexHelp, indexes.failed(), "state", "failed");
+      gauge(
+          "index.vms",
+          indexHelp,
+          indexes.vms() - indexes.indexed() - indexes.failed(),
+          "state",
+          "waiting");
+      gauge(
+          "on.disk.bytes",
+          "Memory of those VMs that was found on their disks",
+          indexes.onDiskBytes());
+    }
     gauge("deadline.timestamp.seconds", "The deadline", seconds(status.deadlineEpochMs()));
     gauge(
         "finish.timestamp.seconds",

@@ -211,6 +211,9 @@ public final class NightReport {
               "Carried of leased",
               "%.1f of %.1f Gbps".formatted(carried / Units.GBPS, leased / Units.GBPS)));
     }
+    if (status.disks().indexes() instanceof DiskStatus.Indexes indexes) {
+      figures.add(new Report.Figure("Indexes", indexes.words()));
+    }
     if (status.disks().vms() > 0) {
       figures.add(new Report.Figure("Disks", status.disks().words()));
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.IndexFacts;
 import waves.control.leader.SeedFacts;
 import waves.control.ledger.VmState;
 import waves.control.proto.DiskCopy;
@@ -136,7 +137,53 @@ final class SeedRows {
         images.size(),
         images.stream().mapToDouble(image -> (double) image.bytes()).sum(),
         rows.stream().sorted(Comparator.comparing(SeedStatus::state)).limit(mostListed).toList(),
-        images.stream().limit(mostListed).toList());
+        images.stream().limit(mostListed).toList(),
+        indexes(mostListed));
+  }
+
+  /** Null if the VM's move could not send references. */
+  DiskStatus.@Nullable IndexStatus index(VmState vm) {
+    return facts.indexes().of(vm) instanceof IndexFacts.Index index
+        ? new DiskStatus.IndexStatus(
+            vm.name(),
+            index.onDisk() != null
+                ? 0
+                : Math.max(0, (double) vm.vm().disks().bytes() - index.readBytes()),
+            index.onDisk(),
+            Strings.emptyToNull(index.failure()))
+        : null;
+  }
+
+  private DiskStatus.@Nullable Indexes indexes(int mostListed) {
+    List<DiskStatus.IndexStatus> failures = new ArrayList<>();
+    int vms = 0;
+    int indexed = 0;
+    double leftBytes = 0;
+    double onDiskBytes = 0;
+    for (VmState vm : facts.vms()) {
+      // Disks that move are indexed by their seed, so nothing is to be awaited of a blocked one.
+      if (index(vm) instanceof DiskStatus.IndexStatus index
+          && !(row(vm, vm.journey()) instanceof SeedStatus seed
+              && seed.state() == SeedState.BLOCKED)) {
+        vms++;
+        leftBytes += index.leftBytes();
+        if (index.onDisk() instanceof Double share) {
+          indexed++;
+          onDiskBytes += share * (double) vm.vm().memoryBytes();
+        } else if (index.failure() != null) {
+          failures.add(index);
+        }
+      }
+    }
+    return vms == 0
+        ? null
+        : new DiskStatus.Indexes(
+            vms,
+            indexed,
+            failures.size(),
+            leftBytes,
+            onDiskBytes,
+            failures.stream().limit(mostListed).toList());
   }
 
   private static int count(List<SeedStatus> rows, SeedState state) {

@@ -312,6 +312,7 @@ public final class StatusReader {
             move == null ? 0 : move.round(),
             move == null ? 0 : move.sentBytes(),
             move == null ? 0 : move.wireBytes(),
+            move == null ? 0 : move.referredBytes(),
             move == null ? 0 : move.remainingBytes(),
             move == null ? 0 : move.leasedBytesPerS(),
             move == null ? 0 : move.memoryBytesPerS(),

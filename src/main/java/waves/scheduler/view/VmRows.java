@@ -178,7 +178,8 @@ record VmRows(
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
         coldMove(vm),
         wave > 0 ? wave : null,
-        seeds.row(vm, logged));
+        seeds.row(vm, logged),
+        seeds.index(vm));
   }
 
   /** Advice to try again must ask the VM's own drain, since a {@code move} is the evacuation's. */

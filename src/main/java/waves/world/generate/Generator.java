@@ -61,7 +61,8 @@ public final class Generator {
     World troubled = Troubles.added(recipe, halls, generator.dice.fork());
     World whole = Memories.added(recipe, troubled, generator.dice.fork());
     World scripted = Scripts.added(recipe, whole, generator.dice.fork());
-    return GuestDisks.added(recipe, scripted, generator.dice.fork());
+    World withDisks = GuestDisks.added(recipe, scripted, generator.dice.fork());
+    return PageCaches.added(recipe, withDisks, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */

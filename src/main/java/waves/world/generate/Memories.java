@@ -48,7 +48,9 @@ final class Memories {
     if (recipe.has(Trait.UNLIKE_CORES)) {
       site = site.withHosts(site.hosts().stream().map(host -> withCores(host, coreDice)).toList());
     }
-    if (!recipe.has(Trait.COMPRESSIBLE) && !recipe.has(Trait.STOPS_COMPRESSING)) {
+    if (!recipe.has(Trait.COMPRESSIBLE)
+        && !recipe.has(Trait.STOPS_COMPRESSING)
+        && !recipe.has(Trait.CACHED)) {
       return hall.withSite(site);
     }
     double denseShare = dice.between(0.05, 0.4);

@@ -52,6 +52,8 @@ public enum Trait {
   DRAINS,
   /** Most VMs have disks that move: local ones, or on a store in the hall. */
   DISKS,
+  /** As {@link #COMPRESSIBLE}, and much memory is page cache of disks on a store in the target. */
+  CACHED,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */

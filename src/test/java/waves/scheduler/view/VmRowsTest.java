@@ -259,7 +259,7 @@ class VmRowsTest {
             .setDestination("b-1")
             .setOutcome(outcome)
             .build();
-    var copy = new VmStatus.Copy(1, "a-1", "b-1", 2, 0, 0, 0, 0, 0, 0, stoppedForS);
+    var copy = new VmStatus.Copy(1, "a-1", "b-1", 2, 0, 0, 0, 0, 0, 0, 0, stoppedForS);
     flights.put(
         vm,
         new OpenAttempt(attempt, source, destination, false, false, false, copy, Hindrance.NONE));

@@ -1,0 +1,182 @@
+package waves.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static waves.site.Units.MB;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.planner.Assessment;
+import waves.planner.Backlog;
+import waves.planner.SeedForecast;
+import waves.scheduler.api.DiskStatus;
+import waves.site.CompressionPolicy;
+import waves.site.OnDisk;
+import waves.site.Store;
+import waves.site.Vm;
+import waves.site.VmDisks;
+import waves.world.Fault;
+import waves.world.GuestMemory;
+import waves.world.Steps;
+import waves.world.World;
+
+/** Nights in which half of each guest's memory is on its disk. A disk takes 15 s to index. */
+final class ReferencesTest {
+  private static final long DISK_BYTES = 20L << 30;
+  private static final GuestMemory TEXT = new GuestMemory(0.4, 400 * MB, new OnDisk(0.5, 0.4));
+  private static final GuestMemory MEDIA = new GuestMemory(1, 1500 * MB, new OnDisk(0.5, 1));
+
+  /** The even guests hold text, and the odd ones media. */
+  private static World hall(int vms, double storeMbS, UnaryOperator<Vm> change) {
+    World world = Drill.ofLargeGuests(vms);
+    Map<String, Steps<GuestMemory>> memories = new HashMap<>();
+    for (int i = 0; i < vms; i++) {
+      memories.put("vm" + i, Steps.constant(i % 2 == 0 ? TEXT : MEDIA));
+    }
+    var disks = new VmDisks("store", DISK_BYTES, null);
+    return world
+        .withSite(
+            world
+                .site()
+                .withVms(
+                    world.site().vms().stream()
+                        .map(vm -> change.apply(vm.withDisks(disks)))
+                        .toList())
+                .withStores(List.of(new Store("store", "b", List.of(), storeMbS * MB, ""))))
+        .withMemories(memories);
+  }
+
+  private static World hall(int vms, double storeMbS) {
+    return hall(vms, storeMbS, vm -> vm);
+  }
+
+  private static Drill prepared(World world, double spanS) {
+    var drill = new Drill(world);
+    drill.simulation.prepare(spanS, _ -> {});
+    return drill;
+  }
+
+  private static DiskStatus.Indexes indexes(Drill drill) {
+    return requireNonNull(drill.look(reader -> reader.snapshot().disks()).indexes());
+  }
+
+  private static double referredBytes(Drill drill, int parity) {
+    return drill.events(Event.DiskRead.class).stream()
+        .filter(read -> read.referred() && Integer.parseInt(read.vm().substring(2)) % 2 == parity)
+        .mapToDouble(Event.DiskRead::bytes)
+        .sum();
+  }
+
+  @Test
+  void aPreparationHalvesRoundOne() {
+    Summary plain = new Drill(hall(8, 20_000)).evacuate().finish();
+    Drill drill = prepared(hall(8, 20_000), 40);
+    assertThat(indexes(drill).indexed()).isEqualTo(8);
+    Summary summary = drill.evacuate().finish();
+    assertThat(plain.referredShare()).isZero();
+    assertThat(summary.referredShare()).isBetween(0.48, 0.5);
+    assertThat(summary.linkGb() / plain.linkGb()).isBetween(0.45, 0.55);
+    assertThat(summary.prepareS()).isBetween(14.0, 25.0);
+    assertThat(drill.schedule.toString()).contains("vm0,refer");
+  }
+
+  @Test
+  void seedingIndexesOnTheWay() {
+    Drill drill = new Drill(hall(4, 0, vm -> vm.withStore(""))).evacuate();
+    assertThat(drill.finish().referredShare()).isGreaterThan(0.45);
+    assertThat(drill.events(Event.DiskRead.class)).allMatch(Event.DiskRead::referred);
+  }
+
+  @Test
+  void aSlowStoreServesTheGuestsThatGainMostAndDelaysNone() {
+    World world = hall(24, 1500);
+    Drill drill = prepared(world, 500).evacuate();
+    Summary summary = drill.finish();
+    assertThat(summary.prepareS()).isGreaterThan(24 * DISK_BYTES / (1500 * MB));
+    assertThat(referredBytes(drill, 1)).isGreaterThan(3 * referredBytes(drill, 0));
+    assertThat(summary.timeS()).isLessThan(0.8 * new Drill(world).evacuate().finish().timeS());
+  }
+
+  @Test
+  void aGuestThatOptsOutIsNeverRead() {
+    var never = new CompressionPolicy(false, null);
+    Drill drill = prepared(hall(2, 0, vm -> vm.withCompression(never)), 40);
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(2);
+    assertThat(drill.events(Event.DiskRead.class)).isEmpty();
+  }
+
+  @Test
+  void indexesOutliveALeader() {
+    Drill drill = prepared(hall(4, 2000), 20);
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2).pass(80);
+    assertThat(indexes(drill).indexed()).isEqualTo(4);
+    int reads = drill.events(Event.DiskRead.class).size();
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2).pass(30);
+    assertThat(indexes(drill).indexed()).isEqualTo(4);
+    assertThat(drill.events(Event.DiskRead.class)).hasSize(reads);
+    drill.evacuate().pass(10).fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2);
+    assertThat(drill.finish().referredShare()).isGreaterThan(0.3);
+  }
+
+  @Test
+  void aMoveWhoseIndexIsLostGetsTheRateForItsPages() {
+    double plainS = new Drill(hall(2, 0)).evacuate().finish().timeS();
+    Drill drill = prepared(hall(2, 0), 40);
+    drill.simulation.halls.indexed.clear();
+    assertThat(drill.evacuate().finish().timeS()).isLessThan(1.03 * plainS);
+  }
+
+  @Test
+  void aSilentHostsIndexIsSaidToFail() {
+    Drill drill = prepared(hall(2, 0), 3).fault(Fault.Action.KILL, "a0", 60).pass(40);
+    assertThat(indexes(drill).failures())
+        .singleElement()
+        .satisfies(index -> assertThat(index.failure()).contains("a0 does not answer"));
+    assertThat(indexes(drill.pass(200)).indexed()).isEqualTo(2);
+  }
+
+  private static Assessment plan(World world, double preparedS) {
+    return Assessment.of(
+        SeedForecast.after(preparedS, Backlog.of(world.site(), 0), Map.of()), Map.of(), Map.of());
+  }
+
+  @Test
+  void aPlanCountsOnlyOnAStatedShareThatWillHaveAnIndex() {
+    var stated = new CompressionPolicy(true, null, 0.5, null);
+    World world = hall(8, 20_000, vm -> vm.withCompression(stated));
+    assertThat(plan(hall(8, 20_000), 3600).referredShare()).isZero();
+    assertThat(plan(world, 0).referredShare()).isZero();
+    assertThat(plan(world, 5).referredShare()).isZero();
+    assertThat(plan(world, 3600).referredShare()).isEqualTo(0.5);
+    assertThat(plan(world, 0).indexS()).isBetween(15.0, 35.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1500, 20_000})
+  void aPlanFromMeasuredSharesIsKept(double storeMbS) {
+    World world = hall(24, storeMbS);
+    Drill drill = prepared(world, 500);
+    Assessment plan = drill.survey(world.site());
+    assertThat(drill.evacuate().finish().timeS())
+        .isLessThan(requireNonNull(plan.timeS()) + plan.doubtS())
+        .isCloseTo(plan.timeS(), withinPercentage(20));
+  }
+
+  @Test
+  void theAuditFindsReadsPastALimitOrOverALink() {
+    Drill drill = new Drill(hall(1, 100)).evacuate().pass(10);
+    double nowS = drill.simulation.scene.nowS();
+    drill.simulation.scene.record(
+        new Event.DiskRead(nowS, nowS - 10, "vm0", "a0", "store", 2000 * MB, false));
+    assertThat(String.join("; ", requireNonNull(drill.judge().findings().get("budget"))))
+        .contains("from another hall", "200 MB/s were read from store store");
+  }
+}
