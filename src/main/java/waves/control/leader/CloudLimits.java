@@ -42,9 +42,9 @@ final class CloudLimits {
   /** Follows the ledger, and says whether anything may have changed. */
   boolean follow() {
     CloudChanges latest = cloud().latest();
-    long behind = ledger.fleet().files().equals(files) ? cloud().revision() - revision : -1;
+    long behind = ledger.fleet().files().equals(files) ? cloud().planRevision() - revision : -1;
     files = ledger.fleet().files();
-    revision = cloud().revision();
+    revision = cloud().planRevision();
     boolean changed = followClosedHosts();
     if (behind == 1 && latest.getHostsCount() + latest.getDeletedHostsCount() == 0) {
       for (String vm : CloudRows.vmsOf(latest)) {

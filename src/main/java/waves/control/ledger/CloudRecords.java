@@ -7,7 +7,11 @@ record CloudRecords(Ledger ledger, MoveRecords moves, Presences presences) {
 
   void apply(CloudChanges changes) {
     Fleet fleet = ledger.fleet();
+    long before = fleet.cloud().planRevision();
     fleet.cloud().apply(changes);
+    if (fleet.cloud().planRevision() == before) {
+      return;
+    }
     for (String name : CloudRows.vmsOf(changes)) {
       if (fleet.find(name) instanceof VmState vm) {
         fleet.declare(fleet.ownRow(vm), vm.declared().getSource());

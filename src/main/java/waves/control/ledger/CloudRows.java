@@ -33,6 +33,7 @@ public final class CloudRows {
   private final Set<String> closed = new TreeSet<>();
   private CloudChanges latest = CloudChanges.getDefaultInstance();
   private long revision;
+  private long planRevision;
 
   public @Nullable CloudVm vm(String name) {
     return vms.get(name);
@@ -65,7 +66,12 @@ public final class CloudRows {
     return revision;
   }
 
-  /** The last of those records. */
+  /** Counts those that may change a plan. Each move changes its guest's task twice, and no plan. */
+  public long planRevision() {
+    return planRevision;
+  }
+
+  /** The last record that may have changed a plan. */
   public CloudChanges latest() {
     return latest;
   }
@@ -125,6 +131,11 @@ public final class CloudRows {
 
   /** The caller then declares again each VM that the changes name. */
   public void apply(CloudChanges changes) {
+    if (changes.getDeletedVmsCount() + changes.getHostsCount() + changes.getDeletedHostsCount() > 0
+        || !changes.getVmsList().stream().allMatch(this::changesOnlyItsTask)) {
+      latest = changes;
+      planRevision++;
+    }
     for (String name : changes.getDeletedVmsList()) {
       forget(vms.remove(name));
       if (deleted.add(name) && deleted.size() > LeftOut.SPARE_VMS) {
@@ -143,8 +154,12 @@ public final class CloudRows {
       hosts.put(host.getName(), host);
       FleetIndex.list(closed, host.getName(), !host.getClosed().isEmpty());
     }
-    latest = changes;
     revision++;
+  }
+
+  private boolean changesOnlyItsTask(CloudVm vm) {
+    return vms.get(vm.getName()) instanceof CloudVm old
+        && old.toBuilder().setTask(vm.getTask()).build().equals(vm);
   }
 
   private void forget(@Nullable CloudVm old) {

@@ -176,7 +176,6 @@ public final class CloudInventory implements CloudFollower.Source {
     return CloudVm.newBuilder()
         .setName(guest.name())
         .setUuid(server.id())
-        .setTitle(CloudClient.brief(server.name()))
         .setMemoryBytes(server.memoryBytes())
         .setVcpus(server.vcpus())
         .setApp(guest.app())

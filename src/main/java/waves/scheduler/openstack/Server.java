@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Server(
     String id,
-    String name,
     String domain,
     String host,
     String node,
@@ -37,7 +36,6 @@ record Server(
   static Server of(JsonNode json) {
     return new Server(
         json.path("id").asText(),
-        json.path("name").asText(""),
         json.path("OS-EXT-SRV-ATTR:instance_name").asText(""),
         json.path("OS-EXT-SRV-ATTR:host").asText(""),
         json.path("OS-EXT-SRV-ATTR:hypervisor_hostname").asText(""),

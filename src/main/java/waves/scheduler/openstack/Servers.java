@@ -5,12 +5,14 @@ import static waves.scheduler.openstack.CloudClient.Service.NOVA;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +27,7 @@ final class Servers {
   /** A change may show this much later than its time stamp, which another machine's clock made. */
   private static final Duration OVERLAP = Duration.ofSeconds(20);
 
-  /** A whole list makes up for any change that was missed all the same. */
+  /** A whole list makes up for any change that was missed all the same. A slow one is rarer. */
   private static final Duration WHOLE_EVERY = Duration.ofMinutes(10);
 
   private static final String LIST = "/servers/detail?all_tenants=1";
@@ -43,18 +45,21 @@ final class Servers {
   }
 
   private final CloudClient cloud;
-  private final Stopwatch sinceWhole;
+  private final Stopwatch age;
   private final Map<String, Server> byId = new LinkedHashMap<>();
   private final Map<String, Group> groupByMember = new HashMap<>();
   private final SetMultimap<String, String> idsByDomain = HashMultimap.create(16, 1);
   private final Set<String> changed = new LinkedHashSet<>();
 
-  /** The latest time stamp that Nova has shown. No clock of this machine is compared with it. */
-  private Instant latest = Instant.EPOCH;
+  /** What Nova's clock showed when {@link #age} began, or earlier, as its time stamps prove. */
+  private Instant origin = Instant.EPOCH;
+
+  private Duration listedAt = Duration.ZERO;
+  private Duration wholeDueAt = Duration.ZERO;
 
   Servers(CloudClient cloud, Ticker ticker) {
     this.cloud = cloud;
-    sinceWhole = Stopwatch.createUnstarted(ticker);
+    age = Stopwatch.createStarted(ticker);
   }
 
   Map<String, Server> byId() {
@@ -75,14 +80,16 @@ final class Servers {
    * returned.
    */
   Set<String> refresh() throws IOException {
-    boolean whole =
-        !sinceWhole.isRunning()
-            || sinceWhole.elapsed().compareTo(WHOLE_EVERY) > 0
-            || latest.equals(Instant.EPOCH);
+    Duration began = age.elapsed();
+    boolean whole = began.compareTo(wholeDueAt) >= 0;
     Map<String, Server> listed = new LinkedHashMap<>();
-    var stamps = new TreeSet<>(Set.of(whole ? Instant.EPOCH : latest));
+    var stamps = new TreeSet<>(Set.of(Instant.EPOCH));
     cloud.list(
-        whole ? LIST : LIST + "&changes-since=" + latest.minus(OVERLAP),
+        whole
+            ? LIST
+            : LIST
+                + "&changes-since="
+                + origin.plus(listedAt).minus(OVERLAP).truncatedTo(ChronoUnit.SECONDS),
         "servers",
         json -> {
           listed.put(json.path("id").asText(), Server.of(json));
@@ -102,9 +109,13 @@ final class Servers {
     for (Server server : listed.values()) {
       take(server, whole);
     }
-    latest = stamps.last();
+    // A stamp from the future would hide every change until then.
+    origin =
+        Comparators.max(origin, Comparators.min(stamps.last(), Instant.now()).minus(age.elapsed()));
+    listedAt = began;
     if (whole) {
-      sinceWhole.reset().start();
+      wholeDueAt =
+          began.plus(Comparators.max(WHOLE_EVERY, age.elapsed().minus(began).multipliedBy(20)));
     }
     Set<String> news = new LinkedHashSet<>(changed);
     changed.clear();

@@ -66,6 +66,19 @@ class CloudRowsTest {
   }
 
   @Test
+  void aChangeOfTaskCallsForNoNewPlan() {
+    CloudChanges.Builder changes = server("lone");
+    log(changes);
+    long revision = fixture.ledger.revision();
+    changes.getVmsBuilder(0).setTask("migrating");
+    log(changes);
+    assertThat(fixture.ledger.revision()).isEqualTo(revision);
+    changes.getVmsBuilder(0).setObstacle("it is locked");
+    log(changes);
+    assertThat(fixture.ledger.revision()).isGreaterThan(revision);
+  }
+
+  @Test
   void aHostHasNoMoreRoomThanTheCloudGivesIt() {
     log(host("b1", 3 * GIB, 8));
     assertThat(fixture.admit("lone", "b1", false)).isZero();

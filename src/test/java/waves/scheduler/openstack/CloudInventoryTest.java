@@ -181,6 +181,17 @@ class CloudInventoryTest {
   }
 
   @Test
+  void serversOfOneNameInLibvirtAreHeldUntilOneIsLeft() {
+    mock.change("2").put("OS-EXT-SRV-ATTR:instance_name", "instance-1");
+    poll();
+    assertThat(vm("1").getObstacle()).contains("same name");
+    mock.change("2").put("status", "DELETED");
+    poll();
+
+    assertThat(List.of(vm("1").getUuid(), vm("1").getObstacle())).containsExactly("1", "");
+  }
+
+  @Test
   void aUserWhoCannotSeeHostsIsToldSo() {
     mock.change("1").remove("OS-EXT-SRV-ATTR:instance_name");
     follower.poll();

@@ -142,7 +142,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   }
 
   Instant now() {
-    return Instant.parse("2030-01-01T00:00:00Z").plusSeconds(seconds.get());
+    return Instant.parse("2020-01-01T00:00:00Z").plusSeconds(seconds.get());
   }
 
   @Override
