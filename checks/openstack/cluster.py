@@ -68,8 +68,16 @@ class Cluster:
         self.waves('certs', '--site', SITE, 'operator:lab')
         self.on('ctl', '/lab/service', 'start', *SCHEDULERS)
         for host in HALLS:
+            self.on(host, 'chown', 'waves', f'/log/waves/credentials/agent/{host}.pem')
             self.on(host, '/lab/service', 'start', 'agent')
-        self.waves('survey', SITE, '--for', '5s', allowed=range(4))
+        domains = {each['OS-EXT-SRV-ATTR:instance_name'] for each in self.cloud('servers')}
+
+        def knows_all():
+            self.waves('survey', SITE, '--for', '2s', allowed=range(4))
+            listed = self.waves('status', '--list', 'STAYING', allowed=range(4))
+            return all(domain in listed for domain in domains)
+
+        until('the survey', knows_all)
 
     def leader(self):
         return json.loads(self.waves('status', '--json', allowed=range(4)))['leader']
