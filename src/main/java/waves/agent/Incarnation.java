@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.References;
+import waves.agent.reference.Indexer;
 import waves.agent.stream.Route;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
@@ -29,6 +32,8 @@ import waves.control.proto.Belongs;
 import waves.control.proto.Booking;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
+import waves.control.proto.IndexDisks;
+import waves.control.proto.IndexState;
 import waves.control.proto.Lane;
 import waves.control.proto.Letter;
 import waves.control.proto.OfferState;
@@ -71,6 +76,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final PageSampler pageSampler;
   private final HostAgent core;
   private final Seeds seeds;
+  private final Optional<Indexer> indexer;
   private double lostAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
   private final List<Thread> watches = new ArrayList<>();
@@ -110,6 +116,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     core = new HostAgent(host, new SecureRandom().nextLong(), addresses, real, this);
     seeds = new Seeds(host, machinery, settings, streams, core::hasAttemptOf);
     this.schedulers = schedulers;
+    indexer =
+        hypervisor
+            .capability(References.class)
+            .map(own -> new Indexer(own, settings.scale(), clock::nowS, this::indexed));
   }
 
   /** Runs the loop on the calling thread. */
@@ -117,6 +127,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.listen(this);
     core.start(clock.nowS());
     watches.add(GuestWatch.start(machinery));
+    indexer.ifPresent(own -> watches.add(own.sweep(machinery.hypervisor())));
     guests.watchDisks();
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));
@@ -176,6 +187,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.close();
     attempts.values().forEach(AttemptStream::close);
     seeds.close();
+    indexer.ifPresent(Indexer::close);
     SecureSocket.closeQuietly(machinery.hypervisor());
     watches.forEach(Thread::interrupt);
   }
@@ -303,6 +315,20 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public void refer(Attempt attempt, double bytesPerS) {
+    sending(attempt).refer(bytesPerS);
+  }
+
+  @Override
+  public void index(IndexDisks order) {
+    indexer.ifPresent(own -> own.obey(order));
+  }
+
+  private void indexed(IndexState state) {
+    loop.post((agent, _) -> agent.indexed(state));
+  }
+
+  @Override
   public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
     Sending sending = sending(attempt);
     sending.lease(lanes, untilS);
@@ -382,7 +408,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void receive(Attempt attempt) {
     seeds.closeStream(attempt.getDisks().getId());
-    var receiving = new Receiving(attempt, machinery, streams);
+    var receiving = new Receiving(attempt, machinery, streams, settings.compression());
     attempts.put(attempt.getId(), receiving);
     neverResumed.add(attempt.getId());
     receiving.start();
@@ -412,6 +438,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void settle(Attempt attempt, Outcome outcome) {
     Ending atSource = outcome == Outcome.LANDED ? Ending.LEFT : Ending.STAYED;
+    if (atSource == Ending.LEFT && attempt.getSource().equals(host)) {
+      indexer.ifPresent(own -> own.forget(attempt.getVm()));
+    }
     guests.settle(
         attempt,
         attempt.getSource().equals(host) ? atSource : Ending.TURNED_BACK,

@@ -4,10 +4,17 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
+import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.References;
+import waves.agent.reference.BlockTable;
+import waves.agent.reference.DiskSample;
+import waves.agent.reference.Indexes;
+import waves.control.proto.Compressibility;
 
 /** Finds how guests' pages compress. A sample takes megabytes, so the guests take turns. */
 final class PageSampler {
@@ -44,11 +51,11 @@ final class PageSampler {
     try {
       byte[] pages = monitoring.samplePages(vm, stage.sampleBytes());
       if (pages.length > 0) {
-        CompressionStage.Sample sample = stage.sample(pages, Codecs.of(machinery.hypervisor(), vm));
+        Compressibility figures = measure(vm, pages);
         machinery
             .loop()
             .post((core, _) -> {
-              core.sampledCompression(vm, sample.packed(), sample.coreBytesPerS());
+              core.sampledCompression(vm, figures);
               afterEach.run();
             });
       }
@@ -56,5 +63,21 @@ final class PageSampler {
       asked.remove(vm);
       turns.release();
     }
+  }
+
+  private Compressibility measure(String vm, byte[] pages) throws IOException {
+    Supplier<Codec> codecs = Codecs.of(machinery.hypervisor(), vm);
+    CompressionStage.Sample all = stage.sample(pages, codecs);
+    Compressibility.Builder figures =
+        Compressibility.newBuilder().setPacked(all.packed()).setCoreBytesPerS(all.coreBytesPerS());
+    if (machinery.hypervisor().capability(References.class).orElse(null)
+        instanceof References own) {
+      try (var table = BlockTable.load(new Indexes(own.indexFolder()), vm, _ -> true)) {
+        if (table.awaitComplete()) {
+          figures.setDiskMatch(DiskSample.measure(pages, table, stage, codecs));
+        }
+      }
+    }
+    return figures.build();
   }
 }

@@ -6,9 +6,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.compression.CompressionStage;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.References;
+import waves.agent.reference.BlockFetcher;
+import waves.agent.reference.Rebuilder;
 import waves.agent.stream.IncomingStream;
 import waves.agent.stream.StreamServer;
 import waves.control.proto.Attempt;
@@ -20,13 +24,15 @@ final class Receiving extends AttemptStream {
 
   private final Attempt attempt;
   private final StreamServer streams;
+  private final CompressionStage stage;
   private final @Nullable DiskReceiving disks;
   private volatile @Nullable IncomingStream stream;
 
-  Receiving(Attempt attempt, Machinery host, StreamServer streams) {
+  Receiving(Attempt attempt, Machinery host, StreamServer streams, CompressionStage stage) {
     super(attempt, host, attempt.getSource());
     this.attempt = attempt;
     this.streams = streams;
+    this.stage = stage;
     disks =
         attempt.hasDisks()
             ? new DiskReceiving(host, attempt.getDisks(), attempt.getId(), attempt.getId())
@@ -64,6 +70,12 @@ final class Receiving extends AttemptStream {
     }
   }
 
+  private void note(byte[] note) {
+    if (stream instanceof IncomingStream open) {
+      open.note(note);
+    }
+  }
+
   private void prepare() throws IOException {
     Inflow copies = disks == null ? null : disks.open();
     Optional<Handshake> handshake = host.hypervisor().capability(Handshake.class);
@@ -73,6 +85,9 @@ final class Receiving extends AttemptStream {
     long bootBytes = attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
     WritableByteChannel channel =
         host.hypervisor().startReceiving(id.vm(), id.attempt(), bootBytes);
+    if (host.hypervisor().capability(References.class).orElse(null) instanceof References own) {
+      channel = new Rebuilder(channel, new BlockFetcher(own, id.vm(), stage, this::note));
+    }
     if (copies != null) {
       copies.carry(channel);
       channel = copies;

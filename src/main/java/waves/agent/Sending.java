@@ -3,6 +3,7 @@ package waves.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +18,7 @@ import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.stream.OutgoingStream;
 import waves.agent.stream.StreamSettings;
@@ -38,6 +40,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final String destination;
   private final long booking;
   private final @Nullable DiskSending disks;
+  private final Optional<Referring> references;
   private boolean described;
   private boolean started;
   private volatile boolean stopping;
@@ -54,9 +57,14 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
         attempt.hasDisks()
             ? new DiskSending(host, attempt.getDisks(), attempt.getId(), () -> {}, this::failed)
             : null;
+    references =
+        host.hypervisor()
+            .capability(References.class)
+            .map(own -> new Referring(own, attempt, stream, settings));
   }
 
   void lease(List<Lane> lanes, double untilS) {
+    references.ifPresent(each -> each.leased(lanes));
     try {
       stream.lease(Lanes.leases(lanes, untilS, scale, destination));
     } catch (IOException e) {
@@ -107,6 +115,9 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
         handshake.get().accept(id.vm(), exchange.await());
       }
       ReadableByteChannel memory = hypervisor.startSending(id.vm(), id.attempt());
+      if (references.isPresent()) {
+        memory = references.get().around(memory);
+      }
       if (disks != null) {
         disks.outflow.carry(memory);
       }
@@ -117,6 +128,20 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
 
   void compress(boolean on) {
     stream.compress(on);
+  }
+
+  void refer(double bytesPerS) {
+    references.ifPresent(each -> each.allow(bytesPerS));
+  }
+
+  @Override
+  public void noted(ByteBuffer note) {
+    references.ifPresent(each -> each.noted(note));
+  }
+
+  @Override
+  public boolean awaitsNote() {
+    return references.isPresent() && references.get().awaitsNote();
   }
 
   void expectThrottle() {
@@ -152,6 +177,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   void stop() {
     stopping = true;
     stream.hurry();
+    references.ifPresent(Referring::hurry);
     if (disks != null) {
       disks.outflow.hurry();
     }
@@ -229,6 +255,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   void close() {
     super.close();
     stream.close();
+    references.ifPresent(Referring::close);
     if (disks != null) {
       disks.close();
     }
@@ -254,6 +281,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   }
 
   private void progressed(Progress.Builder memory) {
+    references.ifPresent(each -> each.addFigures(memory));
     Progress.Builder progress =
         disks == null ? memory : Lanes.withDisks(memory, disks.outflow.backlog());
     host.loop()

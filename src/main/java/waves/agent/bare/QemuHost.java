@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import waves.agent.bare.QemuGuest.Sighting;
 import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
+import waves.agent.disk.QemuReferences;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
@@ -24,12 +25,14 @@ import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.reference.QemuPages;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
 import waves.site.Json;
@@ -47,6 +50,7 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
   private final UndrivenGuests undriven;
   private final Claim claim;
   private final QemuDiskMoves diskMoves;
+  private final References references;
   private final Map<String, QemuGuest> guests = new ConcurrentHashMap<>();
 
   /** By VM, a thread of the last QEMU that was listed for it. */
@@ -65,6 +69,14 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
     this.start = start;
     this.claim = claim;
     diskMoves = new QemuDiskMoves(diskFolders, this);
+    references =
+        new QemuReferences(
+            diskFolders,
+            folder.path(),
+            vm ->
+                QemuReferences.disksOf(
+                    monitor(vm).orElseThrow(() -> new IOException(vm + " is not here"))),
+            QemuPages::new);
   }
 
   static QemuHost attach(
@@ -251,6 +263,11 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
   @Override
   protected DiskMoves diskMoves() {
     return diskMoves;
+  }
+
+  @Override
+  public References references() {
+    return references;
   }
 
   @Override

@@ -44,6 +44,11 @@ public final class CompressionStage {
     buffers = new Buffers(leastBatchBytes());
   }
 
+  /** How many modelled bytes a real one stands for. */
+  public int scale() {
+    return scale;
+  }
+
   public Cores cores() {
     return cores;
   }

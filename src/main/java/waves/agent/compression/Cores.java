@@ -26,7 +26,12 @@ public final class Cores {
   private final List<Waiting> waiting = new ArrayList<>();
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
-          1, 1, IDLE_THREAD_S, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Cores::newThread);
+          1,
+          1,
+          IDLE_THREAD_S,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          worker -> ordinaryThread("compressor", worker));
 
   private final AtomicInteger working = new AtomicInteger();
   private volatile int count = 1;
@@ -70,10 +75,11 @@ public final class Cores {
     };
   }
 
-  private static Thread newThread(Runnable worker) {
+  /** An unstarted thread for long work, which keeps no real-time priority of the agent's. */
+  public static Thread ordinaryThread(String name, Runnable worker) {
     return Thread.ofPlatform()
         .daemon()
-        .name("compressor")
+        .name(name)
         .unstarted(() -> {
           Priority.giveUpRealTime();
           worker.run();

@@ -27,6 +27,7 @@ import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.reference.SeedIndexer;
 import waves.control.proto.CopyState;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
@@ -60,6 +61,7 @@ final class DiskSender implements Outflow {
       Path socket,
       List<Drive> drives,
       List<OfferedDisk> offered,
+      SeedIndexer index,
       Closeable release) {}
 
   final long transfer;
@@ -137,6 +139,7 @@ final class DiskSender implements Outflow {
     private final List<Drive> drives;
     private final Exports exports;
     private final Bitmaps bitmaps;
+    private final SeedIndexer index;
     private final long filledTo;
     private final Stopwatch sinceCheckpoint = Stopwatch.createStarted();
     private Checkpoint flushed;
@@ -148,6 +151,7 @@ final class DiskSender implements Outflow {
 
     Passes(Opened disks, CopyState held) throws IOException {
       drives = disks.drives;
+      index = disks.index;
       exports = Exports.open(disks.qmp, disks.socket);
       filledTo = held.getFilledTo();
       Optional<Checkpoint> from =
@@ -225,9 +229,14 @@ final class DiskSender implements Outflow {
         long end = base + drives.get(i).sizeBytes();
         if (position < end) {
           try (Exports.Served disk = exports.serve(i, drives.get(i), round, memoryEnded)) {
+            if (!carrying) {
+              index.begin(drives.get(i).disk().getName(), disk.data()::read, end - base);
+            }
             while (position < end) {
               send(disk.data(), base, disk.marks().status(position - base, end - base));
             }
+          } finally {
+            index.end();
           }
         }
         base = end;
@@ -246,13 +255,24 @@ final class DiskSender implements Outflow {
         }
         disk.read(
             checks ? differing(disk, base, step) : step,
-            (offset, piece) -> put(base + offset, piece));
-        meter.passed(step.stream().mapToLong(Extent::length).sum());
-        position = at;
+            (offset, piece) -> {
+              index.add(offset, piece);
+              put(base + offset, piece);
+            });
+        long dataBytes = step.stream().mapToLong(Extent::length).sum();
+        meter.passed(dataBytes);
+        advance(base, at, dataBytes);
         checkpoint();
       }
       skip(position, base + stretch.end());
-      position = base + stretch.end();
+      advance(base, base + stretch.end(), 0);
+    }
+
+    private void advance(long base, long to, long dataBytes) {
+      if (round == Checkpoint.ALL) {
+        index.passed(position - base, to - base, dataBytes);
+      }
+      position = to;
     }
 
     /** What the first pass skips is a hole, where an earlier stream may have written. */
@@ -277,6 +297,7 @@ final class DiskSender implements Outflow {
           step,
           (offset, piece) -> {
             pace(piece.remaining());
+            index.add(offset, piece);
             hashed.add(new Extent(offset, piece.remaining()));
             stream.put(
                 DiskRecord.HASH,

@@ -30,12 +30,7 @@ record Drive(GuestDisk disk, String top, String node) {
   private static final int STEPS = 64;
 
   static List<Drive> read(QemuCommands qmp, Folders folders) throws IOException {
-    List<JsonNode> devices =
-        qmp.call("query-block")
-            .valueStream()
-            .filter(device -> device.has("qdev") && !device.at("/inserted/ro").asBoolean(true))
-            .filter(device -> !device.path("qdev").asText().matches(BlockGraph.FLASH))
-            .toList();
+    List<JsonNode> devices = writtenDevices(qmp);
     if (devices.isEmpty()) {
       return List.of();
     }
@@ -64,10 +59,25 @@ record Drive(GuestDisk disk, String top, String node) {
                 .setStore(store)
                 .setPath(leaf.path("file").asText())
                 .setObstacle(obstacle(qmp, device, image, format));
+        if (!store.isEmpty()) {
+          disk.setPathInFolder(folders.pathIn(store, disk.getPath()));
+          addBacking(disk, image.at("/image/backing-image"), folders, store);
+        }
         drives.add(new Drive(disk.build(), top, node));
       }
     }
     return drives;
+  }
+
+  /** Another host that mounts the store can then read the whole disk, to index it. */
+  private static void addBacking(
+      GuestDisk.Builder above, JsonNode image, Folders folders, String store) throws IOException {
+    String file = image.path("filename").asText();
+    if (folders.storeOf(file).filter(store::equals).isPresent()) {
+      GuestDisk.Builder backing = above.getBackingBuilder();
+      backing.setFormat(image.path("format").asText()).setPathInFolder(folders.pathIn(store, file));
+      addBacking(backing, image.path("backing-image"), folders, store);
+    }
   }
 
   /** Those that a transfer copies, in its order. */
@@ -92,7 +102,15 @@ record Drive(GuestDisk disk, String top, String node) {
         node -> node.path("node-name").asText());
   }
 
-  private static String name(JsonNode device) {
+  static List<JsonNode> writtenDevices(QemuCommands qmp) throws IOException {
+    return qmp.call("query-block")
+        .valueStream()
+        .filter(device -> device.has("qdev") && !device.at("/inserted/ro").asBoolean(true))
+        .filter(device -> !device.path("qdev").asText().matches(BlockGraph.FLASH))
+        .toList();
+  }
+
+  static String name(JsonNode device) {
     String backend = device.path("device").asText();
     return backend.isEmpty()
         ? device.path("qdev").asText().replaceAll("^/machine/[^/]+/|/virtio-backend$", "")

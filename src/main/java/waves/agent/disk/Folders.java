@@ -26,7 +26,7 @@ import waves.site.WholeFile;
  * @param byStore with the empty name for the host's local disks
  */
 public record Folders(Map<String, Path> byStore, String host) {
-  private static final String HIDDEN = ".waves";
+  static final String HIDDEN = ".waves";
 
   /** The store whose folder holds a file. Of nested folders, the innermost counts. */
   public Optional<String> storeOf(String file) {
@@ -55,6 +55,10 @@ public record Folders(Map<String, Path> byStore, String host) {
                   .formatted(store));
     }
     return folder;
+  }
+
+  String pathIn(String store, String file) throws IOException {
+    return of(store).relativize(RealPath.parse(file).normalize()).toString();
   }
 
   /** Where an arriving image belongs. Another host has chosen the name, so it is checked. */

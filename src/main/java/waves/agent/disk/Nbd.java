@@ -208,6 +208,14 @@ final class Nbd implements Closeable {
     }
   }
 
+  /** Fills a buffer. */
+  void read(long offset, ByteBuffer into) throws IOException {
+    ByteBuffer range = into.slice();
+    read(
+        List.of(new Extent(offset, range.limit())),
+        (at, piece) -> range.position((int) (at - offset)).put(piece));
+  }
+
   private int awaitRead(Map<Long, ByteBuffer> asked, Reader reader) throws IOException {
     long offset =
         awaitReply((cookie, type, length) -> {

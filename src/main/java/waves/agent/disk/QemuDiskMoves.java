@@ -32,8 +32,11 @@ import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.DiskMoves.Outflow;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.References;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.reference.Indexes;
+import waves.agent.reference.SeedIndexer;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
 import waves.control.proto.DeleteDisks;
@@ -60,6 +63,8 @@ public final class QemuDiskMoves implements DiskMoves {
 
     /** Where the VM's QEMU may listen for the agent. It is the same for every agent of the host. */
     Path diskSocket(String vm) throws IOException;
+
+    References references();
 
     /**
      * These block nodes have no device, and a stream may have kept their owner from closing them.
@@ -186,11 +191,16 @@ public final class QemuDiskMoves implements DiskMoves {
       offered.add(
           OfferedDisk.newBuilder()
               .setDisk(drive.disk())
-              .setPathInFolder(folders.of(store).relativize(image).toString())
+              .setPathInFolder(folders.pathIn(store, drive.disk().getPath()))
               .build());
     }
     return new DiskSender.Opened(
-        qmp, qemus.diskSocket(vm), drives, offered, () -> release(vm, qmp));
+        qmp,
+        qemus.diskSocket(vm),
+        drives,
+        offered,
+        new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm),
+        () -> release(vm, qmp));
   }
 
   private void release(String vm, QemuCommands qmp) throws IOException {

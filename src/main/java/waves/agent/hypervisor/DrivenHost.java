@@ -14,9 +14,14 @@ public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, Ch
 
   protected abstract DiskMoves diskMoves();
 
+  protected abstract References references();
+
   @Override
   public final <T extends Capability> Optional<T> capability(Class<T> kind) {
-    return Stream.of(this, diskMoves()).filter(kind::isInstance).map(kind::cast).findFirst();
+    return Stream.of(this, diskMoves(), references())
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .findFirst();
   }
 
   @Override

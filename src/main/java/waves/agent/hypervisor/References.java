@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import waves.control.proto.GuestDisk;
 
 /**
  * What a driver provides so that a page can be sent as a reference to a block of the guest's own
@@ -61,6 +62,16 @@ public interface References extends Capability {
    * both ends, and in a transfer.
    */
   Map<String, Disk> disks(String vm) throws IOException;
+
+  /** For each shared store, the folder in which any host may leave indexes for another. */
+  default Map<String, Path> storeIndexFolders() {
+    return Map.of();
+  }
+
+  /** A disk on a shared store, as another host has listed it. */
+  default Disk stored(GuestDisk disk) throws IOException {
+    throw new IOException("it cannot read the disks of another host's guest");
+  }
 
   /** A new finder, for a stream that is about to begin. It does not block. */
   PageFinder pageFinder(String vm);

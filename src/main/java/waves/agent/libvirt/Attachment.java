@@ -31,6 +31,7 @@ final class Attachment implements Closeable {
 
   final Notes notes;
   final Offers offers;
+  final Path folder;
 
   /** By VM, what is set aside for it until its arrival is over. */
   final Map<String, Allotment> arriving = new ConcurrentHashMap<>();
@@ -39,7 +40,6 @@ final class Attachment implements Closeable {
   final Libvirt daemon;
 
   private final Path socket;
-  private final Path folder;
   private final Path streams;
   private final Volumes volumes;
   private final Runnable onLost;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLatches;
@@ -24,6 +25,7 @@ import waves.agent.qemu.Polling;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.StreamKeeper;
 import waves.agent.qemu.Watchdog;
+import waves.agent.reference.QemuPages;
 import waves.site.Json;
 
 /** The source's side of one migration, from Perform on, and the stream that it gives. */
@@ -53,6 +55,11 @@ final class Departure implements ReadableByteChannel {
   private final AtomicBoolean open = new AtomicBoolean(true);
   private ByteBuffer pending = ByteBuffer.allocate(0);
   private boolean ended;
+  private final QemuPages pages = new QemuPages();
+
+  /** How much of the latest record has yet to be read. */
+  private int owedBytes;
+
   private @Nullable Definition handedOver;
   private volatile boolean stopped;
   private volatile boolean panicked;
@@ -247,24 +254,33 @@ final class Departure implements ReadableByteChannel {
     return length == 0 && into.hasRemaining() ? -1 : length;
   }
 
-  /** Returns the length of the record, or 0 once QEMU's stream is over and the last one waits. */
+  /**
+   * Returns how much it gave, or 0 once QEMU's stream is over and the last record waits. A record
+   * runs on to the end of a page, so that the page can become a reference.
+   */
   private int readMemory(ByteBuffer into) throws IOException {
     requireOpen();
     int at = into.position();
-    int read =
-        copy.read(
-            into.slice(
-                at + StreamRecord.HEADER_BYTES, into.remaining() - StreamRecord.HEADER_BYTES));
+    int headerBytes = owedBytes > 0 ? 0 : StreamRecord.HEADER_BYTES;
+    ByteBuffer body = into.slice(at + headerBytes, into.remaining() - headerBytes);
+    int read = copy.read(owedBytes > 0 ? body.limit(Math.min(owedBytes, body.limit())) : body);
     // What was drained since the close is missing, so nothing more may be passed on.
     requireOpen();
-    if (read < 0) {
+    if (read < 0 && owedBytes > 0) {
+      throw new IOException("QEMU's stream ended within a page");
+    } else if (read < 0) {
       pending = handOver(libvirt.await(performed).opaque());
       ended = true;
       return 0;
+    } else if (owedBytes > 0) {
+      owedBytes -= read;
+      pages.scan(body.flip(), _ -> {});
+    } else {
+      pages.scan(body.flip(), page -> owedBytes = Math.max(0, page + References.PAGE_BYTES - read));
+      StreamRecord.MEMORY.putHeader(into, at, read + owedBytes);
     }
-    StreamRecord.MEMORY.putHeader(into, at, read);
-    into.position(at + StreamRecord.HEADER_BYTES + read);
-    return StreamRecord.HEADER_BYTES + read;
+    into.position(at + headerBytes + read);
+    return headerBytes + read;
   }
 
   /**

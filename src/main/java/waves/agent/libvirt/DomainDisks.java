@@ -5,9 +5,14 @@ import static waves.agent.libvirt.Xml.children;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.References;
+import waves.agent.reference.ImageChain;
+import waves.agent.reference.ImageChain.Image;
 import waves.agent.storage.Disk;
 
 /** Reads the images of a domain's disks from its definition. */
@@ -30,6 +35,32 @@ final class DomainDisks {
     List<Disk> images = new ArrayList<>();
     add(disk, child(disk, "readonly") != null, images);
     return images;
+  }
+
+  /** The name of a running domain's disk in QEMU. */
+  static String alias(Element disk) {
+    return Xml.attribute(disk, "alias", "name");
+  }
+
+  /** The disks that a domain writes, by name. {@code aliases} names all its disks in order. */
+  static Map<String, References.Disk> chains(Element domain, List<String> aliases, Libvirt libvirt)
+      throws IOException {
+    Map<String, References.Disk> chains = new LinkedHashMap<>();
+    List<Element> disks = elements(domain);
+    for (int i = 0; i < Math.min(disks.size(), aliases.size()); i++) {
+      Element disk = disks.get(i);
+      List<Image> chain = new ArrayList<>();
+      for (Element layer = disk;
+          layer != null && !imagesOf(layer).isEmpty();
+          layer = child(layer, "backingStore")) {
+        String format = Xml.attribute(layer, chain.isEmpty() ? "driver" : "format", "type");
+        chain.add(new Image(outOfItsPool(imagesOf(layer).getFirst(), libvirt).words(), format));
+      }
+      if (!chain.isEmpty() && child(disk, "readonly") == null) {
+        chains.put(aliases.get(i), new ImageChain(chain));
+      }
+    }
+    return chains;
   }
 
   /** The path or the server that a pool's volume has on this host. Any other disk is as it is. */

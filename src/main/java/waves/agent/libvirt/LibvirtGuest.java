@@ -24,6 +24,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.libvirt.Libvirt.State;
@@ -69,6 +70,7 @@ final class LibvirtGuest implements DrivenGuest {
   private volatile @Nullable Departure departure;
   private @Nullable Departure ended;
   private volatile @Nullable Arrival arrival;
+  private volatile @Nullable Reception latestReception;
   private volatile @Nullable Landing landing;
   private volatile Fitting fitting = new Fitting(List.of(), Map.of());
   private volatile Stopwatch arrivalAge = Stopwatch.createUnstarted();
@@ -412,6 +414,7 @@ final class LibvirtGuest implements DrivenGuest {
     arrival = null;
     var reception =
         new Reception(vm, attempt, description, diskMoves.arriving(attempt), libvirt, attachment);
+    latestReception = reception;
     relocation = reception.relocation;
     fitting = reception.fitting;
     arrivalAge = Stopwatch.createStarted();
@@ -423,6 +426,20 @@ final class LibvirtGuest implements DrivenGuest {
       return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {
       preparing = false;
+    }
+  }
+
+  /** The disks that it writes. It asks on a connection of its own, and so holds up no move. */
+  Map<String, References.Disk> chains() throws IOException {
+    try (Libvirt libvirt = attachment.connect()) {
+      if (arrival instanceof Arrival under
+          && under.isOpen()
+          && latestReception instanceof Reception reception) {
+        return reception.chains(libvirt);
+      }
+      Element live = Xml.parse(libvirt.xml(requireRunning(), 0));
+      List<String> aliases = DomainDisks.elements(live).stream().map(DomainDisks::alias).toList();
+      return DomainDisks.chains(live, aliases, libvirt);
     }
   }
 

@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
+import waves.agent.disk.QemuReferences;
 import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.Compatibility;
@@ -32,6 +33,7 @@ import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
@@ -57,6 +59,7 @@ final class LibvirtHost extends DrivenHost
   private final Attachment attachment;
   private final UndrivenGuests undriven;
   private final QemuDiskMoves diskMoves;
+  private final References references;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
   private volatile Set<Domain> started = Set.of();
 
@@ -64,6 +67,9 @@ final class LibvirtHost extends DrivenHost
     this.attachment = attachment;
     this.undriven = undriven;
     diskMoves = new QemuDiskMoves(diskFolders, this);
+    references =
+        new QemuReferences(
+            diskFolders, attachment.folder, vm -> of(vm).chains(), RecordedPages::new);
   }
 
   static LibvirtHost attach(Attachment attachment, Folders diskFolders, UndrivenGuests undriven)
@@ -337,6 +343,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   protected DiskMoves diskMoves() {
     return diskMoves;
+  }
+
+  @Override
+  public References references() {
+    return references;
   }
 
   @Override

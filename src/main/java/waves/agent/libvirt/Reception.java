@@ -11,6 +11,7 @@ import java.util.Map;
 import org.w3c.dom.Element;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.storage.Disk;
 
@@ -34,6 +35,7 @@ final class Reception {
   private final DefinitionCheck check;
   private final Definitions definitions;
   private final Description description;
+  private final Element live;
   private final Domain expected;
   private final boolean found;
   private Definition described;
@@ -65,7 +67,7 @@ final class Reception {
     needs = known;
     fitting = new Fitting(needs, Map.of());
     relocation = Relocation.of(requireNonNullElse(description.chains(), List.of()), copies);
-    Element live = relocation.admit(description.begun().xml(), check);
+    live = relocation.admit(description.begun().xml(), check);
     expected = new Domain(vm, Xml.uuid(live), -1);
     var _ = admit(definition.xml());
     requireAllThatItNeeds(live, host);
@@ -151,6 +153,12 @@ final class Reception {
             vm, "its source has not said what " + disk.words() + " is");
       }
     }
+  }
+
+  /** The disks of the arriving guest, of which libvirt tells nothing until its job has ended. */
+  Map<String, References.Disk> chains(Libvirt pools) throws IOException {
+    List<Relocation.Chain> sources = requireNonNullElse(description.chains(), List.of());
+    return DomainDisks.chains(live, sources.stream().map(Relocation.Chain::alias).toList(), pools);
   }
 
   /** Stores the definition, unless it is the one that was stored last. */

@@ -29,15 +29,18 @@ record Relocation(Map<Disk, MovedDisk> copies) {
    *
    * @param images from the top down, as its definition names them
    * @param path of the top one, or empty if the guest does not write a file
+   * @param alias the name of its device in QEMU, which a definition that is sent lacks
    */
-  record Chain(List<Disk> images, String path) {
+  record Chain(List<Disk> images, String path, String alias) {
     static Chain of(Element disk, Libvirt libvirt) throws IOException {
       List<Disk> images = DomainDisks.imagesOf(disk);
+      String alias = DomainDisks.alias(disk);
       try {
         Disk top = images.isEmpty() ? null : DomainDisks.outOfItsPool(images.getFirst(), libvirt);
-        return new Chain(images, top != null && top.hasPath() && !top.readOnly() ? top.name() : "");
+        return new Chain(
+            images, top != null && top.hasPath() && !top.readOnly() ? top.name() : "", alias);
       } catch (Refused poolIsAway) {
-        return new Chain(images, "");
+        return new Chain(images, "", alias);
       }
     }
 

@@ -25,12 +25,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.DiskCopy;
+import waves.control.proto.IndexDisks;
 import waves.control.proto.Order;
 import waves.control.proto.Outcome;
+import waves.control.proto.Progress;
 import waves.control.proto.SetAside;
 import waves.control.proto.Step;
 import waves.control.proto.Transfer;
@@ -87,7 +91,7 @@ abstract class DiskMovesContract {
       String options =
           "&disks=%s&store=store-%s:%s&only=%s/"
               .formatted(disks, host, store, folder.resolve(host));
-      leader.start(host, URI.create(makeHost(host) + options));
+      leader.start(host, URI.create("recorded:" + makeHost(host) + options + "#" + folder));
     }
   }
 
@@ -325,6 +329,37 @@ abstract class DiskMovesContract {
     assertWhole("b");
   }
 
+  /** The guest's memory holds its firmware, of which each disk is given a half. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesAreReadFromTheSeedIfItOrAnOrderIndexedThem(boolean ordered) throws IOException {
+    for (String format : FORMATS) {
+      Path half = folder.resolve("a/disks/half");
+      long address = 0xfffc0000L + 0x20000L * FORMATS.indexOf(format);
+      call("a", "pmemsave", Map.of("val", address, "size", 0x20000, "filename", half.toString()));
+      write("a", format, "write -s %s 40M 128k".formatted(half));
+      write("a", format, "flush");
+    }
+    var _ = seed();
+    assertThat(leader.index("a", IndexDisks.newBuilder().setVm(vm)).getComplete()).isTrue();
+    if (ordered) {
+      run("find", folder.resolve("a"), "-name", "virtio-disk?.index", "-delete");
+      var order = IndexDisks.newBuilder().setVm(vm).setBytesPerS(FAST).setForS(600);
+      assertThat(leader.index("a", order).getFailure()).isEmpty();
+    }
+    // A source soon stops waiting for a destination that is slow to answer, as on a busy machine.
+    until(this::foundInAnAttempt, bytes -> bytes > 0x20000);
+    land(ready());
+    assertWhole("b");
+  }
+
+  private double foundInAnAttempt() throws IOException {
+    Attempt attempt = ready(Order.newBuilder().setCompress(true).setReferBytesPerS(FAST));
+    Progress figures = leader.attempt("a", attempt.getId()).getProgress();
+    end(attempt, Outcome.ABORTED);
+    return figures.getReferredBytes() - figures.getMissedBytes();
+  }
+
   void begin(String source, String destination, String store) {
     Transfer.Builder begun =
         Transfer.newBuilder()
@@ -370,18 +405,23 @@ abstract class DiskMovesContract {
 
   /** Takes an attempt as far as {@code READY}, with writes until just before the stop. */
   Attempt ready() throws IOException {
+    return ready(Order.newBuilder());
+  }
+
+  private Attempt ready(Order.Builder order) throws IOException {
     String source = transfer.getSource();
     Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
     awaitStep(transfer.getDestination(), attempt, Step.PREPARED);
-    leader.order(attempt.getId(), FAST, Order.newBuilder().setCopy(true));
+    leader.order(attempt.getId(), FAST, order.setCopy(true).clone());
     until(
         () -> leader.attempt(source, attempt.getId()),
         report ->
             report.getProgress().getRound() > 0
                 && report.getProgress().getDiskRemainingBytes() < 64 << 10);
     write(source);
-    leader.order(attempt.getId(), FAST, Order.newBuilder().setCopy(true).setStopForS(50));
+    leader.order(attempt.getId(), FAST, order.setStopForS(50));
     awaitStep(source, attempt, Step.READY);
+    until(() -> Files.mismatch(folder.resolve(vm + ".a"), folder.resolve(vm + ".b")), at -> at < 0);
     return attempt;
   }
 
@@ -421,18 +461,22 @@ abstract class DiskMovesContract {
       for (String write :
           List.of(
               "write -P %d 512 1k".formatted(pattern),
-              "write -P 9 %dM 100k".formatted(pattern + 2),
+              "write -P 9 %dM 100k".formatted(pattern % 32 + 2),
               "write -z %dk 8k".formatted(16 * pattern + 200),
               "flush")) {
-        assertThat(
-                human(
-                    host,
-                    "qemu-io -d virtio-disk%d/virtio-backend \"%s\""
-                        .formatted(FORMATS.indexOf(format), write)))
-            .isBlank();
-        io("raw", reference(format), write);
+        write(host, format, write);
       }
     }
+  }
+
+  private void write(String host, String format, String write) throws IOException {
+    assertThat(
+            human(
+                host,
+                "qemu-io -d virtio-disk%d/virtio-backend \"%s\""
+                    .formatted(FORMATS.indexOf(format), write)))
+        .isBlank();
+    io("raw", reference(format), write);
   }
 
   private void assertWhole(String host) throws IOException {

@@ -27,6 +27,8 @@ import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.Grant;
+import waves.control.proto.IndexDisks;
+import waves.control.proto.IndexState;
 import waves.control.proto.Join;
 import waves.control.proto.Lane;
 import waves.control.proto.Letter;
@@ -71,6 +73,7 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
     Join join = Join.getDefaultInstance();
     volatile Report report = Report.getDefaultInstance();
     volatile Listing listing = Listing.getDefaultInstance();
+    volatile IndexState index = IndexState.getDefaultInstance();
     long relist;
 
     Host(URI hypervisor) {
@@ -228,6 +231,16 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
     send(host(name), ToAgent.newBuilder().setDeleteDisks(order));
   }
 
+  /** Returns once the index is complete, or has failed. */
+  IndexState index(String name, IndexDisks.Builder order) {
+    synchronized (this) {
+      host(name).index = IndexState.getDefaultInstance();
+      send(host(name), ToAgent.newBuilder().setIndexDisks(order));
+    }
+    return until(
+        () -> host(name).index, state -> state.getComplete() || !state.getFailure().isEmpty());
+  }
+
   TransferReport transfer(String name, long id) {
     return host(name).report.getTransfersList().stream()
         .filter(side -> side.getTransfer() == id)
@@ -255,6 +268,8 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
       send(
           host(letter.getHost()), ToAgent.newBuilder().setLetter(letter.toBuilder().setHost(name)));
       return;
+    } else if (message.hasIndexState()) {
+      host.index = message.getIndexState();
     } else if (message.hasJoin()) {
       host.connection = from;
       welcome(host, message.getJoin());

@@ -1,0 +1,191 @@
+package waves.agent.reference;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static waves.agent.hypervisor.References.PAGE_BYTES;
+import static waves.agent.reference.BlockAddress.SECTOR_BYTES;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/**
+ * The index of one disk: a {@link State}, and then eight bytes for each 4 KiB of the disk, which
+ * hold the fingerprint of the block that begins there and its sector among those eight. The file is
+ * as sparse as the disk. It is never synced, since a wrong entry only makes a reference miss.
+ */
+final class IndexFile implements Closeable {
+  private static final long SECTOR_MASK = PAGE_BYTES / SECTOR_BYTES - 1;
+  private static final long OF_ZEROS = checksums(ByteBuffer.allocate(PAGE_BYTES), 0);
+  private static final int STATE_BYTES = 3 * Long.BYTES;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** An index never takes the last of its file system, which the host needs more. */
+  private static final double SPARE_SHARE = 0.05;
+
+  private static final long MOST_SPARE_BYTES = 2L << 30;
+
+  /**
+   * How far a disk has been indexed.
+   *
+   * @param position where the pass that is under way has come to
+   * @param passBytes the data that this pass has read
+   * @param wholeBytes the data that the last whole pass read, or -1 if there has been none
+   */
+  record State(long position, long passBytes, long wholeBytes) {
+    static final State NONE = new State(0, 0, -1);
+
+    boolean isComplete() {
+      return wholeBytes >= 0;
+    }
+
+    long indexedBytes() {
+      return Math.max(passBytes, wholeBytes);
+    }
+  }
+
+  /** Is given each block of an index. */
+  interface Entries {
+    void take(long fingerprint, long offset);
+  }
+
+  private final FileStore fileSystem;
+  private final FileChannel file;
+  private final Partitions partitions;
+  private final long sizeBytes;
+  private final ByteBuffer entries = ByteBuffer.allocate(BUFFER_BYTES);
+
+  /** The start of a block that the last piece cut off. */
+  private final ByteBuffer cutBlock = ByteBuffer.allocate(PAGE_BYTES);
+
+  private long cutBlockAt;
+  private long firstSlot;
+  private State state;
+
+  /** Opens or makes the index of a disk, to be written by one thread. */
+  IndexFile(Path path, Partitions.Reader disk, long sizeBytes) throws IOException {
+    this.sizeBytes = sizeBytes;
+    partitions = new Partitions(disk, sizeBytes);
+    state = state(path);
+    fileSystem = Files.getFileStore(path.resolveSibling("."));
+    file = FileChannel.open(path, CREATE, READ, WRITE);
+  }
+
+  /**
+   * A page's fingerprint, which is 0 for zeros. It need not resist a guest, and the processor
+   * computes these two checksums ten times as fast as a hash that would.
+   */
+  static long fingerprint(ByteBuffer bytes, int at) {
+    return HashCommon.murmurHash3(checksums(bytes, at) ^ OF_ZEROS) & ~SECTOR_MASK;
+  }
+
+  private static long checksums(ByteBuffer bytes, int at) {
+    var high = new CRC32C();
+    var low = new CRC32();
+    high.update(bytes.slice(at, PAGE_BYTES));
+    low.update(bytes.slice(at, PAGE_BYTES));
+    return high.getValue() << Integer.SIZE | low.getValue();
+  }
+
+  static State state(Path path) throws IOException {
+    try (FileChannel stored = FileChannel.open(path)) {
+      var fields = ByteBuffer.allocate(STATE_BYTES);
+      return stored.read(fields) == STATE_BYTES && fields.flip().getLong(0) >= 0
+          ? new State(fields.getLong(), fields.getLong(), fields.getLong())
+          : State.NONE;
+    } catch (NoSuchFileException none) {
+      return State.NONE;
+    }
+  }
+
+  static void read(Path path, Entries entries) throws IOException {
+    try (FileChannel stored = FileChannel.open(path).position(STATE_BYTES)) {
+      var buffer = ByteBuffer.allocate(BUFFER_BYTES);
+      long offset = 0;
+      while (offset < BlockAddress.MOST_DISK_BYTES && stored.read(buffer) > 0) {
+        for (buffer.flip(); buffer.remaining() >= Long.BYTES; offset += PAGE_BYTES) {
+          long entry = buffer.getLong();
+          if ((entry & ~SECTOR_MASK) != 0) {
+            entries.take(entry & ~SECTOR_MASK, offset + (entry & SECTOR_MASK) * SECTOR_BYTES);
+          }
+        }
+        buffer.compact();
+      }
+    }
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Indexes a piece of the disk. A block that spans two counts if they come in order. */
+  void add(long offset, ByteBuffer bytes) throws IOException {
+    ByteBuffer piece = bytes.slice();
+    if (cutBlock.position() > 0 && cutBlockAt + cutBlock.position() == offset) {
+      if (cutBlock.put(ReferenceFormat.next(piece, cutBlock.remaining())).hasRemaining()) {
+        return;
+      }
+      put(cutBlockAt, fingerprint(cutBlock, 0));
+    }
+    long end = offset + piece.limit();
+    long at = partitions.nextBlock(offset);
+    for (; at + PAGE_BYTES <= end; at = partitions.nextBlock(at + 1)) {
+      put(at, fingerprint(piece, (int) (at - offset)));
+    }
+    cutBlockAt = at;
+    cutBlock.clear().put(piece.position((int) (Math.min(at, end) - offset)));
+  }
+
+  private void put(long offset, long fingerprint) throws IOException {
+    long slot = offset / PAGE_BYTES;
+    if (!entries.hasRemaining() || slot != firstSlot + entries.position() / Long.BYTES) {
+      flush();
+      firstSlot = slot;
+    }
+    entries.putLong(fingerprint | (offset / SECTOR_BYTES & SECTOR_MASK));
+  }
+
+  /** All the data of a range has been added. It counts if the pass had come to that range. */
+  void passed(long from, long to, long dataBytes) throws IOException {
+    if (from <= state.position && to >= state.position) {
+      long passBytes = state.passBytes + dataBytes;
+      state =
+          to < sizeBytes ? new State(to, passBytes, state.wholeBytes) : new State(0, 0, passBytes);
+      flush();
+      var fields = ByteBuffer.allocate(STATE_BYTES).putLong(state.position);
+      write(fileSystem, file, fields.putLong(state.passBytes).putLong(state.wholeBytes).flip(), 0);
+    }
+  }
+
+  private void flush() throws IOException {
+    write(fileSystem, file, entries.flip(), STATE_BYTES + firstSlot * Long.BYTES);
+    entries.clear();
+  }
+
+  static void write(FileStore fileSystem, FileChannel file, ByteBuffer bytes, long at)
+      throws IOException {
+    if (fileSystem.getUsableSpace()
+        < Math.min(MOST_SPARE_BYTES, SPARE_SHARE * fileSystem.getTotalSpace())) {
+      throw new IOException("there is no space left for its index on " + fileSystem);
+    }
+    while (bytes.hasRemaining()) {
+      file.write(bytes, at + bytes.position());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      flush();
+    }
+  }
+}

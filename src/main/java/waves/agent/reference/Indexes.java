@@ -1,0 +1,72 @@
+package waves.agent.reference;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collection;
+import java.util.List;
+
+/** The folder of a host's indexes, with a folder for each VM and a file for each of its disks. */
+public record Indexes(Path folder) {
+  private static final String SUFFIX = ".index";
+
+  /** The disks of which at least a part is indexed. */
+  List<String> disks(String vm) throws IOException {
+    return list(folderOf(vm)).stream()
+        .map(file -> URLDecoder.decode(MoreFiles.getNameWithoutExtension(file), UTF_8))
+        .sorted()
+        .toList();
+  }
+
+  Path file(String vm, String disk) {
+    return folderOf(vm).resolve(URLEncoder.encode(disk, UTF_8) + SUFFIX);
+  }
+
+  IndexFile open(String vm, String disk, Partitions.Reader reader, long sizeBytes)
+      throws IOException {
+    return new IndexFile(fileToWrite(vm, disk), reader, sizeBytes);
+  }
+
+  /** Fingerprints tell something of a disk, so only the agent's user may read them. */
+  Path fileToWrite(String vm, String disk) throws IOException {
+    Files.createDirectories(folder);
+    Files.createDirectories(
+        folderOf(vm),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    return file(vm, disk);
+  }
+
+  /** The folders of all other VMs than these. */
+  List<Path> others(Collection<String> vms) throws IOException {
+    List<Path> own = vms.stream().map(this::folderOf).toList();
+    return list(folder).stream().filter(each -> !own.contains(each)).toList();
+  }
+
+  static void delete(Path vmFolder) throws IOException {
+    if (Files.exists(vmFolder)) {
+      MoreFiles.deleteRecursively(vmFolder);
+    }
+  }
+
+  Path folderOf(String vm) {
+    return folder.resolve(Hashing.sha256().hashString(vm, UTF_8) + SUFFIX);
+  }
+
+  private static List<Path> list(Path parent) throws IOException {
+    try {
+      return MoreFiles.listFiles(parent).stream()
+          .filter(file -> file.toString().endsWith(SUFFIX))
+          .toList();
+    } catch (NoSuchFileException none) {
+      return List.of();
+    }
+  }
+}

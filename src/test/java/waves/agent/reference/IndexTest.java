@@ -1,0 +1,143 @@
+package waves.agent.reference;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.References.PAGE_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.IndexDisks;
+import waves.control.proto.IndexState;
+
+@Timeout(120)
+final class IndexTest {
+  private static final int DISK_BYTES = 6 << 20;
+
+  @TempDir Path folder;
+  private final Random random = new Random(1);
+  private final ByteBuffer disk =
+      ByteBuffer.wrap(MadeStream.noise(random, DISK_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+  private MemoryHost host;
+
+  @BeforeEach
+  void makeHost() {
+    host = new MemoryHost(folder.resolve("own"), disk.array());
+  }
+
+  @Test
+  void primaryAndLogicalPartitionsAreIndexedFromAnySector() {
+    mbr(0, 0x83, 63, 0x05, 4001);
+    mbr(4001, 0x83, 2, 0x05, 4000);
+    mbr(8001, 0x83, 5, 0, 0);
+    assertThat(host.index(MemoryHost.order()).getIndexedBytes()).isEqualTo(DISK_BYTES);
+    assertFinds(host, 63, 4003, 8006);
+  }
+
+  @Test
+  void aSeedIndexesTheUnalignedPartitionsOfAGpt() {
+    mbr(0, 0xee, 1, 0, 0);
+    disk.put(512, "EFI PART".getBytes(UTF_8)).putLong(512 + 72, 2);
+    disk.putLong(1024 + 32, 34).putLong(1024 + 128 + 32, 5001);
+    var seed = new SeedIndexer(new Indexes(host.indexFolder()), MemoryHost.VM);
+    seed.begin(MemoryHost.DISK, host::read, DISK_BYTES);
+    for (int at = 0; at < DISK_BYTES; at += 1 << 16) {
+      seed.add(at, disk.slice(at, 1 << 16));
+    }
+    seed.passed(0, DISK_BYTES, DISK_BYTES);
+    seed.end();
+    assertFinds(host, 34, 5001);
+  }
+
+  @Test
+  void partitionTablesThatNameEachOtherAreLeftSoon() {
+    mbr(0, 0x05, 0, 0x0f, 0);
+    assertThat(host.index(MemoryHost.order()).getComplete()).isTrue();
+    assertFinds(host, 0);
+  }
+
+  @Test
+  void anOrderIsHeldToItsRateAndTimeAndAnotherAgentGoesOn() throws InterruptedException {
+    var states = new LinkedBlockingQueue<IndexState>();
+    var looks = new AtomicLong();
+    try (var indexer = new Indexer(host, 1, () -> looks.incrementAndGet() * 0.01, states::add)) {
+      indexer.obey(MemoryHost.order().setBytesPerS(1e6).setForS(1).build());
+      assertThat(states.take().getIndexedBytes()).isZero();
+      IndexState last = states.take();
+      assertThat(last.getIndexedBytes()).isBetween(0.9e6, 1.1e6);
+      assertThat(last.getComplete()).isFalse();
+    }
+    assertThat(host.index(MemoryHost.order()).getIndexedBytes()).isEqualTo(DISK_BYTES);
+    assertThat(host.readBytes.get()).isLessThan(DISK_BYTES + PAGE_BYTES);
+    assertFinds(host, 0, 8000);
+  }
+
+  @Test
+  void aFailedReadIsReported() {
+    host.fault =
+        (_, _) -> {
+          throw new IOException("the store is away");
+        };
+    assertThat(host.index(MemoryHost.order()).getFailure()).isEqualTo("the store is away");
+  }
+
+  @Test
+  void aHostFetchesWhatAnotherLeftOnTheStoreAndDeletesBoth() {
+    IndexDisks.Builder order =
+        MemoryHost.order()
+            .addDisks(GuestDisk.newBuilder().setName(MemoryHost.DISK).setStore("store"));
+    assertThat(host.index(order.setFetch(true)).getFailure()).contains("no whole index");
+    var reader = new MemoryHost(folder.resolve("reader"), disk.array());
+    assertThat(reader.index(order.setFetch(false)).getComplete()).isTrue();
+    assertThat(host.index(order.setFetch(true)).getIndexedBytes()).isEqualTo(DISK_BYTES);
+    assertThat(host.readBytes).hasValue(0);
+    assertFinds(host, 0, 8000);
+
+    new Indexer(host, 1, () -> 0, _ -> {}).forget(MemoryHost.VM);
+    await().forever().untilAsserted(() -> assertThat(folder.resolve("store")).isEmptyDirectory());
+    assertThat(host.indexFolder()).isEmptyDirectory();
+  }
+
+  @Test
+  void aDamagedIndexIsLoadedAndFindsNothing() throws IOException {
+    Path file = new Indexes(host.indexFolder()).fileToWrite(MemoryHost.VM, MemoryHost.DISK);
+    for (int i = 0; i < 50; i++) {
+      Files.write(file, MadeStream.noise(random, random.nextInt(1 << random.nextInt(17))));
+      try (BlockTable table = host.table()) {
+        assertThat(table.find(disk, new int[] {0, PAGE_BYTES})).containsOnly(BlockTable.NONE);
+      }
+    }
+  }
+
+  private void mbr(int sector, int firstType, int firstStart, int secondType, int secondStart) {
+    int at = sector * 512 + 446;
+    disk.put(at, new byte[64]).putChar(at + 64, (char) 0xaa55);
+    disk.put(at + 4, (byte) firstType).putInt(at + 8, firstStart);
+    disk.put(at + 20, (byte) secondType).putInt(at + 24, secondStart);
+  }
+
+  /** From each sector on, the table has nearly all of 400 blocks, which span several reads. */
+  private void assertFinds(MemoryHost at, int... sectors) {
+    try (BlockTable table = at.table()) {
+      assertThat(table.awaitComplete()).isTrue();
+      for (int sector : sectors) {
+        int[] starts = IntStream.range(0, 400).map(i -> sector * 512 + i * PAGE_BYTES).toArray();
+        long[] found = table.find(disk, starts);
+        assertThat(IntStream.range(0, 400).filter(i -> found[i] != BlockAddress.of(0, starts[i])))
+            .hasSizeLessThan(4);
+      }
+    }
+  }
+}
