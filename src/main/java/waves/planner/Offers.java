@@ -1,5 +1,6 @@
 package waves.planner;
 
+import java.util.List;
 import java.util.Map;
 
 /** How far a control plane has come with the moves that it must offer before they are admitted. */
@@ -30,6 +31,11 @@ public interface Offers {
   /** By VM, the destinations of the bookings that stand. */
   default Map<String, String> booked() {
     return Map.of();
+  }
+
+  /** The VMs whose bookings have ended, and are not settled yet. */
+  default List<String> settling() {
+    return List.of();
   }
 
   default State state(String vm) {

@@ -24,6 +24,9 @@ public record Waits(
   /** How the clause begins for a VM that no priority would bring forward. */
   public static final String FOR_WINDOW = "its window opens at ";
 
+  /** How it begins for a VM that may have no goal any more, but has a booking. */
+  public static final String FOR_CONTROL_PLANE = "the control plane has yet to ";
+
   /** Where all the others wait alike. */
   public Waits(Map<String, String> byVm, @Nullable String rest, ToIntFunction<String> wave) {
     this(byVm, rest, _ -> rest, wave);

@@ -134,6 +134,7 @@ class BookingsTest {
     assertThat(drill.runs("vm0")).hasSize(2);
     assertThat(drill.lookAtRacks().status().warnings())
         .anyMatch(words -> words.contains("vm0 needs an operator") && words.contains("port p1"));
+    assertThat(vm0(drill).reason()).startsWith("It has moved. But").contains("port p1");
     assertThat(drill.ledger().events().safeRacks()).doesNotContain("r0");
     plane(drill).unmended = "";
     assertThat(drill.pass(20).ledger().events().safeRacks()).contains("r0");

@@ -218,9 +218,13 @@ final class Ordeal {
     double endS = simulation.scene.nowS() + RETRY_S;
     while (simulation.scene.nowS() < endS
         && !leftovers(simulation).isEmpty()
-        && leftovers(simulation, youngRetries()).isEmpty()) {
+        && leftovers(simulation, youngRetries(), this::isYoung).isEmpty()) {
       simulation.pass(1);
     }
+  }
+
+  private boolean isYoung(Booking booking) {
+    return simulation.scene.nowS() < (booking.getBookedEpochMs() - Scene.EPOCH_MS) / 1e3 + RETRY_S;
   }
 
   /** The attempts that began in the last minute, for VMs that were then blocked. */
@@ -243,10 +247,11 @@ final class Ordeal {
 
   /** Attempts that were never settled, and copies of guests that nobody runs. */
   static List<String> leftovers(Simulation simulation) {
-    return leftovers(simulation, _ -> false);
+    return leftovers(simulation, _ -> false, _ -> false);
   }
 
-  private static List<String> leftovers(Simulation simulation, Predicate<Attempt> spared) {
+  private static List<String> leftovers(
+      Simulation simulation, Predicate<Attempt> spared, Predicate<Booking> sparedBooking) {
     List<String> found = new ArrayList<>();
     Ledger ledger = simulation.ledger();
     if (ledger == null) {
@@ -264,7 +269,8 @@ final class Ordeal {
       }
     }
     Predicate<Booking> ofSpared =
-        booking -> sparedCopies.contains(List.of(booking.getVm(), booking.getDestination()));
+        sparedBooking.or(
+            booking -> sparedCopies.contains(List.of(booking.getVm(), booking.getDestination())));
     ledger.bookings().all().stream()
         .filter(ofSpared.negate())
         .forEach(booking -> found.add("unsettled: " + Transcript.brief(booking)));

@@ -48,6 +48,14 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("seedsWithDrains")
+  void andUnderAControlPlane(long seed) {
+    assertThat(new Ordeal(Ordeal.Kind.CLOUD, seed, Policies.waves(Order.GRAPH)).run().failures())
+        .as("see bench/faults --cloud %d", seed)
+        .isEmpty();
+  }
+
   @Test
   void oneSeedGivesOneRun() {
     List<Event> evidence = ordeal(7).evidence();

@@ -7,6 +7,7 @@ import waves.control.ledger.Bookings;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingReport;
 import waves.control.proto.OfferState;
+import waves.planner.Waits;
 
 /** What one leader has heard of one booking, from its source and from the control plane. */
 final class BookingProgress {
@@ -101,14 +102,15 @@ final class BookingProgress {
     String to = booking.getDestination();
     String words =
         switch (booking.getStage()) {
-          case LANDED -> "the control plane has yet to record its move to " + to;
+          case LANDED -> Waits.FOR_CONTROL_PLANE + "record its move to " + to;
           case WITHDRAWN, UNRECOGNIZED ->
-              "the control plane has yet to give up its move to %s, which was withdrawn as %s"
-                  .formatted(to, booking.getReason());
+              Waits.FOR_CONTROL_PLANE
+                  + "give up its move to %s, which was withdrawn as %s"
+                      .formatted(to, booking.getReason());
           case OPEN ->
               state() == OfferState.UNNOTED
                   ? "the agent of %s has yet to note its booking".formatted(booking.getSource())
-                  : "the control plane has yet to offer its move to " + to;
+                  : Waits.FOR_CONTROL_PLANE + "offer its move to " + to;
         };
     String why = sourceFailure.isEmpty() ? call.why() : sourceFailure;
     return why.isEmpty() || words.contains(why) ? words : words + ": " + why;

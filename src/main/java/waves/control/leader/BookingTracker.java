@@ -284,6 +284,14 @@ final class BookingTracker implements Offers {
   }
 
   @Override
+  public List<String> settling() {
+    return ledger.bookings().all().stream()
+        .filter(one -> !Bookings.isOpen(one))
+        .map(Booking::getVm)
+        .toList();
+  }
+
+  @Override
   public Offers.State state(String vm) {
     if (progressOf(vm) instanceof BookingProgress one) {
       return one.isOffered()

@@ -293,8 +293,9 @@ final class BookingWindow {
         .collect(Collectors.toCollection(() -> new TreeSet<>(MoveQueue.BY_PLACE)));
   }
 
-  /** Adds, by VM, what those wait for whose offers have yet to come. */
+  /** Adds, by VM, what the control plane has yet to do. */
   void explain(Map<String, String> byVm) {
+    offers.settling().forEach(vm -> byVm.put(vm, offers.waitingFor(vm)));
     for (String vm : booked.keySet()) {
       if (offers.state(vm) == Offers.State.AWAITED
           && queue.of(vm) instanceof QueueEntry entry

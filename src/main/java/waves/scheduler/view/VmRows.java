@@ -325,6 +325,9 @@ record VmRows(
         Reason settled = settled(vm, state);
         if (flight != null && !flight.hindrance().words().isEmpty()) {
           settled = new Reason(settled.text() + " " + unfinished(flight), settled.fix());
+        } else if (waits.byVm().get(vm.name()) instanceof String clause
+            && clause.startsWith(Waits.FOR_CONTROL_PLANE)) {
+          settled = new Reason("%s But %s.".formatted(settled.text(), clause), settled.fix());
         }
         yield silent.contains(host)
             ? new Reason(
