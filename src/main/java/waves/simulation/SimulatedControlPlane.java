@@ -64,8 +64,8 @@ final class SimulatedControlPlane implements ControlPlane {
   /** How long each offer waited for its first copy. */
   final List<Double> heldS = new ArrayList<>();
 
-  /** The mean time from a request to its offer. */
-  double offerS = 15;
+  /** How long its offers take, as a share of the measured time. */
+  double pace = 1;
 
   /** The chance of each mishap: a refusal, an outage, a lost answer, an abort or stale records. */
   double mishapShare;
@@ -85,6 +85,10 @@ final class SimulatedControlPlane implements ControlPlane {
   private final Map<String, List<Booking>> noted = new TreeMap<>();
   private final Map<Long, Migration> byBooking = new LinkedHashMap<>();
   private final Map<String, Migration> latestByVm = new HashMap<>();
+
+  /** By source, whose offers come one after another. */
+  private final Map<String, Double> lastOffersAtS = new HashMap<>();
+
   private final List<String> breaches = new ArrayList<>();
   private Set<String> closed = Set.of();
 
@@ -144,7 +148,13 @@ final class SimulatedControlPlane implements ControlPlane {
     if (closed.contains(to) || refuses.test(booking.getVm(), to) || mishap()) {
       scene.agenda.after(REFUSAL_S, () -> migration.phase = Phase.REFUSED);
     } else {
-      scene.agenda.after(offerS * random.nextDouble(13, 17) / 15, () -> offer(migration));
+      double atS =
+          Math.max(
+              scene.nowS() + pace * random.nextDouble(13, 17),
+              lastOffersAtS.getOrDefault(booking.getSource(), 0.0)
+                  + pace * random.nextDouble(2, 8));
+      lastOffersAtS.put(booking.getSource(), atS);
+      scene.agenda.at(atS, () -> offer(migration));
     }
     return Standing.DONE;
   }

@@ -105,7 +105,7 @@ final class Ordeal {
             : List.of();
     simulation.script(drains, _ -> {});
     if (kind == Kind.CLOUD) {
-      simulation.halls.controlPlane.offerS = random.nextDouble(1, 15);
+      simulation.halls.controlPlane.pace = random.nextDouble(1, 15) / 15;
       simulation.halls.controlPlane.mishapShare = random.nextInt(3) * 0.1;
     }
     if (kind == Kind.CACHED || (kind == Kind.DISKS && random.nextInt(4) > 0)) {

@@ -12,10 +12,10 @@ import waves.planner.Waits;
 /** What one leader has heard of one booking, from its source and from the control plane. */
 final class BookingProgress {
   final RepeatedCall call = new RepeatedCall();
-  final double seenAtS;
+  double waitsSinceS;
 
-  /** An earlier leader logged it, and may have asked for it. */
-  final boolean inherited;
+  /** Its wait is the control plane's whole delay, and nothing else. */
+  boolean isTimed;
 
   Booking booking;
 
@@ -34,12 +34,19 @@ final class BookingProgress {
 
   private boolean agreed;
 
+  /** {@code inherited} says that an earlier leader logged it, and may have asked for it. */
   BookingProgress(Booking booking, boolean inherited, double nowS) {
     this.booking = booking;
-    this.inherited = inherited;
-    seenAtS = nowS;
+    isTimed = !inherited;
+    waitsSinceS = nowS;
     mayBeAsked = inherited;
     strayAskUntilS = inherited ? nowS + ControlPlane.LONGEST_CALL_S : Session.LONG_AGO;
+  }
+
+  /** Its source has just made another offer, and may make them only one after another. */
+  void queuedUntil(double nowS) {
+    waitsSinceS = nowS;
+    isTimed = false;
   }
 
   void hear(BookingReport.Kept report, String failure) {

@@ -156,9 +156,14 @@ final class BookingTracker implements Offers {
   private void heard(BookingProgress one, double nowS) {
     if (one.isOffered() && !one.wasOffered) {
       one.wasOffered = true;
-      if (!one.inherited) {
+      for (Booking other : ledger.bookings().from(one.booking.getSource())) {
+        if (byId.get(other.getId()) instanceof BookingProgress behind && !behind.wasOffered) {
+          behind.queuedUntil(nowS);
+        }
+      }
+      if (one.isTimed) {
         // An outage says little of the next offer.
-        double tookS = Math.min(nowS - one.seenAtS, 2 * delayS);
+        double tookS = Math.min(nowS - one.waitsSinceS, 2 * delayS);
         delayS += (tookS - delayS) * (tookS > delayS ? 0.5 : LEARNING_SHARE);
       }
     } else if (one.stands() && one.state() == OfferState.CLOSED) {
@@ -212,7 +217,7 @@ final class BookingTracker implements Offers {
   private void advance(BookingProgress one, BookingChanges.Builder changes, double nowS) {
     Booking booking = one.booking;
     boolean sourceIsOff = ledger.agent(booking.getSource()).getOff();
-    if (one.stands() && !one.wasOffered && nowS - one.seenAtS > LONGEST_WAIT_S) {
+    if (one.stands() && !one.wasOffered && nowS - one.waitsSinceS > LONGEST_WAIT_S) {
       refuse(
           one, Standing.guestRefused("it made no offer in %.0f s".formatted(LONGEST_WAIT_S)), nowS);
     }

@@ -1,5 +1,7 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +48,9 @@ final class BookingWindow {
 
   private static final double LEAST_UNWANTED_S = 60;
 
+  /** A source may make its offers one after another, so more than these would only wait. */
+  private static final int MOST_AWAITED_A_SOURCE = 8;
+
   /** A VM that is blocked keeps its booking this long, in case that soon passes. */
   private static final double BLOCKED_S = 10;
 
@@ -82,6 +87,7 @@ final class BookingWindow {
   private final Set<QueueEntry> near = new LinkedHashSet<>();
   private final Map<String, String> toBook = new LinkedHashMap<>();
   private final Map<String, String> toWithdraw = new LinkedHashMap<>();
+  private final Multiset<String> awaitedSources = HashMultiset.create();
   private double reviewAtS = Double.NEGATIVE_INFINITY;
 
   BookingWindow(
@@ -114,6 +120,7 @@ final class BookingWindow {
       return false;
     }
     reviewAtS = nowS + REVIEW_S;
+    awaitedSources.clear();
     near.clear();
     Map<String, String> standing = offers.booked();
     booked.keySet().stream()
@@ -135,8 +142,9 @@ final class BookingWindow {
     int failures = entry == null ? 0 : entry.retries.failures();
     Booked own = booked.computeIfAbsent(vm, _ -> new Booked(nowS, failures));
     book.pin(vm, host);
-    if (offers.state(vm) == Offers.State.AWAITED) {
+    if (offers.state(vm) == Offers.State.AWAITED && cluster.vm(vm) instanceof Vm guest) {
       own.awaitedAtS = nowS;
+      awaitedSources.add(guest.host());
     }
     if (!cluster.mayStart(vm) || cluster.fits(vm, host)) {
       own.fitAtS = nowS;
@@ -170,8 +178,8 @@ final class BookingWindow {
     for (QueueEntry entry = line.first();
         entry != null && leftBytes > 0 && passed < MOST_PASSED;
         entry = line.higher(entry)) {
-      boolean begun = vms(entry).anyMatch(booked::containsKey);
-      if ((!begun && entry.ports.stream().allMatch(ports -> load.longestS(ports) > horizonS))
+
+      if ((!isBooked(entry) && wouldOnlyWait(entry, load))
           || isHeld(entry, nowS)
           || (has(entry, Offers.State.UNBOOKED) && !book.test(entry))) {
         passed++;
@@ -189,6 +197,12 @@ final class BookingWindow {
         leftBytes -= counts ? bytes : 0;
       }
     }
+  }
+
+  private boolean wouldOnlyWait(QueueEntry entry, Load load) {
+    return entry.ports.stream().allMatch(ports -> load.longestS(ports) > horizonS())
+        || entry.unit.vms().stream()
+            .allMatch(vm -> awaitedSources.count(vm.host()) >= MOST_AWAITED_A_SOURCE);
   }
 
   private boolean isOfNoUse(QueueEntry entry, boolean idle, double nowS) {
@@ -253,6 +267,7 @@ final class BookingWindow {
         cleared.add(member);
       } else if (state == Offers.State.UNBOOKED && member.to() instanceof Host to) {
         toBook.put(member.vm().name(), to.name());
+        awaitedSources.add(member.vm().host());
       }
     }
     return cleared;
