@@ -33,11 +33,13 @@ import waves.site.Host;
  */
 final class SimulatedControlPlane implements ControlPlane {
   private static final double REFUSAL_S = 2;
+  private static final double ROLLBACK_S = 5;
 
   private enum Phase {
     STARTING,
     OFFERED,
     FINISHING,
+    ROLLING_BACK,
     FINISHED,
     REFUSED,
     ROLLED_BACK
@@ -171,15 +173,23 @@ final class SimulatedControlPlane implements ControlPlane {
     migration.phase = seen.filter(Bookings::isOpen).isPresent() ? Phase.OFFERED : Phase.ROLLED_BACK;
     migration.offeredAtS = scene.nowS();
     if (mishap()) {
-      scene.agenda.after(
-          random.nextDouble(20), () -> migration.abortedByOperator = rollBack(migration));
+      scene.agenda.after(random.nextDouble(20), () -> abort(booking.getVm()));
     }
   }
 
+  /** As an operator does in the control plane itself. */
+  void abort(String vm) {
+    Migration migration = Objects.requireNonNull(latestByVm.get(vm));
+    migration.abortedByOperator |= rollBack(migration);
+  }
+
   /** Only an offer that no attempt holds can be taken back. */
-  private static boolean rollBack(Migration migration) {
+  private boolean rollBack(Migration migration) {
     boolean open = migration.phase == Phase.OFFERED && migration.takenBy == 0;
-    migration.phase = open ? Phase.ROLLED_BACK : migration.phase;
+    if (open) {
+      migration.phase = Phase.ROLLING_BACK;
+      scene.agenda.after(pace * ROLLBACK_S, () -> migration.phase = Phase.ROLLED_BACK);
+    }
     return open;
   }
 
@@ -204,7 +214,9 @@ final class SimulatedControlPlane implements ControlPlane {
   @Override
   public Standing record(Booking booking) {
     Migration migration = byBooking.get(booking.getId());
-    if (migration == null || migration.phase.compareTo(Phase.FINISHED) > 0) {
+    if (migration == null
+        || migration.phase == Phase.ROLLING_BACK
+        || migration.phase.compareTo(Phase.FINISHED) > 0) {
       breach(booking.getVm(), "landed, though its move had been rolled back or never begun");
     } else if (!unmended.isEmpty()) {
       return Standing.cannotMend(unmended);
@@ -236,6 +248,7 @@ final class SimulatedControlPlane implements ControlPlane {
           switch (migration == null ? Phase.STARTING : migration.phase) {
             case STARTING, REFUSED -> OfferState.NOTED;
             case OFFERED, FINISHING -> OfferState.OFFERED;
+            case ROLLING_BACK -> OfferState.CLOSING;
             case FINISHED, ROLLED_BACK -> OfferState.CLOSED;
           });
     }

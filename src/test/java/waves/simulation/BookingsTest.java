@@ -118,6 +118,17 @@ class BookingsTest {
   }
 
   @Test
+  void anOfferThatIsBeingRolledBackIsNotTried() {
+    var drill = managed(Drill.hall(1)).evacuate().pass(5);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    plane(drill.pass(15)).abort("vm0");
+    drill.pass(1).ask(Command.newBuilder().setSetPaused(false));
+    assertThat(vm0(drill.pass(1)).reason()).contains("has yet to roll back");
+    assertThat(drill.finish().moved()).isEqualTo(1);
+    assertThat(drill.ledger().fleet().get("vm0").journey().getAttempts()).isEqualTo(1);
+  }
+
+  @Test
   void aPauseGivesTheOffersBack() {
     var drill = managed(Drill.hall(2)).evacuate().pass(5);
     drill.ask(Command.newBuilder().setSetPaused(true));

@@ -57,9 +57,10 @@ record Offer(Path folder) {
   }
 
   OfferState state() {
-    return isUnderWay() && !has("draft")
-        ? OfferState.OFFERED
-        : has("closed") ? OfferState.CLOSED : OfferState.NOTED;
+    if (isUnderWay()) {
+      return isUnwanted() || has("draft") ? OfferState.CLOSING : OfferState.OFFERED;
+    }
+    return has("closed") ? OfferState.CLOSED : OfferState.NOTED;
   }
 
   boolean isUnderWay() {

@@ -117,7 +117,10 @@ final class BookingProgress {
           case OPEN ->
               state() == OfferState.UNNOTED
                   ? "the agent of %s has yet to note its booking".formatted(booking.getSource())
-                  : Waits.FOR_CONTROL_PLANE + "offer its move to " + to;
+                  : Waits.FOR_CONTROL_PLANE
+                      + (wasOffered && state() == OfferState.CLOSING ? "roll back" : "offer")
+                      + " its move to "
+                      + to;
         };
     String why = sourceFailure.isEmpty() ? call.why() : sourceFailure;
     return why.isEmpty() || words.contains(why) ? words : words + ": " + why;

@@ -65,7 +65,8 @@ class OffersTest {
     assertThatIOException().isThrownBy(() -> offer.take(7, 1));
 
     Files.move(file("withdrawn"), file("open"));
-    var _ = keep(BOOKING.toBuilder().setStage(Booking.Stage.WITHDRAWN).build());
+    assertThat(keep(BOOKING.toBuilder().setStage(Booking.Stage.WITHDRAWN).build()))
+        .containsEntry(7L, OfferState.CLOSING);
     assertThatIOException().isThrownBy(() -> offer.take(7, 1));
   }
 
