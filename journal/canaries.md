@@ -22,3 +22,18 @@ what answered before, and does not guess.
 The price is a ceiling on switchovers: three for each check's duration. A ping takes milliseconds. A program of 10 s allows 0.3 a second,
 where the reference hall needs about 1.2, so its operator must raise `max_failed_checks`. A group that is split never waits, since its
 own promise comes first, and a move whose host has failed does not hold its place.
+
+## Guests that cannot be checked
+
+At first a guest that answered no probe before its move was taken as a pass. It freed its place at once, only its agent's log told of it,
+and a missing VLAN could cut off any number. Now the log has three results, and no word at all means unchecked. These were weighed; only the last was built.
+
+| design | why not, or why |
+| --- | --- |
+| Only say so | It bounds nothing. |
+| Count it as failed | Any three guests that drop pings would pause a night. |
+| Pause once three of one subnet are unchecked and none has passed | With 30% of guests silent, one subnet in 37 begins so. A night of 200 subnets would nearly always stop. |
+| Let two of a subnet go, and block its other silent guests until one passes there | All else moves on, and the first guest that can be checked frees them with no operator. Only a subnet that is wholly silent waits for a word. |
+
+A subnet is a guess at a VLAN. One that spans several /24s can lose two silent guests in each. A trunk that only some hosts lack is missed
+until a guest that can be checked meets it. An unchecked guest is never held itself, so that it can move back.

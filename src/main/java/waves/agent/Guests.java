@@ -169,7 +169,11 @@ final class Guests {
     if (attempt.hasCheck()) {
       commands.inOrder(
           attempt.getVm(),
-          () -> checks.before(attempt),
+          () -> {
+            if (!checks.before(attempt)) {
+              loop.post((core, _) -> core.unprobed(attempt.getId()));
+            }
+          },
           failure ->
               LOG.warn(
                   "cannot check {} cause=\"{}\"", AttemptStream.id(attempt), failure.toString()));
@@ -281,8 +285,9 @@ final class Guests {
             bookings.giveBack(attempt.getVm(), attempt.getId(), ending);
           }
           if (ending == Ending.LEFT && attempt.hasCheck()) {
-            String failure = checks.after(attempt);
-            loop.post((core, _) -> core.checked(attempt.getId(), failure));
+            HealthChecks.Result result = checks.after(attempt);
+            loop.post(
+                (core, _) -> core.checked(attempt.getId(), result.passed(), result.failure()));
           }
           checks.forget(attempt);
         });

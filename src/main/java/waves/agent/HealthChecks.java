@@ -59,8 +59,17 @@ public final class HealthChecks {
     }
   }
 
-  /** Notes what the guest answers while it still runs here. */
-  void before(Attempt attempt) {
+  /**
+   * Notes what the guest answers while it still runs here, and returns whether it can be checked.
+   */
+  boolean before(Attempt attempt) {
+    List<Target> targets = targets(attempt);
+    targets.removeAll(silent(targets));
+    passedBefore.put(attempt.getId(), targets);
+    return canCheck(attempt);
+  }
+
+  private List<Target> targets(Attempt attempt) {
     List<Target> targets = new ArrayList<>();
     for (String address : attempt.getCheck().getAddressesList()) {
       for (HealthProbe probe : probes) {
@@ -69,20 +78,37 @@ public final class HealthChecks {
         }
       }
     }
-    targets.removeAll(silent(targets));
-    passedBefore.put(attempt.getId(), targets);
-    if (targets.isEmpty() && probes.stream().noneMatch(HealthProbe.Program.class::isInstance)) {
-      LOG.warn(
-          "moves unchecked, since no address in its ips answers {}", AttemptStream.id(attempt));
-    }
+    return targets;
   }
 
-  /** Waits for the guest that has left, and returns why it is unwell, or an empty string. */
-  String after(Attempt attempt) {
-    if (!passedBefore.containsKey(attempt.getId())) {
-      LOG.warn(
-          "not probed, since this agent restarted during the move {}", AttemptStream.id(attempt));
+  private boolean canCheck(Attempt attempt) {
+    return !passedBefore.getOrDefault(attempt.getId(), List.of()).isEmpty()
+        || probes.stream().anyMatch(HealthProbe.Program.class::isInstance);
+  }
+
+  /** A guest that has neither passed nor failed is unchecked. */
+  record Result(boolean passed, String failure) {}
+
+  /**
+   * Waits for the guest that has left. One that is not known to have answered before cannot fail,
+   * and passes only if each of its addresses answers now.
+   */
+  Result after(Attempt attempt) {
+    if (canCheck(attempt)) {
+      String failure = failure(attempt);
+      return new Result(failure.isEmpty(), failure);
     }
+    List<Target> targets = targets(attempt);
+    long addresses = addresses(targets);
+    targets.removeAll(silent(targets));
+    return new Result(addresses > 0 && addresses(targets) == addresses, "");
+  }
+
+  private static long addresses(List<Target> targets) {
+    return targets.stream().map(Target::address).distinct().count();
+  }
+
+  private String failure(Attempt attempt) {
     long endNs = System.nanoTime() + limit.toNanos();
     List<Target> silent = silent(passedBefore.getOrDefault(attempt.getId(), List.of()));
     while (!silent.isEmpty() && System.nanoTime() - endNs < 0) {

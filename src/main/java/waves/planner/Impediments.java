@@ -87,7 +87,8 @@ public record Impediments(
    * One finding.
    *
    * @param onTrial it is given another try, and holds nothing back until that fails too
-   * @param atFault false for a host that is only spared, since the fault may be its guests'
+   * @param atFault false for a host that is only spared, since the fault may be its guests', and
+   *     for a guest that only waits for others' checks
    */
   public record Impediment(Obstacle obstacle, boolean onTrial, boolean atFault) {
     public Impediment(Obstacle obstacle, boolean onTrial) {

@@ -33,13 +33,14 @@ class HealthChecksTest {
     HealthChecks checks;
     try (var guest = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       checks = checks("tcp:" + guest.getLocalPort());
-      checks.before(MOVE);
-      assertThat(checks.after(MOVE)).isEmpty();
+      assertThat(checks.before(MOVE)).isTrue();
+      assertThat(checks.after(MOVE).passed()).isTrue();
     }
-    assertThat(checks.after(MOVE)).matches("127.0.0.1 no longer answers TCP port \\d+ from a");
+    assertThat(checks.after(MOVE).failure())
+        .matches("127.0.0.1 no longer answers TCP port \\d+ from a");
 
-    checks.before(MOVE);
-    assertThat(checks.after(MOVE)).isEmpty();
+    assertThat(checks.before(MOVE)).isFalse();
+    assertThat(checks.after(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
   }
 
   @Test
@@ -48,7 +49,8 @@ class HealthChecksTest {
         Files.writeString(folder.resolve("well"), "#!/bin/sh\necho \"$1 on $2\" >&2\nexit 4\n");
     assertThat(program.toFile().setExecutable(true)).isTrue();
 
-    assertThat(checks(program.toString()).after(MOVE)).endsWith("ended with status 4: web on b");
+    assertThat(checks(program.toString()).after(MOVE).failure())
+        .endsWith("ended with status 4: web on b");
   }
 
   @ParameterizedTest

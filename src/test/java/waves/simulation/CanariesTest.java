@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,9 +21,11 @@ import waves.control.proto.SteerDrain;
 import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
 import waves.planner.Goal;
+import waves.report.VmRow;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 import waves.site.Site;
+import waves.site.Vm;
 import waves.world.Fault;
 
 /** Every agent checks the guests that leave. A pass takes 0.1 s, and a failure 10 s. */
@@ -33,8 +36,9 @@ class CanariesTest implements Parts {
 
   private final List<Check> running = new ArrayList<>();
   private final List<String> landed = new ArrayList<>();
-  private final Drill drill = new Drill(Drill.hall(VMS), this);
+  private Drill drill = new Drill(Drill.hall(VMS), this);
   private IntPredicate cutOff = _ -> false;
+  private Predicate<String> silent = _ -> false;
   private double nowS;
 
   @Override
@@ -56,18 +60,33 @@ class CanariesTest implements Parts {
             check(drill.simulation.halls.host(name), attempt, passOn);
             return true;
           }
+          if (method.equals("startSending")
+              && args.getFirst() instanceof Attempt attempt
+              && silent.test(attempt.getVm())) {
+            running.add(
+                new Check(
+                    nowS,
+                    () ->
+                        drill
+                            .simulation
+                            .halls
+                            .host(name)
+                            .tell(agent -> agent.unprobed(attempt.getId()))));
+          }
           return method.equals("checksGuests") ? true : passOn.get();
         });
   }
 
   private void check(SimulatedHost source, Attempt attempt, Supplier<?> settle) {
-    boolean fails = cutOff.test(landed.size());
+    boolean answered = !silent.test(attempt.getVm());
     landed.add(attempt.getVm());
+    boolean fails = answered && cutOff.test(landed.size() - 1);
     running.add(
         new Check(
             nowS + (fails ? 10 : 0.1),
             () -> {
-              source.tell(agent -> agent.checked(attempt.getId(), fails ? "no answer" : ""));
+              source.tell(agent ->
+                  agent.checked(attempt.getId(), answered && !fails, fails ? "no answer" : ""));
               var _ = settle.get();
             }));
   }
@@ -92,6 +111,80 @@ class CanariesTest implements Parts {
 
     assertThat(drill.finish().moved()).isEqualTo(VMS);
     assertThat(status().warnings()).isEmpty();
+  }
+
+  /** Half of the guests are on each of two networks. */
+  private void evacuateTwoNetworks() {
+    drill =
+        new Drill(
+            Drill.hall(
+                VMS,
+                vm ->
+                    new Vm(
+                        vm.name(),
+                        vm.host(),
+                        vm.memoryBytes(),
+                        vm.vcpus(),
+                        "",
+                        "",
+                        "",
+                        0.3,
+                        0.99,
+                        20e6,
+                        null,
+                        List.of(
+                            "10.0.%d.%s"
+                                .formatted(isOdd(vm.name()) ? 1 : 0, vm.name().substring(2))))),
+            this);
+    drill.evacuate();
+    pass(200);
+  }
+
+  private static boolean isOdd(String vm) {
+    return vm.matches(".*[13579]");
+  }
+
+  @Test
+  void onlyTwoOfASilentNetworkGoUntilTheOperatorAcceptsThem() {
+    silent = CanariesTest::isOdd;
+    evacuateTwoNetworks();
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
+    pass(100);
+
+    assertThat(landed).hasSize(VMS / 2 + 2);
+    assertThat(status().vms().blocked()).isEqualTo(VMS / 2 - 2);
+    assertThat(status().blocked())
+        .allMatch(vm ->
+            vm.coldMove() == null
+                && vm.reason().contains("10.0.1.0/24")
+                && "waves resume".equals(vm.fix()));
+    assertThat(status().verdict().caveatWords()).contains("2 VMs unchecked after moving");
+
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    pass(200);
+    assertThat(landed).hasSize(VMS);
+    assertThat(status().verdict().caveatWords()).contains("10 VMs unchecked after moving");
+    List<VmRow> report = drill.look(reader -> reader.snapshot().report()).vms();
+    assertThat(report)
+        .hasSize(VMS)
+        .allMatch(row -> row.reason().contains("unchecked") == isOdd(row.vm()));
+  }
+
+  @Test
+  void oneGuestThatPassesFreesTheSilentOnesOfItsNetwork() {
+    silent = vm -> isOdd(vm) && !vm.equals("vm9");
+    evacuateTwoNetworks();
+
+    assertThat(landed).hasSize(VMS);
+  }
+
+  @Test
+  void silentGuestsCountAmongTheThreeThatAMissingNetworkCutsOff() {
+    silent = vm -> isOdd(vm) && !vm.matches("vm[379]");
+    cutOff = turn -> isOdd(landed.get(turn));
+    evacuateTwoNetworks();
+
+    assertThat(landed).filteredOn(CanariesTest::isOdd).hasSize(3);
   }
 
   @Test

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +17,8 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.host.HostEffects;
+import waves.control.host.TransferEffects;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Transfers;
 import waves.control.proto.AskDrain;
@@ -27,6 +31,8 @@ import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
+import waves.planner.ClusterView;
+import waves.planner.Dispatcher;
 import waves.planner.SeedForecast;
 import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DiskStatus.SeedState;
@@ -273,6 +279,41 @@ final class SeedingTest {
     Drill shared = preparing(onStores(hall(2), bytesPerS, "new")).pass(150).evacuate();
     assertThat(shared.finish().prepareS() * bytesPerS / DISK_BYTES).isBetween(2.0, 2.2);
     assertThat(shared.ledger().fleet().get("vm1").vm().store()).isEqualTo("new");
+  }
+
+  @Test
+  void seedsShareTheWholeRateOfTheirStoreForWhatTheyReadAndDoNotSend() {
+    double bytesPerS = 100_000 * Units.MB;
+    Map<String, Double> allowed = new HashMap<>();
+    var parts =
+        new Parts() {
+          @Override
+          public Dispatcher dispatcher(ClusterView cluster) {
+            return Policies.waves(Order.GRAPH).dispatcher(cluster);
+          }
+
+          @Override
+          public HostEffects agent(String name, HostEffects effects) {
+            TransferEffects noting =
+                Tap.on(
+                    TransferEffects.class,
+                    Objects.requireNonNull(effects.transfers()),
+                    (method, args, passOn) -> {
+                      if (method.equals("limitReads")) {
+                        allowed.put(name, (Double) args.getLast());
+                      }
+                      return passOn.get();
+                    });
+            return Tap.on(
+                HostEffects.class,
+                effects,
+                (method, _, passOn) -> method.equals("transfers") ? noting : passOn.get());
+          }
+        };
+    var _ = new Drill(onStores(hall(2), bytesPerS, "new"), parts).evacuate().pass(5);
+
+    assertThat(allowed.values().stream().mapToDouble(rate -> rate).sum() / bytesPerS)
+        .isBetween(0.99, 1.01);
   }
 
   @Test

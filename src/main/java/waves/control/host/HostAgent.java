@@ -571,9 +571,17 @@ public final class HostAgent {
     }
   }
 
-  /** {@code failure} says why a guest that has left is unwell, or is empty. */
-  public void checked(long attempt, String failure) {
+  /** The guest answers no probe, so its move cannot be checked. */
+  public void unprobed(long attempt) {
     if (sides.get(attempt) instanceof Source source) {
+      source.unprobed = true;
+    }
+  }
+
+  /** A guest that has left has passed its check, or has this failure, or else is unchecked. */
+  public void checked(long attempt, boolean passed, String failure) {
+    if (sides.get(attempt) instanceof Source source) {
+      source.checkPassed = passed;
       source.checkFailure = failure;
     }
   }

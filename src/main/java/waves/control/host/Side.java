@@ -42,6 +42,8 @@ abstract sealed class Side permits Source, Destination, Witness {
   Outcome outcome;
   String failure = "";
   String checkFailure = "";
+  boolean checkPassed;
+  boolean unprobed;
 
   /** What is last known of the attempt's own copy here. */
   GuestState copy = GuestState.UNKNOWN;
@@ -196,6 +198,8 @@ abstract sealed class Side permits Source, Destination, Witness {
         .setOutcome(outcome)
         .setFailure(failure)
         .setCheckFailure(checkFailure)
+        .setCheckPassed(checkPassed)
+        .setUnprobed(unprobed)
         .setCopy(copy)
         .setTrouble(trouble)
         .setCanCompress(true);

@@ -4,8 +4,10 @@ import java.util.Collection;
 import java.util.List;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.Networks;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
+import waves.site.Subnets;
 
 /**
  * Bounds the guests that a bad destination can cut off. Those that have switched over and await
@@ -19,9 +21,23 @@ record Canaries(Ledger ledger, Collection<Flight> flights) {
     if (checked == 0 || ledger.fleet().isSplit(unit.getFirst().vm.affinityGroup())) {
       return true;
     }
-    long awaited = flights.stream().filter(Canaries::awaitsCheck).count();
-    return awaited == 0
-        || awaited + checked <= FailedChecks.untilPause(ledger, unit.getFirst().attempt);
+    List<Flight> awaited = flights.stream().filter(Canaries::awaitsCheck).toList();
+    return (awaited.isEmpty()
+            || awaited.size() + checked <= FailedChecks.untilPause(ledger, unit.getFirst().attempt))
+        && unit.stream()
+            .allMatch(flight -> !flight.attempt.hasCheck() || hasPlace(flight, unit, awaited));
+  }
+
+  private boolean hasPlace(Flight flight, List<Flight> unit, List<Flight> awaited) {
+    String network = Subnets.of(flight.vm);
+    boolean unprobed = UnprovedNetworks.isUnprobed(flight, flights);
+    long places = Networks.places(ledger, flight.vm, flight.destination().hall(), unprobed);
+    long ahead = countOn(network, awaited);
+    return ahead == 0 ? places > 0 : ahead + countOn(network, unit) <= places;
+  }
+
+  private static long countOn(String network, List<Flight> some) {
+    return some.stream().filter(flight -> Subnets.of(flight.vm).equals(network)).count();
   }
 
   /** A move that waits for a failed host would hold up all others for as long. */

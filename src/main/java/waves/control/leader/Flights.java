@@ -275,6 +275,7 @@ final class Flights {
       settle.addAttempts(
           flight.cost().toBuilder()
               .setCheckFailure(part.getCheckFailure())
+              .setCheckPassed(part.getCheckPassed())
               .setPauseS(resumed && !died ? pauseS : 0)
               .setPauseUnknown(
                   resumed

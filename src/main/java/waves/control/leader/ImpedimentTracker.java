@@ -46,6 +46,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
   final Misfits misfits = new Misfits(this::refitted);
   final BookingRefusals bookings =
       new BookingRefusals(vm -> hasAlternative(vm, _ -> true), this::changed);
+  final UnprovedNetworks networks;
   private final Ledger ledger;
   private final CloudLimits cloud;
   private final Predicate<String> reachable;
@@ -61,12 +62,14 @@ final class ImpedimentTracker implements FailingHosts.Records {
   ImpedimentTracker(Ledger ledger, Predicate<String> reachable) {
     this.ledger = ledger;
     this.reachable = reachable;
+    networks = new UnprovedNetworks(ledger, this::changed);
     cloud = new CloudLimits(ledger);
   }
 
   Impediments current() {
     if (snapshot == null) {
       Map<String, Impediment> byVm = new TreeMap<>(guests.impediments());
+      networks.addTo(byVm);
       misfits.homeless().forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       cloud.guests.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       listed.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
@@ -279,6 +282,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
   /** Gives another try to whatever an accepted command, or an agent's restart, may have mended. */
   void applied(Entry entry, double nowS) {
     Command command = entry.getCommand();
+    networks.retry(command.getMove().getVmsList());
     boolean asksAfresh =
         command.hasEvacuate() || command.hasDrain() || command.getSteerDrain().getResume();
     List<String> named =
@@ -341,6 +345,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
 
   void tick(double nowS) {
     hosts.tick(nowS);
+    networks.tick();
     guests.tick(nowS);
     bookings.tick(nowS);
   }

@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
@@ -58,6 +59,7 @@ final class Steering {
       }
     });
     abortStuck(nowS);
+    registry.impediments.networks.review(flights.undecided());
     abortHeldBack();
     abortTooNear();
     admit(directives.admissions);
@@ -91,7 +93,13 @@ final class Steering {
     for (Flight flight : flights.undecided()) {
       String holder = registry.impediments.holder(ledger.fleet().get(flight.vm.name()));
       if (holder != null && !flight.isSwitching()) {
-        switchovers.abort(List.of(flight), holder + " cannot move live");
+        switchovers.abort(
+            List.of(flight),
+            holder
+                + (Objects.requireNonNull(registry.impediments.current().guests().get(holder))
+                        .atFault()
+                    ? " cannot move live"
+                    : " waits for its network to be checked"));
       }
     }
   }

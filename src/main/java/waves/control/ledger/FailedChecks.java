@@ -11,9 +11,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
+import waves.control.proto.Cost;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.FailedCheck;
 import waves.control.proto.HostDrain;
+import waves.control.proto.ObservedVm.Check;
 import waves.site.Shell;
 
 /** The guests that were unwell after a move. Too many of them pause the drain that moved them. */
@@ -64,20 +66,20 @@ public final class FailedChecks {
             .formatted(vms.size(), Collections.min(vms));
   }
 
-  /** Takes the word of a landed attempt's source. An empty failure is a pass. */
-  static void note(Ledger ledger, Attempt attempt, String failure, long epochMs) {
+  /** Takes the word of a landed attempt's source. */
+  static void note(Ledger ledger, Attempt attempt, Cost word, long epochMs) {
     Fleet fleet = ledger.fleet();
+    String failure = word.getCheckFailure();
     if (!fleet.residents(attempt.getDestination()).contains(attempt.getVm())) {
       return;
     } else if (failure.isEmpty()) {
-      if (fleet.get(attempt.getVm()).observed().hasFailedCheck()) {
-        fleet.observe(attempt.getVm(), row -> row.clearFailedCheck());
-      }
+      Check result = word.getCheckPassed() ? Check.PASSED : Check.UNCHECKED;
+      fleet.observe(attempt.getVm(), row -> row.clearFailedCheck().setCheck(result));
       return;
     }
     String reason = Ascii.truncate(failure, MOST_REASON_CHARS, "...");
     var check = FailedCheck.newBuilder().setReason(reason).addAllDrains(drainsOf(attempt));
-    fleet.observe(attempt.getVm(), row -> row.setFailedCheck(check));
+    fleet.observe(attempt.getVm(), row -> row.setFailedCheck(check).clearCheck());
     new EventRecords(ledger, epochMs).ofVm(Kind.CHECK_FAILED, attempt.getVm(), reason);
     for (long drain : check.getDrainsList()) {
       if (hasLostTooMany(ledger, drain)) {
@@ -101,6 +103,9 @@ public final class FailedChecks {
 
   static void acceptAll(Ledger ledger) {
     forget(ledger, ledger.fleet().unwell());
+    for (String vm : ledger.fleet().unchecked()) {
+      ledger.fleet().observe(vm, row -> row.setCheck(Check.ACCEPTED));
+    }
   }
 
   private static void forget(Ledger ledger, List<VmState> vms) {

@@ -216,6 +216,15 @@ public final class Fleet {
     return residents(host).stream().filter(index.owingPrograms::contains).toList();
   }
 
+  /** The VMs that could not be checked after their last move, until the operator accepts that. */
+  public List<String> unchecked() {
+    return List.copyOf(index.unchecked);
+  }
+
+  List<VmState> checkedOn(String network) {
+    return get(index.checkedOn.get(network));
+  }
+
   /** The VMs that failed the check after their last move, by name. */
   List<VmState> unwell() {
     return get(index.unwell);

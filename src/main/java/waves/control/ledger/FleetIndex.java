@@ -17,6 +17,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.ObservedVm.Check;
+import waves.site.Subnets;
 import waves.site.Vm;
 
 /** The ways to look VMs up other than by name. Each change of a VM costs a few steps here. */
@@ -38,6 +40,10 @@ final class FleetIndex {
   /** By when the wait for them ends. */
   final TreeMultimap<Long, String> awaited = TreeMultimap.create();
 
+  /** By {@link Subnets#of network}, the VMs whose last move was to be checked. */
+  final SetMultimap<String, String> checkedOn = TreeMultimap.create();
+
+  final Set<String> unchecked = new TreeSet<>();
   final Set<String> missing = new TreeSet<>();
   final Set<String> unwell = new TreeSet<>();
   final Set<String> withDisks = new TreeSet<>();
@@ -131,6 +137,10 @@ final class FleetIndex {
       list(awaited.get(vm.observed().getAwaitedUntilEpochMs()), name, in);
     }
     list(missing, name, in && vm.missing());
+    if (vm.observed().getCheck() != Check.NO_CHECK || vm.observed().hasFailedCheck()) {
+      list(checkedOn.get(Subnets.of(vm.listed())), name, in && vm.present());
+    }
+    list(unchecked, name, in && vm.present() && vm.observed().getCheck() == Check.UNCHECKED);
     list(unwell, name, in && vm.present() && vm.observed().hasFailedCheck());
     list(owingPrograms, name, in && vm.present() && vm.observed().getProgramOwed());
   }

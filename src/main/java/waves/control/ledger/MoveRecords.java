@@ -23,6 +23,7 @@ import waves.control.proto.Commit;
 import waves.control.proto.Cost;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Journey;
+import waves.control.proto.ObservedVm.Check;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.Outcome;
 import waves.control.proto.RequestedVm;
@@ -412,13 +413,16 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
               .fleet()
               .observe(
                   attempt.getVm(),
-                  row -> row.setProgramOwed(agent.getHasResumeProgram()).clearProgramFailure());
+                  row ->
+                      row.setProgramOwed(agent.getHasResumeProgram())
+                          .clearProgramFailure()
+                          .setCheck(attempt.hasCheck() ? Check.AWAITED : Check.NO_CHECK));
         }
       }
       put(next);
       Costs.chargeSettling(ledger.fleet(), attempt, host, cost);
       if (attempt.getSource().equals(host) && attempt.getOutcome() == Outcome.LANDED) {
-        FailedChecks.note(ledger, attempt, cost.getCheckFailure(), epochMs);
+        FailedChecks.note(ledger, attempt, cost, epochMs);
         if (!cost.getCheckFailure().isEmpty()) {
           abortUnwanted("too many guests failed their check");
         }

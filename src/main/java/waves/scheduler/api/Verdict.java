@@ -44,6 +44,8 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     ON_SILENT_HOSTS,
     /** VMs that failed the check after their move. */
     FAILED_CHECKS,
+    /** VMs that answered no probe, so that nobody knows whether their move cut them off. */
+    UNCHECKED_VMS,
     /** Spread groups in which a VM that was moved now runs too near a mate. */
     BROKEN_SPREADS,
     /** Guests in the hall that nothing will move. */

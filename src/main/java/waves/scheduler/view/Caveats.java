@@ -85,6 +85,8 @@ final class Caveats {
     add(Kind.SPLIT_GROUPS, overdue.size(), "group", "split for too long", true, overdue);
     List<String> unwell = List.copyOf(facts.failedChecks().keySet());
     add(Kind.FAILED_CHECKS, unwell.size(), "VM", "unwell after moving", true, unwell);
+    List<String> unchecked = facts.unchecked();
+    add(Kind.UNCHECKED_VMS, unchecked.size(), "VM", "unchecked after moving", false, unchecked);
     add(Kind.UNKNOWN, vms.unknown(), "VM", "unknown", true, List.of());
     add(Kind.GONE, vms.gone(), "VM", "gone", false, List.of());
     add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());

@@ -33,6 +33,7 @@ final class StatusNotices {
     attention.vms(vms, VmStatus.State.UNKNOWN);
     attention.vms(status.gone(), VmStatus.State.GONE);
     attention.leftBehind(status, vms);
+    attention.caveat(status, Verdict.Kind.UNCHECKED_VMS, "unchecked");
     attention.caveat(status, Verdict.Kind.BROKEN_SPREADS, "too near");
     attention.racks(status);
     attention.hosts(status.hosts());

@@ -94,6 +94,7 @@ public final class StatusReader {
             leaderFacts.unlisted(),
             stocked ? ledger.fleet().programsFailed() : List.of(),
             stocked ? FailedChecks.inWords(ledger) : Map.of(),
+            stocked ? ledger.fleet().unchecked() : List.of(),
             stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
             links(),
             view.slowHosts(),

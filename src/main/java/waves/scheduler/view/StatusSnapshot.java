@@ -52,6 +52,7 @@ public final class StatusSnapshot {
       List<String> unlisted,
       List<VmState> programsFailed,
       Map<String, String> failedChecks,
+      List<String> unchecked,
       PowerOff powerOff,
       List<Status.LinkStatus> links,
       Map<String, Double> slowHosts,

@@ -212,6 +212,7 @@ record VmRows(
   VmStatus.@Nullable ColdMove coldMove(VmState vm) {
     Impediment known = impediments.guests().get(vm.name());
     return known != null
+            && known.atFault()
             && vm.present()
             && (vm.due() || vm.drainsOnly() || vm.host().hall().equals(fromHall))
         ? new VmStatus.ColdMove(
@@ -322,7 +323,7 @@ record VmRows(
     String host = vm.host().name();
     return switch (state) {
       case STAYING, EXCLUDED, CANCELLED, MOVED -> {
-        Reason settled = settled(vm, state);
+        Reason settled = withCheck(settled(vm, state), vm);
         if (flight != null && !flight.hindrance().words().isEmpty()) {
           settled = new Reason(settled.text() + " " + unfinished(flight), settled.fix());
         } else if (waits.byVm().get(vm.name()) instanceof String clause
@@ -355,6 +356,18 @@ record VmRows(
   }
 
   /** Why a VM with no move ahead is where it is. */
+  private static Reason withCheck(Reason settled, VmState vm) {
+    return switch (vm.observed().getCheck()) {
+      case AWAITED ->
+          new Reason(settled.text() + " Its source has yet to check it.", settled.fix());
+      case UNCHECKED, ACCEPTED ->
+          new Reason(
+              settled.text() + " It is unchecked, since it answered no probe, and may be cut off.",
+              settled.fix());
+      default -> settled;
+    };
+  }
+
   private Reason settled(VmState vm, State state) {
     boolean inHall = vm.host().hall().equals(fromHall);
     String move = inHall ? Shell.command("waves move", vm.name()) : null;

@@ -1,0 +1,48 @@
+package waves.control.ledger;
+
+import waves.control.proto.ObservedVm.Check;
+import waves.site.Subnets;
+import waves.site.Vm;
+
+/**
+ * Bounds the guests that a missing network can cut off unseen. A guest that moved unchecked counts
+ * as cut off until one of its network has passed in that hall, or the operator has accepted one.
+ */
+public final class Networks {
+  private Networks() {}
+
+  /**
+   * How many more guests of the VM's network may land in a hall before any of them is checked.
+   *
+   * @param unprobed they cannot be checked, and so leave the last place to one that can
+   */
+  public static long places(Ledger ledger, Vm vm, String hall, boolean unprobed) {
+    String network = Subnets.of(vm);
+    if (network.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    int failed = 0;
+    int unchecked = 0;
+    boolean proved = false;
+    boolean isAmongThem = false;
+    for (VmState mate : ledger.fleet().checkedOn(network)) {
+      Check check = mate.observed().getCheck();
+      isAmongThem |=
+          mate.name().equals(vm.name())
+              && (mate.observed().hasFailedCheck() || check == Check.UNCHECKED);
+      if (mate.host().hall().equals(hall)) {
+        failed += mate.observed().hasFailedCheck() ? 1 : 0;
+        unchecked += check == Check.UNCHECKED ? 1 : 0;
+        proved |= check == Check.PASSED || check == Check.ACCEPTED;
+      }
+    }
+    // A guest that may be cut off already must be able to move back.
+    if (isAmongThem) {
+      return Long.MAX_VALUE;
+    } else if (unprobed && failed > 0) {
+      return 0;
+    }
+    long most = Math.max(1, ledger.fleet().site().limits().maxFailedChecks());
+    return proved ? Long.MAX_VALUE : most + (unprobed ? 0 : 1) - failed - unchecked;
+  }
+}
