@@ -1,17 +1,22 @@
 package waves.scheduler.openstack;
 
+import static java.util.Objects.requireNonNull;
 import static waves.scheduler.openstack.CloudClient.Service.PLACEMENT;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 
 /** Reads the hosts that run QEMU, with their room and traits in Placement. One thread uses it. */
 final class Hypervisors {
+  private static final int AT_ONCE = 8;
+
   /**
    * One host, by the name of its compute service.
    *
@@ -23,7 +28,7 @@ final class Hypervisors {
   private record Version(String provider, long generation) {}
 
   private final CloudClient cloud;
-  private final Map<Version, Hypervisor> known = new HashMap<>();
+  private final Map<Version, Hypervisor> known = new ConcurrentHashMap<>();
 
   Hypervisors(CloudClient cloud) {
     this.cloud = cloud;
@@ -37,17 +42,31 @@ final class Hypervisors {
       versions.put(id, new Version(id, provider.path("generation").asLong()));
     }
     known.keySet().retainAll(Set.copyOf(versions.values()));
-    List<Hypervisor> all = new ArrayList<>();
-    for (JsonNode json : cloud.list("/os-hypervisors/detail", "hypervisors")) {
-      if (json.path("hypervisor_type").asText().equalsIgnoreCase("QEMU")
-          && versions.get(json.path("id").asText()) instanceof Version version) {
-        if (!known.containsKey(version)) {
-          known.put(version, read(json, "/resource_providers/" + version.provider()));
-        }
-        all.add(known.get(version));
-      }
+    try {
+      return cloud.list("/os-hypervisors/detail", "hypervisors").stream()
+          .filter(json -> json.path("hypervisor_type").asText().equalsIgnoreCase("QEMU"))
+          .filter(json -> versions.containsKey(json.path("id").asText()))
+          .gather(
+              Gatherers.mapConcurrent(
+                  AT_ONCE,
+                  json -> of(json, requireNonNull(versions.get(json.path("id").asText())))))
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
     }
-    return all;
+  }
+
+  private Hypervisor of(JsonNode json, Version version) {
+    if (known.get(version) instanceof Hypervisor unchanged) {
+      return unchanged;
+    }
+    try {
+      Hypervisor fresh = read(json, "/resource_providers/" + version.provider());
+      known.put(version, fresh);
+      return fresh;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   private Hypervisor read(JsonNode json, String provider) throws IOException {
