@@ -113,6 +113,9 @@ public final class Nova implements Cloud {
           .limit(3)
           .forEach(one -> seen.migrations.add(one.uuid()));
       reconciler = new Reconciler(cloud, booking, seen.migrations);
+      seen.pastConductor |=
+          booking.getStage() == Booking.Stage.LANDED
+              || (isAnswer() && !newest.status().equals("accepted"));
     }
 
     @Nullable Server server() throws IOException {
@@ -128,7 +131,7 @@ public final class Nova implements Cloud {
       return seen.askedAfter >= 0 && newest.id() > seen.askedAfter && newest.fits(booking);
     }
 
-    /** A tenant's hard reboot clears the server's task, and its migration goes on. */
+    /** A restart of nova-compute clears the server's task, though a migration may go on. */
     private boolean isUnderWay(Server server) {
       boolean recent =
           newest.created().plus(Progress.PATIENCE).toEpochMilli() > booking.getBookedEpochMs();
@@ -311,7 +314,12 @@ public final class Nova implements Cloud {
       }
     }
 
+    /** A conductor that has not heard of the deletion may still claim room in the server's name. */
     Standing clearUpAfterDeletion() throws IOException {
+      if (seen.mayBeWithConductor()) {
+        return Standing.pending("Nova may still be preparing to move the deleted server");
+      }
+      seen.migrations.add(booking.getUuid());
       return reconciler.leftovers(seen.ports).apply();
     }
 

@@ -29,6 +29,8 @@ final class Progress {
 
   List<String> ports = List.of();
 
+  boolean pastConductor;
+
   private final Stopwatch unchanged;
   private final Stopwatch sinceBeat;
   private final Stopwatch sinceAbort;
@@ -65,6 +67,15 @@ final class Progress {
   /** Whether Nova could have gone on for a long while, and has not. */
   boolean hasStalled() {
     return idle.compareTo(PATIENCE) >= 0;
+  }
+
+  /** For a server that has been deleted, and whose migration Nova therefore no longer shows. */
+  boolean mayBeWithConductor() {
+    if (!state.isEmpty()) {
+      state = List.of();
+      unchanged.reset().start();
+    }
+    return !pastConductor && !isUnchangedFor(PATIENCE);
   }
 
   boolean isUnchangedFor(Duration time) {

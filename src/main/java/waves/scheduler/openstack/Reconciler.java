@@ -51,7 +51,10 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
           step.getValue().take();
           EventLog.info("cloud_mended", "vm", booking.getVm(), "step", step.getKey());
         } catch (CloudClient.Rejection e) {
-          return Standing.cannotMend("could not %s: %s".formatted(step.getKey(), e.getMessage()));
+          String why = "could not %s: %s".formatted(step.getKey(), e.getMessage());
+          return e.status == 409 || e.status >= 500
+              ? Standing.pending(why)
+              : Standing.cannotMend(why);
         }
       }
       if (!beyond.isEmpty()) {
@@ -186,28 +189,31 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
             .asText();
     JsonNode own = cloud.get(PLACEMENT, "/allocations/" + server.id());
     Map<String, JsonNode> held = held();
-    if (!own.path("allocations").has(provider)) {
-      String holder =
-          Iterables.getFirst(
-              Maps.filterValues(held, one -> one.path("allocations").has(provider)).keySet(), null);
-      ObjectNode change = Json.MAPPER.createObjectNode();
-      if (holder != null) {
-        JsonNode from = requireNonNull(held.remove(holder));
-        claim(change, holder, from, from);
-        ObjectNode shares = claim(change, server.id(), own, from);
-        from.path("allocations")
-            .forEachEntry(
-                (id, share) -> shares.putObject(id).set("resources", share.get("resources")));
-      } else if (own.path("allocations").size() == 1 && !provider.isEmpty()) {
-        claim(change, server.id(), own, own)
-            .putObject(provider)
-            .set("resources", own.findValue("resources"));
-      } else {
-        repairs.beyond.add(
-            "Placement holds no room for it on %s. Delete any allocation of %s, and run: nova-manage placement heal_allocations --instance %2$s"
-                .formatted(server.host(), server.id()));
-        return;
+    String holder =
+        Iterables.getFirst(
+            Maps.filterValues(held, one -> one.path("allocations").has(provider)).keySet(), null);
+    JsonNode shares = own.path("allocations");
+    ObjectNode change = Json.MAPPER.createObjectNode();
+    if (shares.has(provider)) {
+      // Only a host provides memory, so a second such share is on the other host.
+      if (shares.findValues("MEMORY_MB").size() > 1) {
+        copyShares(own, provider, claim(change, server.id(), own, own));
       }
+    } else if (holder != null) {
+      JsonNode from = requireNonNull(held.remove(holder));
+      claim(change, holder, from, from);
+      copyShares(from, provider, claim(change, server.id(), own, from));
+    } else if (shares.size() == 1 && !provider.isEmpty()) {
+      claim(change, server.id(), own, own)
+          .putObject(provider)
+          .set("resources", own.findValue("resources"));
+    } else {
+      repairs.beyond.add(
+          "Placement holds no room for it on %s. Delete any allocation of %s, and run: nova-manage placement heal_allocations --instance %2$s"
+              .formatted(server.host(), server.id()));
+      return;
+    }
+    if (!change.isEmpty()) {
       repairs.steps.put(
           "move its allocation to " + server.host(),
           () -> cloud.call(PLACEMENT, "POST", "/allocations", change));
@@ -227,6 +233,15 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
     return claim.putObject("allocations");
   }
 
+  private static void copyShares(JsonNode from, String provider, ObjectNode into) {
+    from.path("allocations")
+        .forEachEntry((id, share) -> {
+          if (id.equals(provider) || !share.path("resources").has("MEMORY_MB")) {
+            into.putObject(id).set("resources", share.get("resources"));
+          }
+        });
+  }
+
   /** By migration, the room that it still holds. */
   private Map<String, JsonNode> held() throws IOException {
     Map<String, JsonNode> held = new TreeMap<>();
@@ -241,7 +256,7 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
 
   private void release(String migration, Repairs repairs) {
     repairs.steps.put(
-        "delete the allocation of migration " + migration,
+        "delete the allocation of " + migration,
         () -> cloud.delete(PLACEMENT, "/allocations/" + migration));
   }
 }

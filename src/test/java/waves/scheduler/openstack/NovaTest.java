@@ -185,6 +185,18 @@ class NovaTest {
   }
 
   @Test
+  void waitsForAConductorThatClaimsRoomForADeletedServer() throws IOException {
+    nova.ask(booking);
+    mock.servers.clear();
+    mock.allocations.clear();
+    assertThat(during(30, plane -> plane.withdraw(booking))).isNotEqualTo(Standing.DONE);
+    mock.allocations.put("s", "b");
+
+    assertThat(during(50, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(mock.allocations).isEmpty();
+  }
+
+  @Test
   void enablesOnlyTheHostsThatItDisabled() throws IOException {
     mock.service("b").put("status", "disabled").put("disabled_reason", "bad fan");
     assertThat(nova.closeHosts(Set.of("a", "b"))).isEqualTo(Standing.DONE);
