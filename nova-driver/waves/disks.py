@@ -1,4 +1,5 @@
 """Lets the agents move a booked guest's local disks, which Nova would copy into empty images of its own."""
+import contextlib
 import json
 import os
 import pathlib
@@ -7,19 +8,21 @@ from typing import Any
 
 import nova.conf
 import nova.privsep.path
-from nova.virt.libvirt import utils
 
 from .offer import FOLDER, Offer
 
 
-def make_folder_for_seeds() -> None:
-    folder = pathlib.Path(nova.conf.CONF.instances_path, '.waves')
-    folder.mkdir(mode=0o770, exist_ok=True)
-    _share(folder)
+def share_all(uuids: list[str]) -> None:
+    _folder('.waves').mkdir(mode=0o770, exist_ok=True)
+    for name in ['.waves', *uuids]:
+        share(name)
 
 
-def share_folder(instance: Any) -> None:
-    _share(_folder(instance))
+def share(name: str) -> None:
+    """Lets the agent write a folder. Where that fails, the agent says so if it ever needs to."""
+    with contextlib.suppress(OSError):
+        os.chown(_folder(name), -1, FOLDER.stat().st_gid)
+        _folder(name).chmod(_folder(name).stat().st_mode | stat.S_IRWXG)
 
 
 def mark(disk_info: str, offer: Offer) -> str:
@@ -30,21 +33,16 @@ def make_way(instance: Any, disk_info: str, host: str) -> None:
     """Removes the empty images that Nova has just made in a new folder, since an agent replaces no file."""
     for disk in json.loads(disk_info):
         if disk.get('waves_destination') == host:
-            (_folder(instance) / os.path.basename(disk['path'])).unlink()
-            share_folder(instance)
+            (_folder(instance.uuid) / os.path.basename(disk['path'])).unlink()
+            share(instance.uuid)
 
 
 def make_readable(instance: Any) -> None:
     """Gives an agent's copies the mode of Nova's own images, which Nova reads while QEMU owns them."""
-    for image in _folder(instance).glob('disk*'):
+    for image in _folder(instance.uuid).glob('disk*'):
         if not os.access(image, os.R_OK):
             nova.privsep.path.chmod(str(image), 0o644)
 
 
-def _folder(instance: Any) -> pathlib.Path:
-    return pathlib.Path(utils.get_instance_path(instance))
-
-
-def _share(folder: pathlib.Path) -> None:
-    os.chown(folder, -1, FOLDER.stat().st_gid)
-    folder.chmod(folder.stat().st_mode | stat.S_IRWXG)
+def _folder(name: str) -> pathlib.Path:
+    return pathlib.Path(nova.conf.CONF.instances_path, name)

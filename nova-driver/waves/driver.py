@@ -26,7 +26,7 @@ class WavesDriver(driver.LibvirtDriver):
         self._manager._reset_live_migration = self._reset_unless_offered
         for offer in Offer.unfinished():
             self._follow(offer, offer.migration(), None)
-        disks.make_folder_for_seeds()
+        disks.share_all(self.list_instance_uuids())
         self._lock = announce()
 
     def _reset_unless_offered(self, context: Any, instance: Any) -> None:
@@ -47,8 +47,6 @@ class WavesDriver(driver.LibvirtDriver):
             if offer.is_under_way() or offer.is_closed():
                 raise exception.MigrationError(reason='its booking has been used')
             xml = self._destination_xml(context, instance, dest, migrate_data)
-            if migrate_data.block_migration:
-                disks.share_folder(instance)
             # The database no longer has the source's attachments of volumes.
             migration = save(instance, dest, migrate_data, post_method.keywords['source_bdms'])
             offer.draft(xml, migration)
@@ -78,6 +76,7 @@ class WavesDriver(driver.LibvirtDriver):
         return data
 
     def post_live_migration_at_destination(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
+        disks.share(instance.uuid)
         disks.make_readable(instance)
         super().post_live_migration_at_destination(context, instance, *args, **kwargs)
 
@@ -125,6 +124,7 @@ class WavesDriver(driver.LibvirtDriver):
 
     def _create_guest(self, context: Any, xml: str, instance: Any, *args: Any, **kwargs: Any) -> Any:
         _require_staying(instance)
+        disks.share(instance.uuid)
         return super()._create_guest(context, xml, instance, *args, **kwargs)
 
 
