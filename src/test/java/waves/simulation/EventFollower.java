@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import waves.audit.evidence.Event;
 import waves.control.SchedulerCore;
 import waves.control.proto.EventRecord;
 import waves.control.proto.GuestState;
@@ -24,6 +25,9 @@ import waves.site.Host;
 final class EventFollower {
   /** A block's end is announced only after ten seconds. */
   private static final double ANNOUNCED_WITHIN_S = 12;
+
+  /** Status may lag a guest's start or end by about so long. */
+  private static final double KNOWN_WITHIN_S = 1;
 
   final List<EventRecord> read = new ArrayList<>();
 
@@ -129,9 +133,19 @@ final class EventFollower {
 
   private StatusSnapshot statusOnceAnnounced() {
     simulation.pass(ANNOUNCED_WITHIN_S);
+    while (hasFreshChurn()) {
+      simulation.pass(1);
+    }
     StatusSnapshot now = status();
     simulation.log.replicas.forEach(_ -> poll());
     return now;
+  }
+
+  /** Tenants go on creating and deleting guests after the night. */
+  private boolean hasFreshChurn() {
+    return simulation.evidence().reversed().stream()
+        .takeWhile(event -> event.atS() > simulation.scene.nowS() - KNOWN_WITHIN_S)
+        .anyMatch(event -> event instanceof Event.Created || event instanceof Event.Deleted);
   }
 
   private StatusSnapshot status() {
