@@ -44,6 +44,8 @@ public final class Simulation {
   /** The least time without a switchover after which a busy run is given up. */
   private static final double FRUITLESS_S = 3600;
 
+  private static final double JUST_BEGUN_S = 60;
+
   final Scene scene;
   final Halls halls;
   final Log log;
@@ -55,6 +57,10 @@ public final class Simulation {
   private ScriptPlayer script;
   private Runnable trouble = () -> {};
   private double switchedAtS;
+
+  /** Once, a fruitless night goes on for longer, since a VM has just been given another try. */
+  private double reprieveS;
+
   private double busyAtS;
   private double carriedBytes;
 
@@ -248,8 +254,19 @@ public final class Simulation {
       busyAtS = nowS;
     }
     long deadlineMs = scene.world.site().evacuation().deadlineEpochMs(Scene.EPOCH_MS);
-    return nowS - switchedAtS > Math.max(FRUITLESS_S, (deadlineMs - Scene.EPOCH_MS) / 1000.0)
+    double fruitlessS = Math.max(FRUITLESS_S, (deadlineMs - Scene.EPOCH_MS) / 1000.0);
+    if (nowS - switchedAtS > fruitlessS && reprieveS == 0 && hasJustBegunACopy()) {
+      reprieveS = IDLE_S;
+    }
+    return nowS - switchedAtS > fruitlessS + reprieveS
         || (Math.min(nowS - busyAtS, injector.calmS()) > IDLE_S && !worldWillChange(ledger));
+  }
+
+  private boolean hasJustBegunACopy() {
+    return !halls.streams.isEmpty()
+        && scene.evidence.reversed().stream()
+            .takeWhile(event -> event.atS() > scene.nowS() - JUST_BEGUN_S)
+            .anyMatch(Event.Receiving.class::isInstance);
   }
 
   /** Whether a link, or a guest that has yet to move, has changed lately or still will. */
