@@ -107,6 +107,19 @@ class ScriptedNightsTest {
   }
 
   @Test
+  void aDrainDoesNotKeepASplitGroupInAHallThatIsEmptied() {
+    Site site =
+        Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b0") : vm)).site();
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("b0").addToHalls("a")));
+    drill.evacuate();
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    assertThat(drill.pass(60).runs("vm0").getLast()).startsWith("b");
+  }
+
+  @Test
   void aGroupLeavesAHallThatIsDrainedWholeThoughItIsNamedAsATarget() {
     World hall = Drill.hall(2, Drill::inGroup);
     var drill = new Drill(hall.withSite(hall.site().withEvacuation(Evacuation.NONE)));

@@ -164,6 +164,9 @@ final class VmStates {
         return mate != null
             ? vm.heading(vm.vm(), null, mate, false)
             : sent(vm, halls, "", urgent, fleet);
+      } else if (night != null && !fleet.drains().waysOutOf(here).isEmpty()) {
+        // Its mates cannot join it in a hall that is all being emptied, so it does not wait there.
+        return vm;
       }
     } else if (night != null && !(free && fleet.hostDrains().beforeStart)) {
       return vm.heading(vm.vm(), night.forRequest(name), null, false);
