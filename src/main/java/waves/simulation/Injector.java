@@ -15,6 +15,8 @@ import waves.world.Fault.Kind;
 
 /** Applies faults, heals them, and records both. */
 final class Injector {
+  static final String POWER_CUT = "power-cut";
+
   private final Scene scene;
   private final Halls halls;
   private final Log log;
@@ -78,7 +80,7 @@ final class Injector {
   Runnable cutPower(String name) {
     SimulatedHost host = halls.host(name);
     Runnable restart = killed(host.node);
-    Runnable end = begin("power-cut", Scope.HYPERVISORS, List.of(name), restart);
+    Runnable end = begin(POWER_CUT, Scope.HYPERVISORS, List.of(name), restart);
     host.hypervisor.losePower();
     return end;
   }

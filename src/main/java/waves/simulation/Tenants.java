@@ -37,6 +37,9 @@ final class Tenants {
   private final Set<List<String>> safeRacks = new HashSet<>();
   private final Set<String> emptyHosts = new HashSet<>();
 
+  /** By fault, the hosts that have no power. */
+  private final SetMultimap<Integer, String> powerCuts = HashMultimap.create();
+
   Tenants(World world, ScriptPlayer.Effects effects) {
     site = world.site();
     this.effects = effects;
@@ -62,6 +65,9 @@ final class Tenants {
         emptyHosts.clear();
         read.drains().forEach(drain -> emptyHosts.addAll(drain.empty()));
       }
+      case Event.FaultBegan fault when fault.action().equals(Injector.POWER_CUT) ->
+          powerCuts.putAll(fault.id(), fault.names());
+      case Event.FaultEnded end -> powerCuts.removeAll(end.id());
       default -> {}
     }
   }
@@ -120,7 +126,9 @@ final class Tenants {
   }
 
   private boolean takes(Host host, Script.Churn asked) {
-    if (safeRacks.contains(List.of(host.hall(), host.rack())) || emptyHosts.contains(host.name())) {
+    if (safeRacks.contains(List.of(host.hall(), host.rack()))
+        || emptyHosts.contains(host.name())
+        || powerCuts.containsValue(host.name())) {
       return false;
     }
     List<Vm> there =

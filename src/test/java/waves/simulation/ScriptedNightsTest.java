@@ -71,6 +71,14 @@ class ScriptedNightsTest {
   }
 
   @Test
+  void noVmIsCreatedOnAHostThatHasNoPower() {
+    Drill drill = playing(Drill.hall(1), List.of(create(1, "new", "b0", 1)), new ArrayList<>());
+    var _ = drill.evacuate().simulation.injector.cutPower("b0");
+
+    assertThat(drill.pass(2).runs("new")).containsExactly("b1");
+  }
+
+  @Test
   void aSiteWithNoEvacuationRunsItsDrainsAndEachHostWaitsForItsProgram() {
     World hall = Drill.hall(2);
     World world = hall.withSite(hall.site().withEvacuation(Evacuation.NONE));
