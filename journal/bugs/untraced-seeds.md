@@ -228,13 +228,36 @@ by the clock's error, even once the clock is mended. Status shows the shifted ti
 **Fix needed.** `WindowsCheck` should count from the logged stamp where a scheduler's clock was wrong. To remove the
 harm, the leader must refuse an `evacuate` that sets windows in seconds while its agents' clocks disagree with its own.
 
-## The watchdog is not simulated
+# Since drains, paths and disks
+
+## The watchdog
 
 Seed 1653 of 38e7eef4 kept a throttle past a lowered limit while its source's agent was frozen for 12 s. A real driver's watchdog cancels such a copy
-after 2.5 s. 3f12cede simulated that, and showed that the agent then logs the whole freeze as throttled: 8.2 throttle seconds for a true 2.9. It was
-reverted, since the agent's meter, the simulator and the stand-in hypervisor must change together.
+after 2.5 s. 3f12cede simulated that, and showed that the agent then logs the whole freeze as throttled: 8.2 throttle seconds for a true 2.9.
 
-## Open since drains and paths
+The drivers, the stand-in, the simulator and the meter now share that time. The meter counts no more of a gap, and calls its figure a lower bound,
+since the freeze began some time after the gap did. Having QEMU date the cancel would be exact, but gains a quarter of a second at most.
 
-Of `bench/faults --night`: 1653 at 38e7eef4, where a frozen agent's throttle passes a lowered limit and the simulator has no watchdog to
-end it; and 700759, 701493 and 701983 near 42144a0e, which are not traced. Searches of 1,500 and 3,000 seeds each failed two or three.
+## A fresh search
+
+Seeds below 1,010,000 are of a489fa1d, and the others of 1d9d1c8a. Of 5,000 nights one failed, of 1,200 trials with drains five, and of 1,200 with disks eight.
+
+| seed | what happened | the fix | test |
+| --- | --- | --- | --- |
+| 1001834 | A VM's host died, it was rebooted in the other hall, and files dropped that host. `return` left it there. | The dropped host's last hall counts. | `WayBackTest.soDoesOneThatWasRebooted…` |
+| drains 1000396 | A drain sent a split group to the hall of its other member, all of which was being emptied. That member lost its own goal, and waited for ever. | It keeps that goal. | `ScriptedNightsTest.aDrainDoesNotKeep…` |
+| disks 1000171, 1010213 | A group turned back with a member that had been booted across. Its disk was planned onto a host that the ledger closes to it, every 11 s for an hour. | The plan for seeds knows those hosts. | `SeedingTest.aGroupThatWasFoundSplit…` |
+| disks 1000346, 1010441 | A split group waited 200 s for a disk that needs 27, since seeds took only what moves left, and in their usual turn. | Its seeds go first, and before moves that are neither split nor pressed by a window. Holding back new moves instead would idle large links. | `SeedingTest.theDiskOfASplitGroup…` |
+| disks 1000415 | A group was unblocked 13 s before the simulator gave the night up. | Such a night goes on for ten more minutes, once. | the seed, on its own commit |
+| drains 1000594 | A tenant deleted a guest 20 ms before the reader of events was compared with the hall. | The comparison waits a second after churn. | likewise |
+| drains 1010384 | Churn created a guest on a host with no power. The excuse of afa5dce5 had hidden that. | Another host takes it. | `ScriptedNightsTest.noVmIsCreated…` |
+
+These are open.
+
+| seed | what happens |
+| --- | --- |
+| drains 1010174 | The audit is wrong. Both copies of a guest die in mid-copy, and `Places` keeps its room at the destination too, where it never ran. |
+| drains 1010571 | The audit is wrong. Files drop the last host that a drain waits for, which ends it. `DrainHistory` takes the same command for a repeat, and not for a new drain. |
+| disks 1010409 | A group finds no room, while the seeds of three VMs whose windows have passed keep theirs. That this is the cause is inferred. |
+| disks 1010032 | A group is split for 177 s. It looks like 1010441, and was not traced. |
+| disks 1010479 | A group of seven nearly fills its rack with its writes. Every member gets under its stop threshold, and no stop is ordered. Not traced further. |

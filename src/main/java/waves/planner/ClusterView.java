@@ -101,6 +101,14 @@ public interface ClusterView {
     return false;
   }
 
+  /** Moves leave rate for these, since other copies of disks take only what is left over. */
+  default List<SplitSeed> splitSeeds() {
+    return List.of();
+  }
+
+  /** A copy of disks for which a split group waits. */
+  record SplitSeed(Host from, Host to, double bytesPerS) {}
+
   /** Whether disks are being copied for moves that will follow. */
   default boolean isSeeding() {
     return false;

@@ -32,6 +32,7 @@ import waves.control.proto.Transfer;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
+import waves.planner.Directives;
 import waves.planner.Dispatcher;
 import waves.planner.SeedForecast;
 import waves.scheduler.api.DiskStatus;
@@ -92,6 +93,46 @@ final class SeedingTest {
     assertThat(summary.prepareS()).isBetween(20.0, 40.0);
     assertThat(summary.prepareTb() * 1e12).isBetween(4.0 * DISK_BYTES, 4.05 * DISK_BYTES);
     assertThat(summary.diskTb() * 1e12).isBetween(1.0, 0.05 * DISK_BYTES);
+  }
+
+  @Test
+  void theDiskOfASplitGroupGoesBeforeOtherMovesAndSeeds() {
+    World world =
+        Drill.hall(
+            24,
+            vm ->
+                switch (vm.name()) {
+                  case "vm0" -> Drill.inGroup(vm.on("b0"));
+                  case "vm1" -> withLocalDisk(Drill.inGroup(vm));
+                  default -> vm.withMemory(32L << 30);
+                });
+
+    assertThat(new Drill(world).evacuate().pass(40).runs("vm1")).hasSize(2);
+  }
+
+  @Test
+  void aGroupThatWasFoundSplitTurnsBackToAHostThatMayTakeIt() {
+    World world =
+        Drill.hall(
+            2,
+            vm ->
+                vm.name().equals("vm0")
+                    ? withLocalDisk(Drill.inGroup(vm.on("b0")))
+                    : Drill.inGroup(vm).withLimits(0.3, 0));
+    Tap turningBack =
+        (_, _, passOn) -> {
+          Object result = passOn.get();
+          if (result instanceof Directives directives) {
+            directives.advances.clear();
+            directives.retreats.add("group");
+          }
+          return result;
+        };
+    Drill drill =
+        new Drill(Drill.writing(world, 5000, "vm1"), Spoilt.dispatchers(() -> turningBack))
+            .evacuate();
+
+    assertThat(drill.pass(60).runs("vm0")).containsExactly("b0", "a1");
   }
 
   private static DiskStatus disks(Drill drill) {

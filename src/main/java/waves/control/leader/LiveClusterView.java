@@ -194,6 +194,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public List<SplitSeed> splitSeeds() {
+    return isSeeding() ? seeder.scheduler().ofSplitGroups() : List.of();
+  }
+
+  @Override
   public boolean seedsFillLinks(HallPair halls, int priority) {
     return seeder.scheduler().fillsLinks(halls, priority);
   }

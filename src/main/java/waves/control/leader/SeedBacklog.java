@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import waves.control.ledger.DiskRules;
+import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SeedRoom;
 import waves.control.ledger.VmState;
@@ -19,6 +20,7 @@ import waves.control.proto.Listing;
 import waves.control.proto.Transfer;
 import waves.planner.Backlog;
 import waves.planner.DiskMove;
+import waves.planner.Goal;
 import waves.planner.Impediments;
 import waves.site.Host;
 
@@ -67,6 +69,22 @@ final class SeedBacklog {
             vm,
             new Impediments.Refusal("no failed try of this VM", barred),
             Impediments.Refusal::and);
+      }
+      if (ledger.fleet().find(vm) instanceof VmState member
+          && ledger.fleet().isSplit(member.group())) {
+        Set<String> closed =
+            ledger.fleet().site().hosts().stream()
+                .filter(host -> !Inbound.mayEnter(ledger, member, host))
+                .map(Host::name)
+                .collect(ImmutableSet.toImmutableSet());
+        if (member.goal() instanceof Goal goal
+            && goal.halls().contains(ledger.fleet().site().evacuation().from())
+            && !closed.isEmpty()) {
+          refusals.merge(
+              vm,
+              new Impediments.Refusal("a guest that has been there all along", closed),
+              Impediments.Refusal::and);
+        }
       }
       if (failedOn.get(vm) instanceof Set<String> hosts) {
         refusals.merge(

@@ -20,6 +20,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
 import waves.control.proto.Transfer;
+import waves.planner.ClusterView;
 import waves.planner.Goal;
 import waves.planner.Pace;
 import waves.site.HallPair;
@@ -55,9 +56,16 @@ final class SeedScheduler {
 
   /** A transfer's place in the queue. Their ids follow the plan by which they were placed. */
   private record Turn(
-      Need need, int drainPriority, int priority, long id, HallPair halls, String drain) {
+      Need need,
+      boolean split,
+      int drainPriority,
+      int priority,
+      long id,
+      HallPair halls,
+      String drain) {
     static final Comparator<Turn> ORDER =
         Comparator.comparing(Turn::need)
+            .thenComparing(turn -> !turn.split)
             .thenComparingInt(turn -> -turn.drainPriority)
             .thenComparingInt(turn -> -turn.priority)
             .thenComparingLong(Turn::id);
@@ -119,14 +127,37 @@ final class SeedScheduler {
             _ -> {
               var rates = new SeedRates(ledger, leases.accounts(), reads, List.of());
               return queue.entrySet().stream()
-                  .takeWhile(entry ->
-                      entry.getKey().need == Need.DUE && entry.getKey().drainPriority >= priority)
+                  .takeWhile(entry -> entry.getKey().need == Need.DUE)
+                  .takeWhile(
+                      entry -> entry.getKey().split || entry.getKey().drainPriority >= priority)
                   .filter(entry -> entry.getKey().halls.equals(halls))
                   .map(Map.Entry::getValue)
                   .filter(seed ->
                       !seed.hasFailed() && hasAgents(seed.transfer) && isInInventory(seed.transfer))
                   .anyMatch(seed -> take(seed, rates) > 0 && !rates.hasRoom(halls));
             });
+  }
+
+  /** The copies that keep a declared group split, with the rates that they could use. */
+  List<ClusterView.SplitSeed> ofSplitGroups() {
+    List<Seed> pressing =
+        queue.entrySet().stream()
+            .takeWhile(entry -> entry.getKey().need == Need.DUE && entry.getKey().split)
+            .map(Map.Entry::getValue)
+            .filter(seed -> seed.lease instanceof SeedLease lease && lease.flight.able())
+            .filter(seed -> !seed.hasFailed() && isInInventory(seed.transfer))
+            .toList();
+    if (pressing.isEmpty()) {
+      return List.of();
+    }
+    var rates = new SeedRates(ledger, leases.accounts(), reads, List.of());
+    return pressing.stream()
+        .map(seed ->
+            new ClusterView.SplitSeed(
+                ledger.fleet().host(seed.transfer.getSource()),
+                ledger.fleet().host(seed.transfer.getDestination()),
+                take(seed, rates)))
+        .toList();
   }
 
   private boolean hasAgents(Transfer transfer) {
@@ -247,6 +278,7 @@ final class SeedScheduler {
     HallPair halls = HallPair.of(vm.host(), ledger.fleet().host(transfer.getDestination()));
     return new Turn(
         ready ? Need.STALE : due ? Need.DUE : Need.PREPARING,
+        ledger.fleet().isSplit(vm.group()) && !halls.isLocal(),
         ledger.controls().termsOf(goal.drain()).priority(),
         goal.priority(),
         transfer.getId(),

@@ -159,7 +159,12 @@ final class RateScheduler {
     awaitLeads();
     giveTrickles();
     boolean first = true;
+    boolean seedsServed = false;
     for (Place place : line) {
+      if (!seedsServed && !place.precedence.apart() && !place.precedence.isDue()) {
+        seedsServed = true;
+        bandwidth.serveSplitSeeds();
+      }
       vacancies.nextIs(place.group, place.precedence);
       boolean yields = place.priority == Priority.PARKED;
       place.group.convergence().served(serve(place.group) || (first && !yields));
