@@ -87,7 +87,11 @@ final class Places {
             ? stay.fromS
             : night.faults.heardByS(
                 stay.host, Math.max(stay.fromS, night.worldZeroS), Night.REACTION_S);
-    boolean ran = stay.lost && knownS < stay.toS && guest.diedAt(stay.toS);
+    boolean ran =
+        stay.lost
+            && knownS < stay.toS
+            && guest.diedAt(stay.toS)
+            && guest.hostAt(stay.toS).equals(stay.host);
     if (!ran) {
       return new Place(
           guest,

@@ -2,6 +2,7 @@ package waves.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.Test;
 import waves.audit.evidence.Event;
@@ -33,6 +34,22 @@ class PlacesTest {
   @Test
   void aStoppedVmKeepsItsMemory() {
     isKept("placement", "one", atS -> filled(movingInAt(atS), 2_500_000_000L));
+  }
+
+  @Test
+  void butOnlyWhereItRanIfItDiesInMidCopy() {
+    for (String host : List.of("b1", "b2")) {
+      History night =
+          new History()
+              .threeHalls()
+              .add(new Event.Created(5, "large", host, 2_500_000_000L, 1, 0))
+              .add(new Event.Running(5, "large", host, 0, 0))
+              .add(new Event.Receiving(20, "large", host.equals("b1") ? "b2" : "b1"))
+              .add(new Event.Crashed(25, "large", "b1"))
+              .add(new Event.Crashed(25, "large", "b2"))
+              .move("solo", "a1", "b1", 60, 0.05);
+      assertThat(night.failures().containsKey("placement")).isEqualTo(host.equals("b1"));
+    }
   }
 
   @Test
