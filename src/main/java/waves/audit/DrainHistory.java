@@ -94,7 +94,7 @@ final class DrainHistory {
       if (open.stream()
           .noneMatch(drain ->
               drain.hosts.stream()
-                  .anyMatch(host -> drain.surelyHolds(host, asked.sentS(), asked.atS())))) {
+                  .anyMatch(host -> drain.isKeptOpenBy(host, asked.sentS(), asked.atS())))) {
         drains.add(
             new DrainHistory(
                 asked, open.isEmpty() && asked.outcome() == Outcome.ACKNOWLEDGED, requests, reads));
@@ -128,6 +128,17 @@ final class DrainHistory {
     return surelyHolds(host, fromS, toS)
         && (atOnce >= hosts.size()
             || seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < fromS);
+  }
+
+  /** A drain waits for no host that files drop before its turn, and so may have ended then. */
+  private boolean isKeptOpenBy(String host, double fromS, double toS) {
+    return surelyHasOut(host, fromS, toS)
+        || (surelyHolds(host, fromS, toS)
+            && later.stream()
+                .noneMatch(files ->
+                    files.action() == Action.LEAVE_OUT
+                        && files.sentS() <= toS
+                        && files.names().contains(host)));
   }
 
   /** The earliest that the host can have been given back. */

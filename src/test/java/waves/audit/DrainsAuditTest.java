@@ -50,6 +50,21 @@ class DrainsAuditTest {
   }
 
   @Test
+  void theSameCommandOpensANewDrainOnlyIfFilesDroppedTheHostThatWasLeft() {
+    for (String dropped : List.of("b2", "c1")) {
+      History night =
+          rolling()
+              .ask(43, Action.GIVE_BACK, 0, "patch", "b1")
+              .ask(35, Action.LEAVE_OUT, 0, dropped)
+              .ask(50, Action.DRAIN, 1, "patch", "b1", "b2")
+              .add(new Event.Created(45, "new", "b1", 1 << 20, 1, 0))
+              .add(new Event.Running(45, "new", "b1", 0, 0))
+              .move("new", "b1", "b3", 60, 0.05);
+      assertThat(night.failures().get("durable") == Verdict.BROKEN).isEqualTo(dropped.equals("c1"));
+    }
+  }
+
+  @Test
   void eachDrainHasItsOwnFiguresAndTheNightEndsWithTheEvacuation() {
     holds(drained());
     assertThat(drained().judge().timeS()).isEqualTo(19.05);
