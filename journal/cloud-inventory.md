@@ -42,3 +42,15 @@ while heartbeats arrive. The limit is 70 s, since Nova ends a lost call by itsel
 On Nova 2025.1, with the conductor killed while it waited for the scheduler, the request was given up after 76 s. The
 allocation was moved back and the state reset 3 s later, and all records agreed. The migration's own record stays
 `accepted`, which no API can change.
+
+## What the mock had wrong
+
+A server that is in no cell yet has an empty name in libvirt, which was taken for a lack of rights. And Neutron answers
+400 to any call on the bindings of a port with no server, so a booking waited for ever to delete one. Both showed in the
+first evacuation of a real cloud.
+
+## Size
+
+An import of 100,000 servers on 2,000 hosts, from a stand-in over TLS that takes 15 ms a call, took 120 s on three
+shared cores. About half was two calls to Placement for each host, one after another. With eight at once it took 26 s.
+Each ran once, and the cores were busier during the first.

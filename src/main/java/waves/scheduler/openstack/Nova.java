@@ -320,7 +320,9 @@ public final class Nova implements Cloud {
         return Standing.pending("Nova may still be preparing to move the deleted server");
       }
       seen.migrations.add(booking.getUuid());
-      return reconciler.leftovers(seen.ports).apply();
+      reconciler.noteOutlivingPorts(seen.ports);
+      seen.ports = List.of();
+      return reconciler.leftovers().apply();
     }
 
     private boolean isDown(String host) throws IOException {

@@ -76,7 +76,7 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
    */
   Repairs repairs(Server server) throws IOException {
     if (server.host().isEmpty() || server.vmState().equals("resized")) {
-      return leftovers(List.of());
+      return leftovers();
     }
     var repairs = new Repairs();
     for (String port : ports()) {
@@ -98,16 +98,27 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
     return repairs;
   }
 
-  /** For a server that is on no host. Its ports may since have been given to another. */
-  Repairs leftovers(List<String> ports) throws IOException {
-    var repairs = new Repairs();
+  /** Neutron neither shows nor deletes the bindings of a port that has lost its server. */
+  void noteOutlivingPorts(List<String> ports) throws IOException {
     for (String port : ports) {
-      if (cloud.find(NEUTRON, "/v2.0/ports/" + port) instanceof JsonNode found
-          && Set.of("", booking.getUuid()).contains(found.at("/port/device_id").asText(""))
-          && !bindings(port).getOrDefault(booking.getDestination(), true)) {
-        unbind(port, booking.getDestination(), repairs);
+      if (cloud.find(NEUTRON, "/v2.0/ports/" + port) != null) {
+        EventLog.warn(
+            "cloud_binding_may_be_left",
+            "vm",
+            booking.getVm(),
+            "port",
+            port,
+            "host",
+            booking.getDestination(),
+            "advice",
+            "Neutron can delete it only once another server has the port");
       }
     }
+  }
+
+  /** For a server that is on no host. */
+  Repairs leftovers() throws IOException {
+    var repairs = new Repairs();
     held().keySet().forEach(migration -> release(migration, repairs));
     return repairs;
   }

@@ -31,12 +31,13 @@ record Server(
     String pinnedZone,
     List<String> addresses,
     JsonNode flavor) {
+  static final String DOMAIN = "OS-EXT-SRV-ATTR:instance_name";
   private static final Interner<JsonNode> FLAVORS = Interners.newWeakInterner();
 
   static Server of(JsonNode json) {
     return new Server(
         json.path("id").asText(),
-        json.path("OS-EXT-SRV-ATTR:instance_name").asText(""),
+        json.path(DOMAIN).asText(""),
         json.path("OS-EXT-SRV-ATTR:host").asText(""),
         json.path("OS-EXT-SRV-ATTR:hypervisor_hostname").asText(""),
         json.path("status").asText(""),
@@ -67,7 +68,7 @@ record Server(
     return "/servers/" + CloudClient.escape(id);
   }
 
-  /** Whether Nova gave little more than its id. */
+  /** Whether it is in no cell yet, or in one that is down. */
   boolean isOutline() {
     return domain.isEmpty();
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the servers that Nova has on hosts, and of their groups. One thread uses it. */
@@ -83,6 +84,7 @@ final class Servers {
     Duration began = age.elapsed();
     boolean whole = began.compareTo(wholeDueAt) >= 0;
     Map<String, Server> listed = new LinkedHashMap<>();
+    var withheld = new AtomicBoolean();
     var stamps = new TreeSet<>(Set.of(Instant.EPOCH));
     cloud.list(
         whole
@@ -93,11 +95,17 @@ final class Servers {
         "servers",
         json -> {
           listed.put(json.path("id").asText(), Server.of(json));
+          if (json.has("hostId") && !json.has(Server.DOMAIN)) {
+            withheld.set(true);
+          }
           if (json.hasNonNull("updated")) {
             stamps.add(Instant.parse(json.get("updated").asText()));
           }
         });
-    if (whole) {
+    if (withheld.get()) {
+      throw new IOException(
+          "Nova does not show its servers' hosts to this user, who needs the role admin");
+    } else if (whole) {
       readGroups();
       // A list leaves out the servers of a cell that is down.
       for (String id : List.copyOf(Sets.difference(byId.keySet(), listed.keySet()))) {
@@ -123,10 +131,7 @@ final class Servers {
   }
 
   private void take(Server server, boolean groupsAreRead) throws IOException {
-    if (server.isOutline() && !server.status().equals("UNKNOWN")) {
-      throw new IOException(
-          "Nova does not show its servers' hosts to this user, who needs the role admin");
-    } else if (server.isOutline()) {
+    if (server.isOutline()) {
       return;
     } else if (server.status().equals("DELETED") || server.host().isEmpty()) {
       remove(server.id());

@@ -192,6 +192,16 @@ class CloudInventoryTest {
   }
 
   @Test
+  void aServerIsListedOnlyOnceItHasAHost() {
+    mock.boot("6", "").put("status", "BUILD").put(Server.DOMAIN, "");
+    poll();
+    assertThat(rows.vms()).hasSize(5);
+    mock.boot("6", "a");
+    poll();
+    assertThat(rows.vms()).hasSize(6);
+  }
+
+  @Test
   void aUserWhoCannotSeeHostsIsToldSo() {
     mock.change("1").remove("OS-EXT-SRV-ATTR:instance_name");
     follower.poll();

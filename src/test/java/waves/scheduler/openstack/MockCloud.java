@@ -106,7 +106,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
         id,
         json(
             """
-            {'id':'%s','name':'title','status':'ACTIVE','tenant_id':'project','image':'',
+            {'id':'%s','hostId':'','status':'ACTIVE','tenant_id':'project','image':'',
              'OS-EXT-SRV-ATTR:instance_name':'instance-%1$s','OS-EXT-STS:vm_state':'active',
              'OS-EXT-STS:task_state':null,'OS-EXT-STS:power_state':1,
              'addresses':{'net':[{'addr':'192.0.2.7'}]},
@@ -277,11 +277,13 @@ final class MockCloud extends Ticker implements AutoCloseable {
       case "GET ports" -> json("{'ports':[{'id':'port'}]}");
       case "GET ports/*" -> json("{'port':{'device_id':''}}");
       case "GET ports/*/bindings" ->
-          Map.of(
-              "bindings",
-              Maps.transformEntries(
-                      bindings, (host, status) -> Map.of("host", host, "status", status))
-                  .values());
+          servers.isEmpty()
+              ? (Object) 400
+              : Map.of(
+                  "bindings",
+                  Maps.transformEntries(
+                          bindings, (host, status) -> Map.of("host", host, "status", status))
+                      .values());
       case "DELETE ports/*/bindings/*" -> bindings.remove(inner) == null ? 404 : Map.of();
       case "PUT ports/*/bindings/*/activate" -> {
         bindings.replaceAll((host, _) -> host.equals(inner) ? "ACTIVE" : "INACTIVE");

@@ -177,11 +177,9 @@ class NovaTest {
     mock.servers.clear();
     mock.migrations.clear();
     mock.allocations.remove("s");
-    mock.bindings.remove("a");
 
     assertThat(during(10, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
     assertThat(mock.allocations).isEmpty();
-    assertThat(mock.bindings).isEmpty();
   }
 
   @Test
