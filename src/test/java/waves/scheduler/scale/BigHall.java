@@ -1,5 +1,6 @@
 package waves.scheduler.scale;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -8,16 +9,25 @@ import waves.site.Site;
 import waves.world.World;
 import waves.world.generate.Generator;
 import waves.world.generate.Recipe;
+import waves.world.generate.Region;
 
 /** A plain generated hall, with spare destinations added until there is a host for 9 VMs. */
 record BigHall(int vms, int shrink) {
   /** Whether hosts give flow samples: off, on, or blind, which also leaves out the traffic data. */
   static final String FLOWS = System.getenv().getOrDefault("FLOWS", "on");
 
+  /** The VMs and hosts of a region around the hall, with a comma between, or empty for none. */
+  static final String REGION = System.getenv().getOrDefault("REGION", "");
+
   private static final int VMS_A_HOST = 9;
   private static final int HOSTS_A_RACK = 4;
 
   World world() {
+    if (!REGION.isEmpty()) {
+      List<String> sizes = Splitter.on(',').splitToList(REGION);
+      return new Region(Integer.parseInt(sizes.getFirst()), Integer.parseInt(sizes.getLast()))
+          .around(new Recipe(vms, 1, Set.of()));
+    }
     World world = Generator.generate(new Recipe(vms, 1, Set.of())).shrink(shrink);
     Site site = world.site();
     List<Host> hosts = new ArrayList<>(site.hosts());

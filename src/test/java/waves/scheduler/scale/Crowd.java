@@ -1,8 +1,12 @@
 package waves.scheduler.scale;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.base.Splitter;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,13 +27,9 @@ import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowKey;
 import waves.control.flows.FlowSamples;
 import waves.control.proto.Attempt;
-import waves.control.proto.ToAgent;
 import waves.net.ClusterFile;
-import waves.net.Connection;
 import waves.net.Credentials;
 import waves.net.Identity;
-import waves.net.Need;
-import waves.net.Redialer;
 import waves.site.Host;
 import waves.site.Vm;
 import waves.world.GuestLoad;
@@ -54,7 +54,7 @@ public final class Crowd implements AutoCloseable {
   private final @Nullable VirtualSwitches<FlowKey> switches;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Consumer<String> out;
-  private final List<Redialer> dialers = new ArrayList<>();
+
   private final Map<String, PaperHost> byName = new ConcurrentHashMap<>();
   private final Set<Long> stopped = new HashSet<>();
 
@@ -67,11 +67,12 @@ public final class Crowd implements AutoCloseable {
 
   /** Arguments: the cluster file, the VMs, the shrink, this crowd's index, and the crowds. */
   public static void main(String[] args) throws IOException {
-    Thread.ofPlatform().start(Crowd::endWithInput);
+
     var crowd =
         new Crowd(
             new BigHall(Integer.parseInt(args[1]), Integer.parseInt(args[2])).world(),
             System.out::println);
+    Thread.ofPlatform().start(crowd::obeyInput);
     crowd.keepPrinting(0);
     crowd.start(
         ClusterFile.read(Path.of(args[0])), Integer.parseInt(args[3]), Integer.parseInt(args[4]));
@@ -86,18 +87,33 @@ public final class Crowd implements AutoCloseable {
 
   @Override
   public void close() {
-    dialers.forEach(Redialer::close);
+    byName.values().forEach(PaperHost::hangUp);
     loop.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     loop.shutdownNow();
   }
 
-  private static void endWithInput() {
-    try {
-      System.in.readAllBytes();
-    } catch (IOException e) {
-      e.printStackTrace();
-    }
+  /** Each line is {@code churn}, {@code cut} or {@code heal}, and a host of any crowd. */
+  private void obeyInput() {
+    new BufferedReader(new InputStreamReader(System.in, UTF_8))
+        .lines()
+        .map(Splitter.on(' ')::splitToList)
+        .forEach(words -> {
+          if (byName.get(words.getLast()) instanceof PaperHost host) {
+            switch (words.getFirst()) {
+              case "cut" -> host.hangUp();
+              case "heal" -> host.dial();
+              default -> host.churn();
+            }
+          }
+        });
     Runtime.getRuntime().halt(0);
+  }
+
+  /**
+   * Tells the benchmark of a step in a move, by the clock that all processes of a machine share.
+   */
+  void tell(String step, Object subject) {
+    out.accept(step + " " + subject + " " + System.nanoTime());
   }
 
   private void start(ClusterFile cluster, int index, int crowds) throws IOException {
@@ -105,18 +121,14 @@ public final class Crowd implements AutoCloseable {
     List<Host> hosts = world.site().hosts();
     for (int i = index; i < hosts.size(); i += crowds) {
       String name = hosts.get(i).name();
-      var host = new PaperHost(this, name, byHost.getOrDefault(name, List.of()));
-      byName.put(name, host);
+
       SSLContext tls =
           Credentials.load(cluster.credentials(), Identity.agent(name)).context(_ -> true);
-      for (ClusterFile.Scheduler to : cluster.schedulers()) {
-        dialling.acquireUninterruptibly();
-        Redialer dialer =
-            Redialer.start(
-                tls, null, to.agent(), Connection.handler(ToAgent.parser(), host), Need.IDLE);
-        host.dialsWith(dialer);
-        dialers.add(dialer);
-      }
+      var host =
+          new PaperHost(this, hosts.get(i), byHost.getOrDefault(name, List.of()), tls, cluster);
+      byName.put(name, host);
+      dialling.acquireUninterruptibly(cluster.schedulers().size());
+      host.dial();
       host.start();
     }
   }

@@ -21,10 +21,12 @@ import waves.scheduler.api.ApiClient;
 import waves.site.Link;
 
 /**
- * Runs one scheduler, and its page of counters that shows links with no tenants. If that scheduler
+ * Runs one scheduler, and its page of counters that shows links with few tenants. If that scheduler
  * leads when the {@link Timetable} says so, it is killed, and later started on an empty disk.
  */
 final class Keeper {
+  private static final double TENANTS_SHARE = 0.05;
+
   private final String id;
   private final Ground ground;
   private final String launcher;
@@ -35,19 +37,14 @@ final class Keeper {
     this.id = id;
     this.ground = ground;
     this.launcher = launcher;
-    var page = new StringBuilder();
-    for (Link link : links) {
-      String label = "{link=\"" + link.name() + "\"} ";
-      page.append(SPEED + label + link.bytesPerS() * 8 + "\n");
-      page.append(OCTETS + label + "0\n").append(MIGRATION_OCTETS + label + "0\n");
-    }
-    byte[] body = page.toString().getBytes(UTF_8);
+    long beganNanos = System.nanoTime();
     System.setProperty("sun.net.httpserver.nodelay", "true");
     counters = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     counters.createContext(
         "/",
         exchange -> {
           try (exchange) {
+            byte[] body = page(links, (System.nanoTime() - beganNanos) / 1e9);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
           }
@@ -55,6 +52,32 @@ final class Keeper {
     counters.start();
     process = start("first");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> process.destroyForcibly()));
+  }
+
+  /** Counters that stood still would be taken for a dead exporter's, and halve every budget. */
+  private static byte[] page(List<Link> links, double afterS) {
+    var page = new StringBuilder();
+    for (Link link : links) {
+      String label = "{link=\"" + link.name() + "\"} ";
+      page.append(SPEED + label + link.bytesPerS() * 8 + "\n");
+      page.append(OCTETS + label + Math.round(TENANTS_SHARE * link.bytesPerS() * afterS) + "\n");
+      page.append(MIGRATION_OCTETS + label + "0\n");
+    }
+    return page.toString().getBytes(UTF_8);
+  }
+
+  /** Kills the scheduler if it runs, and starts it on this disk. A new name is an empty one. */
+  void restart(String disk) throws IOException {
+    process.destroyForcibly().onExit().join();
+    process = start(disk);
+  }
+
+  void signal(String name) throws IOException, InterruptedException {
+    new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(name, process.pid())).start().waitFor();
+  }
+
+  double cpuS() {
+    return process.info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
   }
 
   void followTimetable() throws IOException, InterruptedException {

@@ -1,15 +1,20 @@
 package waves.scheduler.scale;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleConsumer;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
 import waves.control.host.Answer;
@@ -23,11 +28,14 @@ import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Need;
 import waves.net.Redialer;
 import waves.simulation.FluidCopy;
 import waves.site.Addresses;
+import waves.site.Host;
+import waves.site.LinkPath;
 import waves.site.Vm;
 import waves.world.VirtualSwitches;
 
@@ -36,7 +44,13 @@ import waves.world.VirtualSwitches;
  * arithmetic. A destination takes it on trust that a committed guest has arrived.
  */
 final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToScheduler> {
+  private static final long NEW_GUEST_BYTES = 4L << 30;
+
   private final Crowd crowd;
+  private final Host host;
+  private final SSLContext tls;
+  private final ClusterFile cluster;
+  private final Set<Long> inHall = new HashSet<>();
   private final HostAgent agent;
   private final Map<String, Connection<ToScheduler>> lines = new ConcurrentHashMap<>();
   private final Map<String, Guest> guests = new LinkedHashMap<>();
@@ -44,13 +58,17 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   private final List<Redialer> redialers = new CopyOnWriteArrayList<>();
   private @Nullable Future<?> alarm;
   private long term;
+  private int created;
   private double sampledToS = Double.NaN;
 
-  PaperHost(Crowd crowd, String name, List<Vm> vms) {
+  PaperHost(Crowd crowd, Host host, List<Vm> vms, SSLContext tls, ClusterFile cluster) {
+    this.host = host;
+    this.tls = tls;
+    this.cluster = cluster;
     this.crowd = crowd;
     vms.forEach(vm -> house(vm.name(), vm.memoryBytes(), vm.vcpus(), GuestState.RUNNING));
     long nonce = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    agent = new HostAgent(name, nonce, Map.of("*", "127.0.0.1:1"), false, this);
+    agent = new HostAgent(host.name(), nonce, Map.of("*", "127.0.0.1:1"), false, this);
   }
 
   void start() {
@@ -74,8 +92,36 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     agent.wake(nowS);
   }
 
-  void dialsWith(Redialer redialer) {
-    redialers.add(redialer);
+  void dial() {
+    for (ClusterFile.Scheduler to : cluster.schedulers()) {
+      redialers.add(
+          Redialer.start(
+              tls, null, to.agent(), Connection.handler(ToAgent.parser(), this), Need.IDLE));
+    }
+  }
+
+  void hangUp() {
+    redialers.forEach(Redialer::close);
+    redialers.clear();
+  }
+
+  /** A tenant creates a guest if there is room, or deletes one if none is moving. */
+  void churn() {
+    soon(nowS -> {
+      var random = ThreadLocalRandom.current();
+      long usedBytes = guests.values().stream().mapToLong(Guest::getMemoryBytes).sum();
+      if (random.nextBoolean() && usedBytes + NEW_GUEST_BYTES <= host.memoryBytes()) {
+        house(host.name() + "-new-" + created++, NEW_GUEST_BYTES, 1, GuestState.RUNNING);
+      } else if (!guests.isEmpty()
+          && copies.isEmpty()
+          && guests.values().stream().allMatch(guest -> guest.getState() == GuestState.RUNNING)) {
+        guests.remove(Iterables.get(guests.keySet(), random.nextInt(guests.size())));
+      } else {
+        return;
+      }
+      crowd.tell("churned", host.name());
+      agent.glanced(Set.copyOf(guests.keySet()), nowS);
+    });
   }
 
   /** The term of the newest grant that it has had. */
@@ -87,8 +133,11 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     soon(nowS -> agent.arrived(attempt.getId(), nowS));
   }
 
+  /** On the links. */
   double leasedBytesPerS(double nowS) {
-    return copies.values().stream().mapToDouble(copy -> copy.bytesPerS(nowS)).sum();
+    return Maps.filterKeys(copies, id -> !inHall.contains(id)).values().stream()
+        .mapToDouble(copy -> copy.bytesPerS(nowS))
+        .sum();
   }
 
   @Override
@@ -165,6 +214,10 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
 
   @Override
   public double lease(Attempt attempt, List<Lane> lanes, double untilS) {
+    if (lanes.stream()
+        .anyMatch(lane -> lane.getLink().equals(LinkPath.within(host.hall()).name()))) {
+      inHall.add(attempt.getId());
+    }
     copy(attempt).lease(lanes, untilS, crowd.nowS());
     return NOTHING_OWED;
   }
@@ -172,6 +225,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   @Override
   public void startSending(Attempt attempt) {
     copy(attempt).start(crowd.nowS());
+    crowd.tell("sends", host.name());
   }
 
   @Override
@@ -188,6 +242,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   @Override
   public void stop(Attempt attempt) {
     house(attempt, GuestState.PAUSED);
+    crowd.tell("stops", attempt.getId());
     double finalS = copy(attempt).stop(crowd.nowS());
     var _ =
         crowd.after(
@@ -203,6 +258,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   @Override
   public double closeStream(Attempt attempt) {
     copies.remove(attempt.getId());
+    inHall.remove(attempt.getId());
     if (copies.isEmpty()) {
       crowd.senders.remove(this);
     }
@@ -230,6 +286,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   @Override
   public void resume(Attempt attempt) {
     crowd.resumed(attempt);
+    crowd.tell("runs", attempt.getId());
     house(attempt, GuestState.RUNNING);
     soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
   }

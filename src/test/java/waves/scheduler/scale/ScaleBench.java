@@ -293,8 +293,7 @@ public final class ScaleBench {
   }
 
   /** Each call is timed from when it was due, so that a stall counts for all that it held up. */
-  private static List<Double> repeat(Callable<?> call, double everyS, double delayS)
-      throws Exception {
+  static List<Double> repeat(Callable<?> call, double everyS, double delayS) throws Exception {
     List<Double> tookS = new ArrayList<>();
     double beganS = nowS() + delayS;
     for (double dueS = beganS; dueS < beganS + PHASE_S; dueS += everyS) {
@@ -309,7 +308,7 @@ public final class ScaleBench {
     return get(raw, path);
   }
 
-  private static byte[] get(Transport from, String path) throws IOException {
+  static byte[] get(Transport from, String path) throws IOException {
     var response = from.toLeader(path, HttpRequest.Builder::GET);
     if (response.statusCode() != 200) {
       throw new IOException(path + " answered " + response.statusCode());
@@ -328,7 +327,7 @@ public final class ScaleBench {
     return metric(raw, name);
   }
 
-  private static double metric(Transport from, String name) throws IOException {
+  static double metric(Transport from, String name) throws IOException {
     return new String(get(from, "/metrics"), UTF_8)
         .lines()
         .filter(line -> line.startsWith(name + " "))
@@ -340,7 +339,11 @@ public final class ScaleBench {
     System.out.printf("%-50s %9.2f %s%n", what, value, unit);
   }
 
-  private static void show(String what, List<Double> tookS) {
+  static void show(String what, List<Double> tookS) {
+    if (tookS.isEmpty()) {
+      System.out.printf("%-50s      none%n", what);
+      return;
+    }
     Collections.sort(tookS);
     System.out.printf(
         "%-50s %9.2f ms median, %.1f p99, %.1f at most%n",
