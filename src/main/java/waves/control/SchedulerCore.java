@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.Leader;
 import waves.control.leader.LeaderView;
@@ -51,6 +52,11 @@ public final class SchedulerCore {
   }
 
   public Snapshot snapshot() {
+    return beginSnapshot().get();
+  }
+
+  /** The state now, for any thread to gather later. */
+  public Supplier<Snapshot> beginSnapshot() {
     return stored.snapshot();
   }
 

@@ -2,7 +2,9 @@ package waves.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Intake;
@@ -86,8 +88,8 @@ final class StoredLedger {
     return new Ledger.Applied(applied.attempts(), null, applied.faults());
   }
 
-  Snapshot snapshot() {
-    return released != null ? released.snapshot() : Snapshots.take(get());
+  Supplier<Snapshot> snapshot() {
+    return released != null ? Suppliers.ofInstance(released.snapshot()) : Snapshots.begin(get());
   }
 
   void restore(Snapshot snapshot) {

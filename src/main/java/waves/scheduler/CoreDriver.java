@@ -18,12 +18,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
 import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.Intake;
 import waves.control.ledger.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -78,7 +80,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final PathCheck paths;
   private final FitCheck cpus;
   private final LogFeed feed;
-  private final Intakes intakes = new Intakes();
+  private final Intakes intakes = new Intakes(this::knownFiles);
   private final ReplicatedLog log;
   private final SharedRead<Optional<StatusSnapshot>> snapshots =
       new SharedRead<>(() -> read(view -> reader(view).snapshot()));
@@ -181,10 +183,10 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Reply> command(Command command, Veto veto) {
+  public CompletableFuture<Reply> command(Command given, @Nullable Intake intake, Veto veto) {
     var reply = new CompletableFuture<Reply>();
-    intakes.prepare(command, () -> loop.call(this::knownFiles), reply);
-    loop.post(() -> core.command(command, veto, given -> answer(reply, given), clock.nowS()));
+    Command command = intake == null ? given : intakes.prepare(given, intake, reply);
+    loop.post(() -> core.command(command, veto, result -> answer(reply, result), clock.nowS()));
     return reply;
   }
 
@@ -325,10 +327,8 @@ final class CoreDriver implements Backend, AutoCloseable {
     return loop.call(() -> dryRun.snapshot(core.ledger(), clock.epochMs()));
   }
 
-  private Optional<SiteIndex> knownFiles() {
-    return core.ledger().hasInventory()
-        ? Optional.of(core.ledger().fleet().files())
-        : Optional.empty();
+  private SiteIndex knownFiles() {
+    return loop.call(() -> core.ledger().fleet().files());
   }
 
   private StatusReader reader(LeaderView view) {

@@ -1,10 +1,11 @@
 package waves.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -26,15 +27,17 @@ final class Intakes {
   private record Logged(byte[] bytes, Entry entry) {}
 
   private static final class Awaited {
-    final Command command;
+
     final Intake intake;
+    final Entry abridged;
     final byte[] commandField;
     volatile @Nullable Logged logged;
 
-    Awaited(Command command, Intake intake) {
-      this.command = command;
+    Awaited(Entry abridged, Intake intake) {
+      this.abridged = abridged;
+
       this.intake = intake;
-      commandField = Entry.newBuilder().setCommand(command).build().toByteArray();
+      commandField = abridged.toByteArray();
     }
   }
 
@@ -43,25 +46,38 @@ final class Intakes {
 
   private final List<Awaited> awaited = new CopyOnWriteArrayList<>();
 
-  /** On the caller's thread. What is prepared is kept until the command has been answered. */
-  void prepare(
-      Command command, Supplier<Optional<SiteIndex>> known, CompletableFuture<?> answered) {
-    Intake intake = Intake.of(command);
-    if (intake != null) {
-      known.get().ifPresent(intake::compareWith);
-      var one = new Awaited(command, intake);
-      awaited.add(one);
-      answered.whenComplete((_, _) -> awaited.remove(one));
-    }
+  private final Supplier<SiteIndex> files;
+
+  /** {@code files} waits for all entries that were decoded to be applied. */
+  Intakes(Supplier<SiteIndex> files) {
+    this.files = files;
+  }
+
+  /**
+   * On the caller's thread. Returns the command to log. What is prepared is kept until it has been
+   * answered.
+   */
+  Command prepare(Command command, Intake whole, CompletableFuture<?> answered) {
+    SiteIndex known = files.get();
+    Entry abridged = whole.abridge(command, known);
+    Intake intake = abridged.hasEdit() ? requireNonNull(Intake.of(abridged, known)) : whole;
+    intake.compareWith(known);
+    var one = new Awaited(abridged, intake);
+    awaited.add(one);
+    answered.whenComplete((_, _) -> awaited.remove(one));
+    return abridged.getCommand();
   }
 
   @SuppressWarnings("ReferenceEquality")
   byte[] encode(Entry entry) {
     for (Awaited one : awaited) {
-      if (one.command == entry.getCommand()) {
+      if (one.abridged.getCommand() == entry.getCommand()) {
         // Protobuf reads two messages in a row as one with the fields of both.
-        byte[] rest = entry.toBuilder().clearCommand().build().toByteArray();
-        var logged = new Logged(Bytes.concat(rest, one.commandField), entry);
+        Entry rest = entry.toBuilder().clearCommand().build();
+        var logged =
+            new Logged(
+                Bytes.concat(rest.toByteArray(), one.commandField),
+                one.abridged.toBuilder().mergeFrom(rest).build());
         one.logged = logged;
         return logged.bytes;
       }
@@ -81,8 +97,16 @@ final class Intakes {
             ? Entry.parseFrom(RepeatedNames.dropFrom(bytes))
             : Entry.parseFrom(bytes);
     try {
-      boolean current = entry.getVersion() == Ledger.FORMAT_VERSION;
-      return new Ready(entry, current ? Intake.of(entry.getCommand()) : null);
+      if (entry.getVersion() != Ledger.FORMAT_VERSION
+          || !(entry.getCommand().hasSurvey() || entry.getCommand().getEvacuate().hasInventory())) {
+        return new Ready(entry, null);
+      }
+      SiteIndex known = files.get();
+      Intake intake = Intake.of(entry, known);
+      if (intake != null) {
+        intake.compareWith(known);
+      }
+      return new Ready(entry, intake);
     } catch (RuntimeException unsound) {
       // The ledger meets the same fault, reports it and goes on.
       return new Ready(entry, null);

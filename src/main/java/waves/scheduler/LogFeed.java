@@ -155,7 +155,8 @@ final class LogFeed implements LogListener {
 
   @Override
   public Snapshot snapshot() {
-    return loop.call(core::snapshot)::writeTo;
+    var begun = loop.call(core::beginSnapshot);
+    return out -> begun.get().writeTo(out);
   }
 
   @Override

@@ -29,7 +29,7 @@ import waves.scheduler.raft.ReplicaConfig;
 
 /** One running scheduler: its replica of the log, its agents' port, its counters and its API. */
 public final class Scheduler implements AutoCloseable {
-  private static final int MAX_AGENTS = 20_000;
+  private static final int MAX_AGENTS = 60_000;
   private static final Duration ELECTION_HEAD_START = Duration.ofSeconds(3);
 
   /** What a scheduler needs to start. */

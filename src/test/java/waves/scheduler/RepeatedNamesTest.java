@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.Inventories;
+import waves.control.ledger.Ledger;
 import waves.control.proto.Entry;
 import waves.site.SiteCheck;
 import waves.site.SiteReader;
@@ -16,7 +17,7 @@ class RepeatedNamesTest {
   private final Entry.Builder entry = Entry.newBuilder().setVersion(1).setEpochMs(1L << 40);
 
   private Entry decoded() throws IOException {
-    return new Intakes().decode(entry.build().toByteArray()).entry();
+    return new Intakes(new Ledger().fleet()::files).decode(entry.build().toByteArray()).entry();
   }
 
   @Test

@@ -221,9 +221,7 @@ final class AgentRegistry {
             .addAllTransfers(ledger.transfers().awaiting(session.host));
     if (ledger.hasInventory()) {
       welcome.addAllProgramsOwed(ledger.fleet().programsOwed(session.host));
-      ledger.fleet().all().stream()
-          .filter(tracked -> tracked.host().name().equals(session.host))
-          .forEach(tracked -> welcome.addGuests(tracked.vm().name()));
+      ledger.fleet().allOn(session.host).forEach(tracked -> welcome.addGuests(tracked.vm().name()));
     }
     effects.send(session.host, ToAgent.newBuilder().setWelcome(welcome).build());
     announceTo(session);

@@ -29,7 +29,7 @@ final class Backlogs {
   static Supplier<Backlog> of(Ledger ledger, boolean withPrepared, long epochMs) {
     DiskRules rules = ledger.diskRules();
     Map<String, Transfer> seeds = ledger.transfers().copyOfSeeds();
-    List<VmState> all = ledger.fleet().copyOfAll();
+    VmTable all = ledger.fleet().copyOfAll();
     Site site = SeedRoom.left(ledger, asAgentsHaveIt(ledger));
 
     SiteIndex files = ledger.fleet().files();

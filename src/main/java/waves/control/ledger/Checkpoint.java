@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import waves.control.proto.Entry;
 import waves.control.proto.Snapshot;
 
@@ -13,12 +14,12 @@ final class Checkpoint {
   private static final int MOST_ENTRIES = 4_096;
   private static final int MOST_BYTES = 1 << 20;
 
-  private final Snapshot snapshot;
+  private final Supplier<Snapshot> snapshot;
   private final List<Entry> since = new ArrayList<>();
   private long bytes;
 
   Checkpoint(Ledger ledger) {
-    snapshot = Snapshots.take(ledger);
+    snapshot = Snapshots.begin(ledger);
   }
 
   /** Notes an entry that was applied, or returns false if it is time for a new checkpoint. */
@@ -29,7 +30,7 @@ final class Checkpoint {
   }
 
   Ledger replay() {
-    Ledger ledger = Snapshots.restore(snapshot);
+    Ledger ledger = Snapshots.restore(snapshot.get());
     since.forEach(ledger::apply);
     return ledger;
   }

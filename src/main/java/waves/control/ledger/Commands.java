@@ -56,7 +56,11 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       // It was revoked after the API took the command, which neither takes an id nor learns of one.
       return refusal("this certificate of " + sender + " is revoked", epochMs).build();
     }
-    Intake intake = prepared != null ? prepared : Intake.of(command);
+    if (Intake.isOvertaken(entry, ledger.fleet().files())) {
+      // As after a change of leader, its id stays free and its sender repeats it.
+      return Reply.getDefaultInstance();
+    }
+    Intake intake = prepared != null ? prepared : Intake.of(entry, ledger.fleet().files());
     long fingerprint = Details.fingerprint(command);
     String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Action earlier = ledger.history().action(command.getId());

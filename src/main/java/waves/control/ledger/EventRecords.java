@@ -25,7 +25,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
   public record Sum(long index, Iterable<EventRecord> events) {}
 
   public static Sum sum(Ledger ledger, long epochMs) {
-    List<VmState> vms = ledger.fleet().copyOfAll();
+    VmTable vms = ledger.fleet().copyOfAll();
     List<EventRecord> standing =
         ledger.events().standing().stream()
             .map(event ->

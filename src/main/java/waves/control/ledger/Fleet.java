@@ -1,11 +1,8 @@
 package waves.control.ledger;
 
-import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,8 +41,7 @@ public final class Fleet {
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
   private final Map<String, VmState> byName = new HashMap<>();
 
-  /** In the order of their ids. */
-  private final List<VmState> vms = new ArrayList<>();
+  private final VmTable vms = new VmTable();
 
   private SiteIndex files = SiteIndex.NONE;
   private long lastId;
@@ -110,9 +106,9 @@ public final class Fleet {
     return Collections.unmodifiableCollection(vms);
   }
 
-  /** Every VM as it is now, for any thread. It costs one copy of an array. */
-  public List<VmState> copyOfAll() {
-    return new ArrayList<>(vms);
+  /** Every VM as it is now, for any thread. */
+  public VmTable copyOfAll() {
+    return vms.copy();
   }
 
   /** The VMs that a host owns, by name, without those that are gone. */
@@ -125,13 +121,18 @@ public final class Fleet {
     return index.residents.getOrDefault(host, Map.of()).values();
   }
 
+  /** The host's memory beyond that of its VMs. */
+  long freeBytes(Host host) {
+    return host.memoryBytes() - index.usedBytes.getOrDefault(host.name(), 0L);
+  }
+
   /** The VMs that were last on the host, and are not seen to run. */
   List<VmState> absentFrom(String host) {
     return get(index.absent.get(host));
   }
 
   /** The host's VMs, whether they run or not. */
-  List<VmState> allOn(String host) {
+  public List<VmState> allOn(String host) {
     return Stream.concat(get(residents(host)).stream(), absentFrom(host).stream()).toList();
   }
 
@@ -381,9 +382,9 @@ public final class Fleet {
   private void replace(VmState next) {
     VmState old = byName.put(next.name(), next);
     if (old == null) {
-      vms.add(next);
+      vms.append(next);
     } else {
-      vms.set(place(old), next);
+      vms.replace(next);
     }
     index.follow(old, next, files.fromHall());
     drains.reassigned(old == null ? 0 : old.assignment().getDrain(), next.assignment().getDrain());
@@ -391,21 +392,12 @@ public final class Fleet {
 
   /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
   void remove(List<VmState> leaving) {
-    int first = leaving.stream().mapToInt(this::place).min().orElse(vms.size());
+
     for (VmState vm : leaving) {
       VmState old = requireNonNull(byName.remove(vm.name()));
       index.follow(old, null, files.fromHall());
       drains.reassigned(old.assignment().getDrain(), 0);
+      vms.delete(old);
     }
-    Set<Long> ids = leaving.stream().map(VmState::id).collect(toSet());
-    vms.subList(first, vms.size()).removeIf(vm -> ids.contains(vm.id()));
-  }
-
-  private int place(VmState vm) {
-    // Until a VM is removed, each has the place that its id suggests.
-    int likely = (int) Math.min(vm.id() - 1, vms.size() - 1);
-    return vms.get(likely).id() == vm.id()
-        ? likely
-        : Collections.binarySearch(vms, vm, comparingLong(VmState::id));
   }
 }

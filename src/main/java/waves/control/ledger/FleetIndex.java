@@ -26,7 +26,10 @@ final class FleetIndex {
   /** By host and name, the declared rows of the VMs that are present. */
   final Map<String, Map<String, Vm>> residents = new HashMap<>();
 
-  /** By host, the VMs that are not. */
+  /** By host, their memory. */
+  final Map<String, Long> usedBytes = new HashMap<>();
+
+  /** By host, the VMs that are not present. */
   final SetMultimap<String, String> absent = TreeMultimap.create();
 
   /** By host, the members of declared groups that last left it. */
@@ -127,6 +130,7 @@ final class FleetIndex {
       residents
           .computeIfAbsent(host, _ -> new TreeMap<>())
           .compute(name, (_, _) -> in ? vm.listed() : null);
+      usedBytes.merge(host, (in ? 1 : -1) * vm.listed().memoryBytes(), Long::sum);
     } else {
       list(absent.get(host), name, in);
     }

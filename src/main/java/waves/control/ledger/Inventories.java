@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.HostSpec;
@@ -164,7 +165,12 @@ public final class Inventories {
   }
 
   public static Site decode(Inventory in) {
-    List<Vm> vms = in.getVmsList().stream().map(Inventories::decode).toList();
+    return decode(in, UnaryOperator.identity());
+  }
+
+  /** {@code whole} makes the list that the flows count in from the inventory's own VMs. */
+  static Site decode(Inventory in, UnaryOperator<List<Vm>> whole) {
+    List<Vm> vms = whole.apply(in.getVmsList().stream().map(Inventories::decode).toList());
     Limits limits = decode(in.getLimits());
     List<Flow> traffic = new ArrayList<>(in.getFlowFromCount());
     for (int i = 0; i < in.getFlowFromCount(); i++) {

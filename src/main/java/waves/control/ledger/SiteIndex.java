@@ -17,42 +17,49 @@ import waves.site.Vm;
 /** One inventory, decoded and indexed. It never changes, so any thread may read it. */
 public final class SiteIndex {
   /** What a ledger has before its first inventory. */
-  static final SiteIndex NONE = new SiteIndex(Inventory.getDefaultInstance());
+  static final SiteIndex NONE =
+      new SiteIndex(Inventories.decode(Inventory.getDefaultInstance()), 0);
 
-  private final Inventory inventory;
+  private final long number;
   private final Site site;
   private final Map<String, Host> hosts = new HashMap<>();
-  private final Map<String, Vm> rows = new HashMap<>();
+  private final Map<String, Vm> rows;
   private final ListMultimap<String, Host> racksToEmpty;
+  private final ListMultimap<String, Host> halls;
 
-  SiteIndex(Inventory inventory) {
-    this(inventory, Inventories.decode(inventory));
-  }
-
-  private SiteIndex(Inventory inventory, Site site) {
-    this.inventory = inventory;
+  SiteIndex(Site site, long number) {
+    this.number = number;
+    rows = HashMap.newHashMap(site.vms().size());
     this.site = site;
     site.hosts().forEach(host -> hosts.put(host.name(), host));
     site.vms().forEach(vm -> rows.put(vm.name(), vm));
-    racksToEmpty =
-        Multimaps.index(
-            Iterables.filter(site.hosts(), host -> host.hall().equals(fromHall())), Host::rack);
+    halls = Multimaps.index(site.hosts(), Host::hall);
+    racksToEmpty = Multimaps.index(halls.get(fromHall()), Host::rack);
   }
 
-  /** The same inventory, with the other's objects for the hosts and rows that are equal. */
-  SiteIndex sharing(SiteIndex other) {
+  /** The files after these, with these ones' objects for the hosts and rows that are equal. */
+  SiteIndex followedBy(Site next) {
+    if (!equals(NONE) && next.equals(site)) {
+      return this;
+    }
     List<Host> sharedHosts =
-        site.hosts().stream().map(host -> shared(host, other.findHost(host.name()))).toList();
-    List<Vm> sharedRows = site.vms().stream().map(vm -> shared(vm, other.row(vm.name()))).toList();
-    return new SiteIndex(inventory, site.withHosts(sharedHosts).withVms(sharedRows));
+        next.hosts().stream().map(host -> shared(host, findHost(host.name()))).toList();
+    List<Vm> sharedRows = next.vms().stream().map(vm -> shared(vm, row(vm.name()))).toList();
+    return new SiteIndex(next.withHosts(sharedHosts).withVms(sharedRows), number + 1);
   }
 
   private static <T> T shared(T own, @Nullable T other) {
     return other != null && other.equals(own) ? other : own;
   }
 
+  /** It costs as much as the site is large. */
   Inventory inventory() {
-    return inventory;
+    return Inventories.encode(site);
+  }
+
+  /** It rises whenever the files change, alike on every replica. */
+  long number() {
+    return number;
   }
 
   Site site() {
@@ -60,11 +67,11 @@ public final class SiteIndex {
   }
 
   String fromHall() {
-    return inventory.getFromHall();
+    return site.evacuation().from();
   }
 
   String toHall() {
-    return inventory.getToHall();
+    return Iterables.getFirst(toHalls(), "");
   }
 
   /** All the halls that the evacuation may fill. {@link #toHall} is the first. */
@@ -87,6 +94,10 @@ public final class SiteIndex {
 
   Host host(String name) {
     return requireNonNull(hosts.get(name), name);
+  }
+
+  public List<Host> hostsOf(String hall) {
+    return halls.get(hall);
   }
 
   boolean hasHostIn(String hall, String host) {

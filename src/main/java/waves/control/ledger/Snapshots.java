@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.function.Supplier;
 import waves.control.proto.DeclaredTable;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.ObservedTable;
@@ -18,8 +19,12 @@ import waves.control.proto.SplitState;
 public final class Snapshots {
   private Snapshots() {}
 
-  /** Cheap, since it shares the ledger's immutable parts. */
   public static Snapshot take(Ledger ledger) {
+    return begin(ledger).get();
+  }
+
+  /** The ledger as it is now. What costs a step for each VM is left for any thread to do later. */
+  public static Supplier<Snapshot> begin(Ledger ledger) {
     Fleet fleet = ledger.fleet();
     var declared =
         DeclaredTable.newBuilder()
@@ -28,9 +33,7 @@ public final class Snapshots {
     if (fleet.cloud().revision() > 0) {
       declared.setCloud(fleet.cloud().all());
     }
-    if (ledger.hasInventory()) {
-      declared.setInventory(fleet.files().inventory());
-    }
+
     var observed =
         ObservedTable.newBuilder()
             .addAllAgents(ledger.agents())
@@ -44,31 +47,42 @@ public final class Snapshots {
             .setEvacuationPaused(fleet.evacuationPaused())
             .setBeforeStart(fleet.hostDrains().beforeStart)
             .setSettings(ledger.settings());
-    for (VmState vm : fleet.all()) {
-      declared.addVms(vm.declared());
+    Snapshot rest =
+        Snapshot.newBuilder()
+            .setVersion(Ledger.FORMAT_VERSION)
+            .setDeclared(declared)
+            .setObserved(observed)
+            .setRequested(requested)
+            .setDiskTable(ledger.transfers().save())
+            .addAllAttempts(ledger.attempts().all())
+            .setLastAttempt(ledger.attempts().lastId())
+            .addAllAllowances(ledger.attempts().allAllowances())
+            .addAllActions(ledger.history().actions())
+            .addAllUsage(ledger.history().usageToSave())
+            .addAllPast(ledger.archive().records())
+            .setEvents(ledger.events().save())
+            .setEra(ledger.era())
+            .setBookings(ledger.bookings().save())
+            .build();
+    SiteIndex files = fleet.files();
+    VmTable vms = fleet.copyOfAll();
+    return () -> completed(rest.toBuilder(), files, vms);
+  }
+
+  private static Snapshot completed(Snapshot.Builder whole, SiteIndex files, VmTable vms) {
+    if (!files.equals(SiteIndex.NONE)) {
+      whole.getDeclaredBuilder().setInventory(files.inventory()).setFilesNumber(files.number());
+    }
+    for (VmState vm : vms) {
+      whole.getDeclaredBuilder().addVms(vm.declared());
       if (vm.observed().getId() != 0) {
-        observed.addVms(vm.observed());
+        whole.getObservedBuilder().addVms(vm.observed());
       }
       if (vm.request().getId() != 0) {
-        requested.addVms(vm.request());
+        whole.getRequestedBuilder().addVms(vm.request());
       }
     }
-    return Snapshot.newBuilder()
-        .setVersion(Ledger.FORMAT_VERSION)
-        .setDeclared(declared)
-        .setObserved(observed)
-        .setRequested(requested)
-        .setDiskTable(ledger.transfers().save())
-        .setBookings(ledger.bookings().save())
-        .addAllAttempts(ledger.attempts().all())
-        .setLastAttempt(ledger.attempts().lastId())
-        .addAllAllowances(ledger.attempts().allAllowances())
-        .addAllActions(ledger.history().actions())
-        .addAllUsage(ledger.history().usageToSave())
-        .addAllPast(ledger.archive().records())
-        .setEvents(ledger.events().save())
-        .setEra(ledger.era())
-        .build();
+    return whole.build();
   }
 
   /** Only what a plan needs. Any reader of the API may see it. */
@@ -89,7 +103,10 @@ public final class Snapshots {
       ledger.fleet().cloud().apply(in.getDeclared().getCloud());
     }
     if (in.getDeclared().hasInventory()) {
-      ledger.setFiles(new SiteIndex(in.getDeclared().getInventory()));
+      ledger.setFiles(
+          new SiteIndex(
+              Inventories.decode(in.getDeclared().getInventory()),
+              in.getDeclared().getFilesNumber()));
       restoreVms(in, ledger.fleet());
     }
     in.getDeclared().getWithdrawnList().forEach(ledger.withdrawn()::add);

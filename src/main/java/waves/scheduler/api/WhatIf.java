@@ -17,6 +17,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.ledger.WayBack;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -91,7 +92,7 @@ public record WhatIf(
   /** The evacuation as it would stand after one request. */
   public final class Result {
     private final Ledger ledger = copy.open();
-    private final List<VmState> before = ledger.fleet().copyOfAll();
+    private final VmTable before = ledger.fleet().copyOfAll();
     private final Set<String> offBefore = ledger.controls().off();
     private final boolean turnsHalls;
     private final boolean isReturn;

@@ -3,7 +3,9 @@ package waves.scheduler.http;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import waves.control.Veto;
+import waves.control.ledger.Intake;
 import waves.control.proto.Command;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
@@ -37,7 +39,7 @@ public interface Backend {
    * Completes once the command is committed and its budgets are in force, or this scheduler is
    * known not to lead. Fails with {@link NotInForce} after waiting a moment for those budgets.
    */
-  CompletableFuture<Reply> command(Command command, Veto veto);
+  CompletableFuture<Reply> command(Command command, @Nullable Intake intake, Veto veto);
 
   /**
    * By each host's last listing, so not for an answer that calls a rack safe or gives the verdict.

@@ -4,10 +4,16 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import waves.scheduler.EventLog;
+import waves.scheduler.api.ApiClient;
 
 /** Bounds the requests' bodies, each alone and all together. */
 final class Bodies {
   static final int MAX_BYTES = 48 << 20;
+
+  /**
+   * In protobuf, which is what the inventory of a region needs. One such body is taken at a time.
+   */
+  private static final int MAX_PROTOBUF_BYTES = 256 << 20;
 
   /** A replica holds a new inventory, the one before it, and all else. */
   private static final int HEAP_SHARES = 3;
@@ -15,12 +21,13 @@ final class Bodies {
   private static final String JSON = "application/json";
 
   private final Quota mib = new Quota(128, "MiB of requests");
+  private final Quota large = new Quota(1, "request of over 48 MiB");
   private final int parsedLimitMib = (int) (Runtime.getRuntime().maxMemory() >> 20) / HEAP_SHARES;
   private final Quota parsedMib = new Quota(parsedLimitMib, "MiB of parsed commands");
 
   /** Room for this request's body, to be taken before it is read. */
   Quota.Share admit(Context context) {
-    return mib.take(length(context) >> 20);
+    return length(context) > MAX_BYTES ? large.take(1) : mib.take(length(context) >> 20);
   }
 
   /** Room for what a body becomes, to be taken before it is parsed. */
@@ -58,10 +65,11 @@ final class Bodies {
     if (length < 0) {
       throw new Refusal(HttpStatus.LENGTH_REQUIRED, "Send a Content-Length.");
     }
-    if (length > MAX_BYTES) {
+    int most = ApiClient.PROTOBUF.equals(context.contentType()) ? MAX_PROTOBUF_BYTES : MAX_BYTES;
+    if (length > most) {
       throw new Refusal(
           HttpStatus.CONTENT_TOO_LARGE,
-          "A request may have " + MAX_BYTES + " bytes, and this has " + length + ".");
+          "A request may have " + most + " bytes, and this has " + length + ".");
     }
     return (int) length;
   }

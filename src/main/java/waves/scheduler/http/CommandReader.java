@@ -4,7 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.regex.Pattern;
-import waves.control.ledger.Inventories;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Intake;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -31,6 +32,9 @@ final class CommandReader {
   private static final double MOST_WITHIN_S = 1e9;
   private static final Pattern DRAIN_WORD = Pattern.compile("\\P{C}{0,255}");
 
+  /** A command, and the intake of its inventory if it has one. */
+  record Checked(Command command, @Nullable Intake intake) {}
+
   private CommandReader() {}
 
   static BadInput notACommand(IOException cause) {
@@ -39,7 +43,7 @@ final class CommandReader {
   }
 
   /** The command in the name of {@code user}, whoever the body names. */
-  static Command read(byte[] protobuf, Gate.Caller user) {
+  static Checked read(byte[] protobuf, Gate.Caller user) {
     Command.Builder command = Command.newBuilder();
     try {
       command.mergeFrom(protobuf);
@@ -53,21 +57,21 @@ final class CommandReader {
     if (command.getBodyCase() == Command.BodyCase.BODY_NOT_SET) {
       throw new BadInput("The command asks for nothing that this scheduler knows.");
     }
-    if (command.hasSurvey()) {
-      check(command.getSurvey());
-    } else if (command.getEvacuate().hasInventory()) {
-      check(command.getEvacuate().getInventory());
-    }
+
     Command signed =
         command.setUser(user.name()).setUserIssuedEpochMs(user.issuedEpochMs()).build();
+    check(Intake.inventoryOf(signed));
+    Intake intake = Intake.of(signed);
+    if (intake != null) {
+      SiteCheck.require(intake.site());
+    }
     checkOptions(signed);
-    return signed;
+    return new Checked(signed, intake);
   }
 
   /** Refuses options that are out of bounds, or could not all be obeyed. */
   private static void checkOptions(Command command) {
-    Inventory inventory =
-        command.hasSurvey() ? command.getSurvey() : command.getEvacuate().getInventory();
+    Inventory inventory = Intake.inventoryOf(command);
     int planBytes = 0;
     for (PublishedMove move : command.getEvacuate().getLikeList()) {
       planBytes += move.getSerializedSize();
@@ -154,6 +158,5 @@ final class CommandReader {
         }
       }
     }
-    SiteCheck.require(Inventories.decode(inventory));
   }
 }

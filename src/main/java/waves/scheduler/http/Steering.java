@@ -7,6 +7,7 @@ import io.javalin.http.HttpStatus;
 import java.util.List;
 import java.util.Set;
 import waves.control.Veto;
+import waves.control.ledger.Intake;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
@@ -60,7 +61,9 @@ final class Steering {
     }
   }
 
-  private Ack log(Command command) {
+  private Ack log(CommandReader.Checked checked) {
+    Command command = checked.command();
+    Intake intake = checked.intake();
     Veto veto = Veto.NONE;
     Command.Builder logged = command.toBuilder();
     if (command.hasResolveHostOff() && !command.getAnyway()) {
@@ -71,11 +74,12 @@ final class Steering {
       logged.getEvacuateBuilder().clearAnyway();
       if (!veto.equals(Veto.NONE)) {
         logged.getEvacuateBuilder().clearInventory();
+        intake = null;
       }
     } else if (command.hasRevoke()) {
       veto = revokesMember(command.getRevoke());
     }
-    Reply reply = Waits.await(backend.command(logged.build(), veto), Waits.COMMIT);
+    Reply reply = Waits.await(backend.command(logged.build(), intake, veto), Waits.COMMIT);
     if (reply.getResult() == Reply.Result.NOT_LEADER) {
       throw new Refusal.NotLeader();
     }

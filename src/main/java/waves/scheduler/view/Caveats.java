@@ -98,7 +98,7 @@ final class Caveats {
         && site.evacuation().targets().size() > 1
         && !facts.emptying().getWholeHall()
         && facts.emptying().getHostsCount() == 0
-        && facts.vms().stream()
+        && index.involved(facts.vms(), facts.rows().fromHall()).stream()
             .filter(vm -> vm.present() && !vm.askedHall().isEmpty())
             .allMatch(vm -> isInHall(vm.askedHall()) && (vm.due() || isInHall(vm.host().hall())));
   }

@@ -9,7 +9,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,18 +34,17 @@ final class DrainRows {
   private final StatusSnapshot.Facts facts;
   private final VmRows rows;
   private final Map<String, HostStatus> hosts;
-  private final Map<String, HostFacts> known = new HashMap<>();
+  private final Map<String, HostFacts> known;
+  private final List<VmState> drained;
   private final ListMultimap<Long, VmState> wanted = ArrayListMultimap.create();
 
-  DrainRows(StatusSnapshot.Facts facts, List<HostStatus> allHosts) {
+  DrainRows(StatusSnapshot.Facts facts, HostRows.Sheet sheet, List<VmState> drained) {
+    this.drained = drained;
     this.facts = facts;
     rows = facts.rows();
-    boolean anyOpen = !rows.controls().drains().isEmpty();
-    hosts = Maps.uniqueIndex(anyOpen ? allHosts : List.of(), HostStatus::host);
-    if (anyOpen) {
-      facts.vms().forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
-      facts.hosts().forEach(host -> known.put(host.host().name(), host));
-    }
+    hosts = Maps.transformValues(sheet.places(), sheet.hosts()::get);
+    known = Maps.transformValues(sheet.places(), facts.hosts()::get);
+    drained.forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
   }
 
   DrainStatus row(HostDrain drain) {
@@ -169,7 +167,7 @@ final class DrainRows {
 
   /** The moves that undo those of host drains, while any is left. */
   Stream<DrainStatus> movesBack() {
-    List<VmState> vms = facts.vms().stream().filter(VmState::undoing).toList();
+    List<VmState> vms = drained.stream().filter(VmState::undoing).toList();
     List<VmState> stuck = vms.stream().filter(this::isStuck).toList();
     State going = stuck.size() == vms.size() ? State.BLOCKED : State.RUNNING;
     return vms.isEmpty()
@@ -195,13 +193,13 @@ final class DrainRows {
   }
 
   /** The evacuation and the moves beside it, as far as either was asked for. */
-  List<DrainStatus> ofEvacuation(Status status) {
+  List<DrainStatus> ofEvacuation(Status status, List<VmState> involved) {
     Scope emptying = facts.emptying();
     Set<String> named = emptying.getWholeHall() ? Set.of() : Set.copyOf(emptying.getHostsList());
     boolean asked = status.acknowledgedEpochMs() != null;
     List<VmState> own = new ArrayList<>();
     List<VmState> others = new ArrayList<>();
-    for (VmState vm : facts.vms()) {
+    for (VmState vm : involved) {
       if (vm.requested()) {
         boolean isOwn = asked && Errand.isOf(named, vm) && !vm.goalHall().equals(rows.fromHall());
         (isOwn ? own : others).add(vm);

@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import waves.control.ledger.VmState;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
@@ -27,7 +28,7 @@ record Errand(
     boolean blocked,
     boolean unheard) {
   static Errand of(
-      Settings settings, Scope emptying, List<VmState> vms, VmRows rows, VmCounts tally) {
+      Settings settings, Scope emptying, Supplier<List<VmState>> vms, VmRows rows, VmCounts tally) {
     boolean asked = settings.getAcknowledgedEpochMs() != 0;
     Set<String> hosts = emptying.getWholeHall() ? Set.of() : Set.copyOf(emptying.getHostsList());
     int cold = 0;
@@ -42,11 +43,12 @@ record Errand(
     boolean all = hosts.isEmpty() && counts.returning() == 0;
     boolean blocked =
         counts.blocked() > 0
-            && (all || vms.stream().filter(own).anyMatch(vm -> rows.state(vm) == State.BLOCKED));
+            && (all
+                || vms.get().stream().filter(own).anyMatch(vm -> rows.state(vm) == State.BLOCKED));
     boolean unheard =
         counts.unheard() > 0
             && (all
-                || vms.stream()
+                || vms.get().stream()
                     .filter(own)
                     .anyMatch(vm -> rows.state(vm).underWay() && rows.unheard(vm) != null));
     if (hosts.isEmpty()) {
@@ -61,7 +63,7 @@ record Errand(
     int left = 0;
     long lastSwitchEpochMs = 0;
     int givenUp = 0;
-    for (VmState vm : vms) {
+    for (VmState vm : vms.get()) {
       if (isOf(hosts, vm)) {
         State state = rows.isAside(vm) ? VmRows.atRest(vm) : rows.state(vm);
         boolean inHall = vm.host().hall().equals(rows.fromHall());

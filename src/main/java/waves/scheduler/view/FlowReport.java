@@ -8,6 +8,7 @@ import waves.control.flows.Samples;
 import waves.control.flows.TrafficEstimate;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.proto.FlowSummary;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.SampledFlows.BadDatagrams;
@@ -24,11 +25,11 @@ public final class FlowReport {
       return () -> new SampledFlows(none, List.of(), Samples.NONE);
     }
     TrafficEstimate traffic = view.traffic();
-    List<VmState> vms = view.ledger().fleet().copyOfAll();
+    VmTable vms = view.ledger().fleet().copyOfAll();
     return () -> new SampledFlows(coverage(traffic, vms), traffic.likely(), traffic.samples());
   }
 
-  private static Coverage coverage(TrafficEstimate traffic, List<VmState> all) {
+  private static Coverage coverage(TrafficEstimate traffic, VmTable all) {
     Map<String, FlowSummary> summaries = traffic.summaries();
     List<String> hosts = all.stream().filter(VmState::present).map(vm -> vm.host().name()).toList();
     List<String> unwatched =

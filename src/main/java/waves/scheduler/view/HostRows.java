@@ -20,9 +20,12 @@ import waves.site.Site;
 
 /** The rows of one layout of hosts and of its racks, kept from one status to the next. */
 final class HostRows {
-  /** Every host's row, and the racks of the hall that is being emptied. */
-  record Sheet(List<HostStatus> hosts, List<RackStatus> racks) {
-    static final Sheet NONE = new Sheet(List.of(), List.of());
+  /**
+   * Every host's row, the racks of the hall that is being emptied, and each host's place in the
+   * inventory.
+   */
+  record Sheet(List<HostStatus> hosts, List<RackStatus> racks, Map<String, Integer> places) {
+    static final Sheet NONE = new Sheet(List.of(), List.of(), Map.of());
 
     Status.Racks summary() {
       List<String> reservedFor =
@@ -74,7 +77,11 @@ final class HostRows {
   }
 
   /** Goes on to another inventory, unless its rows must be made afresh. */
+  @SuppressWarnings("ReferenceEquality")
   boolean carryOver(Site next) {
+    if (next == site) {
+      return true;
+    }
     boolean fits =
         next.evacuation().from().equals(site.evacuation().from())
             && next.evacuation().targets().equals(site.evacuation().targets())
@@ -121,7 +128,7 @@ final class HostRows {
         .mapToObj(i -> rows[i].rack())
         .distinct()
         .forEach(rack -> racks.put(rack, rack(rack)));
-    return new Sheet(List.of(rows), List.copyOf(racks.values()));
+    return new Sheet(List.of(rows), List.copyOf(racks.values()), places);
   }
 
   private HostStatus row(HostFacts facts, int vms, int unknownVms, PowerOff rule) {

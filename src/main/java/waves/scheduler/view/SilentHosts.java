@@ -29,12 +29,16 @@ final class SilentHosts {
   SilentHosts(
       Set<String> hosts,
       Map<String, String> destinations,
-      List<VmState> vms,
+      Supplier<List<VmState>> vms,
       List<HostFacts> facts) {
     sightings = Suppliers.memoize(() -> runningStrays(facts));
     this.hosts = hosts;
     this.destinations = destinations;
-    byGroup = Suppliers.memoize(() -> heldGroups(hosts, vms));
+    byGroup = Suppliers.memoize(() -> heldGroups(hosts, vms.get()));
+  }
+
+  Set<String> names() {
+    return hosts;
   }
 
   boolean isEmpty() {

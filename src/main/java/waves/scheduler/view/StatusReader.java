@@ -20,6 +20,7 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Snapshots;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -81,7 +82,8 @@ public final class StatusReader {
   /** {@code closed} if the ledger is that of an evacuation which another has followed. */
   StatusSnapshot snapshot(boolean closed) {
     boolean stocked = ledger.hasInventory();
-    List<VmState> vms = stocked ? ledger.fleet().copyOfAll() : List.of();
+    String hall = ledger.fleet().site().evacuation().from();
+    VmTable vms = ledger.fleet().copyOfAll();
     return new StatusSnapshot(
         new StatusSnapshot.Facts(
             leader,
@@ -89,7 +91,7 @@ public final class StatusReader {
             ledger.settings(),
             ledger.emptying(),
             vms,
-            rows(flights(_ -> true), vms),
+            rows(flights(_ -> true), () -> index.involved(vms, hall)),
             leaderFacts.hosts(),
             leaderFacts.unlisted(),
             stocked ? ledger.fleet().programsFailed() : List.of(),
@@ -114,7 +116,7 @@ public final class StatusReader {
 
     Fleet fleet = ledger.fleet();
     List<VmState> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
-    return rows(flights(name::equals), group)
+    return rows(flights(name::equals), () -> group)
         .row(
             vm,
             vm.journey().getAttempts() == 0 && !vm.due() && vm.observed().hasDrainJourney()
@@ -130,7 +132,7 @@ public final class StatusReader {
       return () ->
           new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), List.of());
     }
-    List<VmState> vms = ledger.fleet().copyOfAll();
+    VmTable vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
     Supplier<Map<String, Compression>> packed = dispatcher.measuredCompression();
     int outdated = dispatcher.outdatedGuests();
@@ -183,7 +185,7 @@ public final class StatusReader {
 
   /** The rest of the work, for another thread. */
   public Supplier<LedgerCopy> ledgerCopy() {
-    Snapshot whole = Snapshots.take(ledger);
+    Supplier<Snapshot> whole = Snapshots.begin(ledger);
     Map<String, Impediment> guests = new TreeMap<>(view.impediments().guests());
     // The copy has what its files declare, and new files may take that back.
     guests
@@ -195,7 +197,7 @@ public final class StatusReader {
     return () ->
         new LedgerCopy(
             epochMs,
-            Base64.getEncoder().encodeToString(Snapshots.forPlanning(whole).toByteArray()),
+            Base64.getEncoder().encodeToString(Snapshots.forPlanning(whole.get()).toByteArray()),
             findings(guests),
             findings(view.impediments().hosts()),
             outgrown,
@@ -237,7 +239,7 @@ public final class StatusReader {
         .toList();
   }
 
-  private VmRows rows(Map<String, OpenAttempt> flights, List<VmState> vms) {
+  private VmRows rows(Map<String, OpenAttempt> flights, Supplier<List<VmState>> vms) {
     Map<String, SplitState> splits = new LinkedHashMap<>();
     List<String> splitVms = new ArrayList<>();
     String hall = "";

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
 import waves.control.proto.Scope;
@@ -46,7 +48,7 @@ public final class StatusSnapshot {
       @Nullable Site site,
       Settings settings,
       Scope emptying,
-      List<VmState> vms,
+      VmTable vms,
       VmRows rows,
       List<HostFacts> hosts,
       List<String> unlisted,
@@ -66,7 +68,8 @@ public final class StatusSnapshot {
   private final Supplier<HostRows.Sheet> hosts = Suppliers.memoize(this::listHosts);
   private final Supplier<DrainRows> drainRows = Suppliers.memoize(this::judgeDrains);
   private final Supplier<Status> status = Suppliers.memoize(this::summarise);
-  private final Supplier<Report> report = Suppliers.memoize(() -> NightReport.of(night()));
+  private final Supplier<Report> report =
+      Suppliers.memoize(() -> NightReport.of(night(involved())));
 
   StatusSnapshot(Facts facts, VmIndex index) {
     this.facts = facts;
@@ -90,7 +93,7 @@ public final class StatusSnapshot {
   public List<DrainStatus> drains() {
     DrainRows judge = drainRows.get();
     return Streams.concat(
-            judge.ofEvacuation(status()).stream(),
+            judge.ofEvacuation(status(), involved()).stream(),
             judge.movesBack(),
             facts.rows().drains().values().stream().map(judge::row))
         .toList();
@@ -161,10 +164,20 @@ public final class StatusSnapshot {
   }
 
   public Night night() {
+    return night(facts.vms());
+  }
+
+  private Night night(Collection<VmState> vms) {
     List<Night.Point> usage = facts.usage().stream().map(ApiRecords::point).toList();
     long openedMs = facts.settings().getOpenedEpochMs();
     List<Action> own = actions().stream().filter(action -> action.epochMs() >= openedMs).toList();
-    return new Night(status(), vms(), hosts(), usage, own, facts.powerOff().closed());
+    return new Night(
+        status(),
+        vms.stream().map(facts.rows()::row).toList(),
+        hosts(),
+        usage,
+        own,
+        facts.powerOff().closed());
   }
 
   public Report report() {
@@ -180,7 +193,11 @@ public final class StatusSnapshot {
   }
 
   private DrainRows judgeDrains() {
-    return new DrainRows(facts, hosts());
+    return new DrainRows(facts, hosts.get(), index.drained(facts.vms()));
+  }
+
+  private List<VmState> involved() {
+    return index.involved(facts.vms(), facts.rows().fromHall());
   }
 
   private Status summarise() {
@@ -190,7 +207,7 @@ public final class StatusSnapshot {
     VmCounts tally = index.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Errand errand = Errand.of(settings, facts.emptying(), facts.vms(), rows, tally);
+    Errand errand = Errand.of(settings, facts.emptying(), this::involved, rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     Long finish = state != State.DONE && needsSilentAgent(counts) ? null : earliest;

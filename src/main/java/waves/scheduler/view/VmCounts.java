@@ -44,7 +44,7 @@ final class VmCounts {
   private final List<VmStatus> moving = new ArrayList<>();
   private final List<VmStatus> overstaying = new ArrayList<>();
   private final Map<Reason, Queue> queues = new LinkedHashMap<>();
-  private final Map<String, List<String>> bySilentHost = new LinkedHashMap<>();
+  private final List<Status.Guests> silentGuests = new ArrayList<>();
   private @Nullable Queue plain;
   private int movedVms;
   private int movingVms;
@@ -82,13 +82,7 @@ final class VmCounts {
   }
 
   List<Status.Guests> silentGuests() {
-    return bySilentHost.entrySet().stream()
-        .map(host ->
-            new Status.Guests(
-                host.getKey(),
-                host.getValue().size(),
-                host.getValue().stream().limit(MOST_LISTED).toList()))
-        .toList();
+    return silentGuests;
   }
 
   List<VmStatus> stopped() {
@@ -139,11 +133,19 @@ final class VmCounts {
     enqueue(plain, bytes);
   }
 
-  /** Notes a VM whose owner does not answer, beside counting it by its state. */
-  void countOnSilentHost(VmState vm) {
-    onSilentHosts++;
-    if (bySilentHost.size() < MOST_LISTED || bySilentHost.containsKey(vm.host().name())) {
-      bySilentHost.computeIfAbsent(vm.host().name(), _ -> new ArrayList<>()).add(vm.name());
+  /** Notes the VMs of a host that does not answer, beside counting them by their states. */
+  void countOnSilentHost(String host, List<VmState> vms) {
+    onSilentHosts += vms.size();
+    if (silentGuests.size() < MOST_LISTED) {
+      silentGuests.add(
+          new Status.Guests(
+              host,
+              vms.size(),
+              vms.stream()
+                  .sorted(Comparator.comparingLong(VmState::id))
+                  .limit(MOST_LISTED)
+                  .map(VmState::name)
+                  .toList()));
     }
   }
 

@@ -1,143 +1,192 @@
 package waves.scheduler.view;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.scheduler.api.VmStatus.State;
 import waves.site.Site;
 
 /**
- * What a tally needs of every VM, in flat arrays that are kept from one status to the next. The
- * ledger replaces a VM's record when it changes, so only the records that are new have to be read.
+ * What a status needs of the VMs, kept from one to the next. Only the records that have changed are
+ * read, and a tally passes over the VMs that take no part in the evacuation or a drain.
  */
 final class VmIndex {
-  private List<VmState> vms = List.of();
-  private final Map<String, Integer> positions = new HashMap<>();
-  private final Multiset<String> residents = HashMultiset.create();
+  /** What a tally reads of most VMs, which spares it fetching each one's rows from memory. */
+  private record Row(
+      VmState vm, State state, boolean plain, String hall, long bytes, long switchedEpochMs) {}
+
+  private VmTable vms = new VmTable();
+  private String fromHall = "";
+  private final Map<Long, Row> involved = new TreeMap<>();
+  private final Map<Long, VmState> drained = new TreeMap<>();
+  private final Map<String, VmState> byName = new HashMap<>();
+  private final ListMultimap<String, VmState> residents = ArrayListMultimap.create();
   private final Multiset<String> unknown = HashMultiset.create();
   private final Multiset<String> storeUsers = HashMultiset.create();
+  private final BrokenSpreads spreads = new BrokenSpreads();
   private Set<String> recounted = new HashSet<>();
   private @Nullable HostRows hostRows;
-  private BrokenSpreads spreads = new BrokenSpreads();
-  private final BitSet held = new BitSet();
-  private State[] states = {};
-  private String[] hosts = {};
-  private String[] halls = {};
-  private long[] bytes = {};
-  private long[] switchedEpochMs = {};
 
-  synchronized VmCounts tally(List<VmState> latest, VmRows rows) {
-    follow(latest);
-    BitSet notable = new BitSet(vms.size());
-    rows.notable().map(positions::get).filter(Objects::nonNull).forEach(notable::set);
+  synchronized VmCounts tally(VmTable latest, VmRows rows) {
+    follow(latest, rows.fromHall());
+    NavigableMap<Long, VmState> notable = new TreeMap<>();
+    rows.notable()
+        .map(byName::get)
+        .filter(Objects::nonNull)
+        .forEach(vm -> notable.put(vm.id(), vm));
     VmCounts tally = new VmCounts(rows);
-    for (int i = 0; i < states.length; i++) {
-      if (rows.silent().contains(hosts[i]) && isResident(states[i])) {
-        tally.countOnSilentHost(vms.get(i));
+    var pending = Iterators.peekingIterator(notable.entrySet().iterator());
+    involved.forEach((id, row) -> {
+      while (pending.hasNext() && pending.peek().getKey() < id) {
+        tally.count(pending.next().getValue());
       }
-      boolean returning = states[i] == State.WAITING && !halls[i].equals(rows.fromHall());
-      if (notable.get(i) || held.get(i) || returning || !isResident(states[i])) {
-        tally.count(vms.get(i));
-      } else if (states[i] == State.WAITING) {
-        tally.countQueued(vms.get(i), bytes[i]);
+      if (pending.hasNext() && pending.peek().getKey().equals(id)) {
+        tally.count(pending.next().getValue());
+      } else if (!row.plain) {
+        tally.count(row.vm);
+      } else if (row.state == State.WAITING) {
+        tally.countQueued(row.vm, row.bytes);
       } else {
-        tally.countSettled(states[i], halls[i], bytes[i], switchedEpochMs[i]);
+        tally.countSettled(row.state, row.hall, row.bytes, row.switchedEpochMs);
       }
-    }
+    });
+    pending.forEachRemaining(rest -> tally.count(rest.getValue()));
+    rows.silent().names().stream()
+        .filter(residents::containsKey)
+        .sorted()
+        .forEach(host -> tally.countOnSilentHost(host, residents.get(host)));
     return tally;
   }
 
-  @SuppressWarnings("ReferenceEquality")
+  /**
+   * All but the VMs that are outside the hall to be emptied, and that nothing has asked to move.
+   */
+  synchronized List<VmState> involved(VmTable latest, String hall) {
+    follow(latest, hall);
+    return involved.values().stream().map(Row::vm).toList();
+  }
+
+  /**
+   * The VMs that a drain of hosts is to move, or that are to go back to where one took them from.
+   */
+  synchronized List<VmState> drained(VmTable latest) {
+    follow(latest);
+    return List.copyOf(drained.values());
+  }
+
   synchronized HostRows.Sheet hosts(
-      Site site, List<VmState> latest, List<HostFacts> facts, PowerOff rule) {
+      Site site, VmTable latest, List<HostFacts> facts, PowerOff rule) {
     follow(latest);
     if (hostRows == null || !hostRows.carryOver(site)) {
       hostRows = new HostRows(site);
     }
-    HostRows.Sheet sheet = hostRows.update(facts, residents, unknown, recounted, rule);
+    HostRows.Sheet sheet = hostRows.update(facts, residents.keys(), unknown, recounted, rule);
     recounted = new HashSet<>();
     return sheet;
   }
 
   /** Each store, once for every VM that may be using it. */
-  synchronized Multiset<String> storeUsers(List<VmState> latest) {
+  synchronized Multiset<String> storeUsers(VmTable latest) {
     follow(latest);
     return HashMultiset.create(storeUsers);
   }
 
-  synchronized List<String> brokenSpreads(List<VmState> latest) {
+  synchronized List<String> brokenSpreads(VmTable latest) {
     follow(latest);
     return spreads.list();
   }
 
+  private void follow(VmTable latest, String hall) {
+    if (!hall.equals(fromHall)) {
+      fromHall = hall;
+      involved.clear();
+      vms.forEach(this::involve);
+    }
+    follow(latest);
+  }
+
   @SuppressWarnings("ReferenceEquality")
-  private void follow(List<VmState> latest) {
-    if (latest == vms) {
-      return;
+  private void follow(VmTable latest) {
+    if (latest != vms) {
+      latest.changesFrom(
+          vms,
+          (old, next) -> {
+            if (old != null) {
+              remove(old);
+            }
+            if (next != null) {
+              add(next);
+            }
+          });
+      vms = latest;
     }
-    int size = latest.size();
-    boolean resized = size != vms.size();
-    if (resized) {
-      states = new State[size];
-      hosts = new String[size];
-      halls = new String[size];
-      bytes = new long[size];
-      switchedEpochMs = new long[size];
-      positions.clear();
-      residents.clear();
-      unknown.clear();
-      storeUsers.clear();
-      hostRows = null;
-      spreads = new BrokenSpreads();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void remove(VmState vm) {
+    String host = vm.host().name();
+    byName.remove(vm.name(), vm);
+    involved.remove(vm.id());
+    drained.remove(vm.id());
+    residents.get(host).removeIf(other -> other == vm);
+    unknown.remove(host, vm.missing() ? 1 : 0);
+    storeUsers.remove(vm.vm().store(), mayRun(vm) ? 1 : 0);
+    spreads.remove(vm);
+    recounted.add(host);
+  }
+
+  private void add(VmState vm) {
+    String host = vm.host().name();
+    byName.put(vm.name(), vm);
+    involve(vm);
+    if (!vm.drains().isEmpty() || vm.undoing()) {
+      drained.put(vm.id(), vm);
     }
-    for (int i = 0; i < size; i++) {
-      if (resized || !isSame(latest, vms, i)) {
-        VmState vm = latest.get(i);
-        if (!resized) {
-          positions.remove(vms.get(i).name(), i);
-          residents.remove(hosts[i], isResident(states[i]) ? 1 : 0);
-          unknown.remove(hosts[i], states[i] == State.UNKNOWN ? 1 : 0);
-          recounted.add(hosts[i]);
-          spreads.remove(vms.get(i));
-          storeUsers.remove(vms.get(i).vm().store(), mayRun(vms.get(i)) ? 1 : 0);
-        }
-        storeUsers.add(vm.vm().store(), mayRun(vm) ? 1 : 0);
-        spreads.add(vm);
-        positions.put(vm.name(), i);
-        residents.add(vm.host().name(), vm.present() ? 1 : 0);
-        unknown.add(vm.host().name(), vm.missing() ? 1 : 0);
-        recounted.add(vm.host().name());
-        states[i] = VmRows.atRest(vm);
-        held.set(i, vm.heldBy() != null);
-        hosts[i] = vm.host().name();
-        halls[i] = vm.host().hall();
-        bytes[i] = vm.vm().memoryBytes();
-        switchedEpochMs[i] = vm.journey().getSwitchedEpochMs();
-      }
+    if (vm.present()) {
+      residents.put(host, vm);
     }
-    vms = latest;
+    unknown.add(host, vm.missing() ? 1 : 0);
+    storeUsers.add(vm.vm().store(), mayRun(vm) ? 1 : 0);
+    spreads.add(vm);
+    recounted.add(host);
+  }
+
+  private void involve(VmState vm) {
+    State state = VmRows.atRest(vm);
+    boolean inHall = vm.host().hall().equals(fromHall);
+    if (inHall
+        || !vm.askedHall().isEmpty()
+        || vm.heldBy() != null
+        || vm.journey().getAttempts() > 0
+        || (state != State.STAYING && !vm.deleted())) {
+      boolean plain = vm.present() && vm.heldBy() == null && (inHall || state != State.WAITING);
+      involved.put(
+          vm.id(),
+          new Row(
+              vm,
+              state,
+              plain,
+              vm.host().hall(),
+              vm.vm().memoryBytes(),
+              vm.journey().getSwitchedEpochMs()));
+    }
   }
 
   private static boolean mayRun(VmState vm) {
     return vm.present() || vm.keepsPlace();
-  }
-
-  private static boolean isResident(State state) {
-    return state != State.GONE && state != State.UNKNOWN;
-  }
-
-  /** With no cast, which would fetch every record from memory. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean isSame(List<?> one, List<?> other, int index) {
-    return one.get(index) == other.get(index);
   }
 }

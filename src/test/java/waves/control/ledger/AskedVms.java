@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.Drain;
 import waves.control.proto.ObservedVm;
@@ -12,6 +13,8 @@ import waves.site.Vm;
 
 /** Makes a VM's state from its rows alone, for the tests of what reads it. */
 public final class AskedVms {
+  private static final AtomicLong IDS = new AtomicLong();
+
   private AskedVms() {}
 
   /** A VM of an evacuation from hall a to hall b, which was asked to be in the second. */
@@ -22,11 +25,15 @@ public final class AskedVms {
             .withHosts(List.of(host))
             .withVms(List.of());
     var fleet = new Fleet();
-    fleet.setFiles(new SiteIndex(Inventories.encode(site)));
+    fleet.setFiles(new SiteIndex(site, 1));
     var request = RequestedVm.newBuilder();
     request
         .getAssignmentBuilder()
         .setDrain(fleet.drains().open(Drain.newBuilder().addToHalls("b")).getId());
-    return fleet.derive(DeclaredVm.getDefaultInstance(), row, observed, request.build());
+    return fleet.derive(
+        DeclaredVm.newBuilder().setId(IDS.incrementAndGet()).build(),
+        row,
+        observed,
+        request.build());
   }
 }

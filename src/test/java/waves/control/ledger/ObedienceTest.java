@@ -63,7 +63,7 @@ class ObedienceTest {
     }
 
     private void step(Entry entry) {
-      before = ledger.hasInventory() ? ledger.fleet().copyOfAll() : List.of();
+      before = ledger.hasInventory() ? List.copyOf(ledger.fleet().all()) : List.of();
       List<VmState> crossing =
           before.stream().filter(vm -> ledger.fleet().isCrossing(vm.group())).toList();
       List<String> split =

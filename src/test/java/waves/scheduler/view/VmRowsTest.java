@@ -18,6 +18,7 @@ import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Listing;
@@ -48,7 +49,7 @@ class VmRowsTest {
   private final Set<String> silent = new HashSet<>();
   private final List<HostFacts> listed = new ArrayList<>();
   private final VmRows rows =
-      rows(Controls.NONE, new SilentHosts(silent, Map.of(), List.of(), List.of()), Waits.NONE);
+      rows(Controls.NONE, new SilentHosts(silent, Map.of(), List::of, List.of()), Waits.NONE);
 
   @Test
   void aGuestThatNoBootWillStartIsToldWhereItsDefinitionIs() {
@@ -70,7 +71,7 @@ class VmRowsTest {
       vms.add(vm("vm-" + i, DESTINATION));
     }
     blocked.put("stuck", new Obstacle("it writes too fast", "waves limits stuck"));
-    var tally = new VmIndex().tally(vms, rows);
+    var tally = new VmIndex().tally(VmTable.of(vms), rows);
     assertThat(tally.counts()).isEqualTo(new Status.Counts(6, 5, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0));
     assertThat(tally.blocked).extracting(VmStatus::reason).containsExactly("It writes too fast.");
     assertThat(tally.blocked).extracting(VmStatus::fix).containsExactly("waves limits stuck");
@@ -82,8 +83,9 @@ class VmRowsTest {
     List<VmState> vms =
         List.of(
             vm("own", SOURCE, "g"), vm("mate", other, "g"), vm("bound", other), vm("free", other));
-    var silence = new SilentHosts(Set.of("a-1", "b-1"), Map.of("bound", "b-1"), vms, List.of());
-    var tally = new VmIndex().tally(vms, rows(Controls.NONE, silence, Waits.NONE));
+    var silence =
+        new SilentHosts(Set.of("a-1", "b-1"), Map.of("bound", "b-1"), () -> vms, List.of());
+    var tally = new VmIndex().tally(VmTable.of(vms), rows(Controls.NONE, silence, Waits.NONE));
     assertThat(tally.counts().unheard()).isEqualTo(3);
     assertThat(tally.waiting())
         .allMatch(some -> some.fix() == null)
@@ -107,7 +109,7 @@ class VmRowsTest {
     assertThat(row.fix()).isEqualTo("waves resume");
 
     VmState mate = vm("mate", new Host("a-2", "a", "r", 0, 0, 0), "g");
-    var silence = new SilentHosts(Set.of("a-2"), Map.of(), List.of(vm, mate), List.of());
+    var silence = new SilentHosts(Set.of("a-2"), Map.of(), () -> List.of(vm, mate), List.of());
     row =
         rows(
                 Controls.NONE,
@@ -145,7 +147,9 @@ class VmRowsTest {
     var tally =
         new VmIndex()
             .tally(
-                List.of(vm("brief", SOURCE), vm("unheard", DESTINATION), vm("lost", DESTINATION)),
+                VmTable.of(
+                    List.of(
+                        vm("brief", SOURCE), vm("unheard", DESTINATION), vm("lost", DESTINATION))),
                 rows);
     assertThat(tally.counts().moved()).isZero();
     assertThat(tally.stopped())
@@ -199,8 +203,8 @@ class VmRowsTest {
         }
       }
       var fresh = new VmCounts(rows);
-      vms.forEach(fresh::count);
-      VmCounts kept = index.tally(List.copyOf(vms), rows);
+      VmTable.of(vms).forEach(fresh::count);
+      VmCounts kept = index.tally(VmTable.of(vms), rows);
       assertThat(kept.counts()).isEqualTo(fresh.counts());
       assertThat(kept.waiting()).isEqualTo(fresh.waiting());
       assertThat(kept.blocked).isEqualTo(fresh.blocked);
@@ -221,8 +225,8 @@ class VmRowsTest {
               random.nextBoolean() ? Map.of() : Map.of(SOURCE.name(), "g"),
               Map.of());
       var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), false);
-      HostRows.Sheet sheet = index.hosts(site, List.copyOf(vms), hosts, rule);
-      assertThat(sheet).isEqualTo(new VmIndex().hosts(site, List.copyOf(vms), hosts, rule));
+      HostRows.Sheet sheet = index.hosts(site, VmTable.of(vms), hosts, rule);
+      assertThat(sheet).isEqualTo(new VmIndex().hosts(site, VmTable.of(vms), hosts, rule));
       assertThat(sheet.hosts().getFirst().vms())
           .isEqualTo(vms.stream().filter(vm -> vm.host().equals(SOURCE)).count());
     }
