@@ -1,6 +1,9 @@
 package waves.planner;
 
+import com.google.common.collect.Maps;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +81,50 @@ public record Backlog(
   public Backlog withGoals(Map<String, Goal> others) {
     return new Backlog(
         site, others, inFlight, controls, epochMs, impediments, compressions, roundTripsS, disks);
+  }
+
+  /**
+   * The same work in a site of only the halls that it concerns, and of the VMs that those talk to.
+   */
+  public Backlog narrowed() {
+    Map<String, Host> hosts = Maps.uniqueIndex(site.hosts(), Host::name);
+    Set<String> halls = new HashSet<>();
+    Set<String> groups = new HashSet<>();
+    for (Vm vm : site.vms()) {
+      if (goals.get(vm.name()) instanceof Goal goal && hosts.get(vm.host()) instanceof Host from) {
+        halls.add(from.hall());
+        halls.addAll(goal.halls());
+        groups.add(vm.affinityGroup());
+      }
+    }
+    groups.remove("");
+    Set<String> keptHosts =
+        new HashSet<>(Maps.filterValues(hosts, host -> halls.contains(host.hall())).keySet());
+    if (keptHosts.size() == hosts.size()) {
+      return this;
+    }
+    Set<String> kept =
+        site.vms().stream()
+            .filter(vm -> keptHosts.contains(vm.host()) || groups.contains(vm.affinityGroup()))
+            .map(Vm::name)
+            .collect(Collectors.toCollection(HashSet::new));
+    List<Flow> flows =
+        site.traffic().stream()
+            .filter(flow -> kept.contains(flow.from()) || kept.contains(flow.to()))
+            .toList();
+    flows.forEach(flow -> Collections.addAll(kept, flow.from(), flow.to()));
+    List<Vm> vms = site.vms().stream().filter(vm -> kept.contains(vm.name())).toList();
+    vms.forEach(vm -> keptHosts.add(vm.host()));
+    return withSite(
+        site.withHosts(
+                site.hosts().stream().filter(host -> keptHosts.contains(host.name())).toList())
+            .withVms(vms)
+            .withTraffic(flows));
+  }
+
+  /** Without the moves of these VMs. */
+  public Backlog without(Set<String> vms) {
+    return withGoals(new LinkedHashMap<>(Maps.filterKeys(goals, vm -> !vms.contains(vm))));
   }
 
   /** What a plan's times count from: the first moment at which some drain may move. */

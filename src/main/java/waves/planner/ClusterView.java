@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,30 @@ public interface ClusterView {
   /** The work that is left now. Gathering it is costly, and belongs in the background. */
   Supplier<Backlog> backlog();
 
-  /** The VMs that there are now, gone ones too. It may be read a little at a time. */
-  Iterator<String> names();
+  /**
+   * The VMs that have changed since the last call, and have a goal or are in the hall to be
+   * emptied.
+   */
+  Iterator<String> takeWatched();
+
+  /** The VMs that run in the hall. */
+  default List<Vm> vmsIn(String hall) {
+    return inventory().vms().stream()
+        .map(row -> vm(row.name()))
+        .filter(vm -> vm != null && host(vm.host()).hall().equals(hall))
+        .toList();
+  }
+
+  /** Gives each VM with a goal whose goal, host or limits have changed since the last call. */
+  default void takeNewWork(BiConsumer<String, Goal> work) {}
+
+  /**
+   * The work of these VMs and their groups alone. Its site may lack the hosts that they do not
+   * need.
+   */
+  default Supplier<Backlog> backlogOf(List<String> vms) {
+    return backlog();
+  }
 
   /** The inventory as it was given. Use {@link #vm} for where a VM is. */
   Site inventory();

@@ -16,5 +16,5 @@ public record Progress(
     Map<String, Double> leftShares,
     Map<String, Double> splitsLeftS,
     Set<String> givenUp) {
-  static final Progress NONE = new Progress(Map.of(), Map.of(), Map.of(), Set.of());
+  public static final Progress NONE = new Progress(Map.of(), Map.of(), Map.of(), Set.of());
 }

@@ -90,7 +90,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final WarmReads warmReads;
   private final ExecutorService planning =
       Executors.newFixedThreadPool(
-          2,
+          3,
           Thread.ofPlatform()
               .name("planning-", 0)
               .priority(Thread.MIN_PRIORITY)

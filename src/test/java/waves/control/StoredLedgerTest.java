@@ -41,7 +41,7 @@ class StoredLedgerTest {
 
   private StoredLedger restarted() throws IOException {
     var again = new StoredLedger();
-    again.restore(Snapshot.parseFrom(stored.snapshot().toByteString()));
+    again.restore(Snapshot.parseFrom(stored.snapshot().get().toByteString()));
     return again;
   }
 
@@ -57,8 +57,8 @@ class StoredLedgerTest {
         .hasSize(1);
 
     assertThat(stored.get().fleet().get("web").host().name()).isEqualTo("b1");
-    assertThat(again.snapshot()).isEqualTo(stored.snapshot());
-    assertThat(stored.snapshot().getVersion()).isEqualTo(3);
+    assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
+    assertThat(stored.snapshot().get().getVersion()).isEqualTo(3);
   }
 
   @Test
@@ -69,7 +69,7 @@ class StoredLedgerTest {
     apply(stored, Ledger.FORMAT_VERSION, COMMIT);
 
     assertThat(leaders.fleet().get("web").host().name()).isEqualTo("b1");
-    assertThat(stored.snapshot().getVersion()).isEqualTo(Ledger.FORMAT_VERSION);
+    assertThat(stored.snapshot().get().getVersion()).isEqualTo(Ledger.FORMAT_VERSION);
   }
 
   @Test
@@ -89,6 +89,6 @@ class StoredLedgerTest {
 
     assertThat(apply(again, 3, COMMIT).faults()).hasSize(1);
 
-    assertThat(again.snapshot()).isEqualTo(stored.snapshot());
+    assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
   }
 }

@@ -1,20 +1,24 @@
 package waves.control.leader;
 
-import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Admissions;
+import waves.control.ledger.Backlogs;
+import waves.control.ledger.Fleet;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SeedRoom;
 import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.ledger.WayBack;
 import waves.control.proto.CountedLoad;
 import waves.control.proto.LinkUsage;
@@ -47,6 +51,8 @@ final class LiveClusterView implements ClusterView {
   private final SchedulerEffects effects;
   private final Supervisor planner;
   private final Runnable onBackgroundDone;
+  private VmTable watched = new VmTable();
+  private VmTable handedOut = new VmTable();
 
   LiveClusterView(
       Ledger ledger,
@@ -81,7 +87,15 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public Supplier<Backlog> backlog() {
-    Supplier<Backlog> work = ledger.backlog(epochMs());
+    return asMeasured(ledger.backlog(epochMs()));
+  }
+
+  @Override
+  public Supplier<Backlog> backlogOf(List<String> vms) {
+    return asMeasured(Backlogs.near(ledger, vms, registry::reachable, epochMs()));
+  }
+
+  private Supplier<Backlog> asMeasured(Supplier<Backlog> work) {
     Impediments known = registry.impediments.current();
     Map<String, Double> slow = slowHosts();
     Map<HallPair, Double> roundTripsS = leases.accounts().roundTripsS();
@@ -90,8 +104,43 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public Iterator<String> names() {
-    return Iterators.transform(ledger.fleet().copyOfAll().iterator(), VmState::name);
+  public Iterator<String> takeWatched() {
+    String hall = inventory().evacuation().from();
+    List<String> names = new ArrayList<>();
+    VmTable now = ledger.fleet().copyOfAll();
+    now.changesFrom(
+        watched,
+        (_, vm) -> {
+          if (vm != null && (vm.goal() != null || vm.host().hall().equals(hall))) {
+            names.add(vm.name());
+          }
+        });
+    watched = now;
+    return names.iterator();
+  }
+
+  @Override
+  public void takeNewWork(BiConsumer<String, Goal> work) {
+    VmTable now = ledger.fleet().copyOfAll();
+    now.changesFrom(
+        handedOut,
+        (old, vm) -> {
+          if (vm != null
+              && vm.goal() instanceof Goal goal
+              && (old == null || !goal.equals(old.goal()) || !vm.vm().equals(old.vm()))) {
+            work.accept(vm.name(), goal);
+          }
+        });
+    handedOut = now;
+  }
+
+  @Override
+  public List<Vm> vmsIn(String hall) {
+    Fleet fleet = ledger.fleet();
+    return fleet.files().hostsOf(hall).stream()
+        .flatMap(host -> fleet.residents(host.name()).stream())
+        .map(vm -> fleet.get(vm).vm())
+        .toList();
   }
 
   @Override

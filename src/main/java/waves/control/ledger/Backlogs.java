@@ -2,14 +2,19 @@ package waves.control.ledger;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import waves.control.proto.Scope;
 import waves.control.proto.SplitState;
@@ -22,15 +27,90 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /** Turns the ledger into the planner's input. */
-final class Backlogs {
+public final class Backlogs {
+  /** A few VMs may choose among this many hosts of each hall, and one more for every two VMs. */
+  private static final int LEAST_HOSTS = 16;
+
   private Backlogs() {}
 
   /** Copies what it needs now, and leaves the rest to any thread. */
   static Supplier<Backlog> of(Ledger ledger, boolean withPrepared, long epochMs) {
+    return of(
+        ledger,
+        ledger.fleet().site(),
+        ledger.fleet().copyOfAll(),
+        _ -> true,
+        withPrepared,
+        epochMs);
+  }
+
+  /**
+   * The work of these VMs and their groups, in a site of their own hosts, those of their spread
+   * groups, and the roomiest that are usable.
+   */
+  public static Supplier<Backlog> near(
+      Ledger ledger, List<String> names, Predicate<String> usable, long epochMs) {
+    Fleet fleet = ledger.fleet();
+    List<VmState> movers =
+        fleet.withMates(names.stream().map(fleet::find).filter(Objects::nonNull).toList());
+    Set<String> hosts = new TreeSet<>();
+    Set<String> halls = new TreeSet<>();
+    for (VmState vm : movers) {
+      hosts.add(vm.host().name());
+      ledger.attempts().ofVm(vm.name()).forEach(attempt -> hosts.add(attempt.getDestination()));
+      if (ledger.transfers().seedOf(vm.name()) instanceof Transfer seed) {
+        hosts.add(seed.getDestination());
+      }
+      if (vm.goal() instanceof Goal goal) {
+        halls.addAll(goal.halls());
+        hosts.add(goal.home());
+      }
+    }
+    Set<String> moving = movers.stream().map(VmState::name).collect(toSet());
+    ledger.bookings().all().stream()
+        .filter(one -> moving.contains(one.getVm()))
+        .forEach(one -> hosts.add(one.getDestination()));
+    movers.stream()
+        .map(vm -> vm.vm().spreadGroup())
+        .distinct()
+        .flatMap(group -> fleet.index().spreadMembers.get(group).stream())
+        .forEach(mate -> hosts.add(fleet.get(mate).host().name()));
+    Controls controls = ledger.controls();
+    for (String hall : halls) {
+      fleet.files().hostsOf(hall).stream()
+          .filter(host ->
+              controls.takesVms(host.name())
+                  && usable.test(host.name())
+                  && (!hall.equals(fleet.files().fromHall()) || fleet.drains().emptying(host) == 0))
+          .map(host ->
+              Map.entry(
+                  host.name(),
+                  controls.emptiedLater().contains(host.name()) ? 0 : fleet.freeBytes(host)))
+          .collect(
+              Comparators.greatest(LEAST_HOSTS + movers.size() / 2, Map.Entry.comparingByValue()))
+          .forEach(roomy -> hosts.add(roomy.getKey()));
+    }
+    hosts.removeIf(host -> fleet.findHost(host) == null);
+    return of(
+        ledger,
+        fleet.site().withHosts(hosts.stream().map(fleet::host).toList()).withTraffic(List.of()),
+        hosts.stream().flatMap(host -> fleet.allOn(host).stream()).toList(),
+        moving::contains,
+        false,
+        epochMs);
+  }
+
+  private static Supplier<Backlog> of(
+      Ledger ledger,
+      Site listed,
+      Collection<VmState> all,
+      Predicate<String> moving,
+      boolean withPrepared,
+      long epochMs) {
     DiskRules rules = ledger.diskRules();
     Map<String, Transfer> seeds = ledger.transfers().copyOfSeeds();
-    VmTable all = ledger.fleet().copyOfAll();
-    Site site = SeedRoom.left(ledger, asAgentsHaveIt(ledger));
+
+    Site site = SeedRoom.left(ledger, asAgentsHaveIt(ledger, listed));
 
     SiteIndex files = ledger.fleet().files();
     Set<String> retreating =
@@ -45,6 +125,7 @@ final class Backlogs {
         .filter(one -> Bookings.isOpen(one) && ledger.fleet().get(one.getVm()).goal() != null)
         .forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
     ledger.attempts().undecided().forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
+    inFlight.keySet().removeIf(moving.negate());
     return () -> {
       Set<String> named = Set.copyOf(emptying.getWholeHall() ? List.of() : emptying.getHostsList());
       List<Vm> vms = new ArrayList<>();
@@ -56,7 +137,7 @@ final class Backlogs {
           vms.add(toPlace(vm, retreating));
         }
         Transfer seed = seeds.get(vm.name());
-        Goal goal = withPrepared ? rules.goal(vm) : vm.goal();
+        Goal goal = !moving.test(vm.name()) ? null : withPrepared ? rules.goal(vm) : vm.goal();
         if (goal != null && rules.move(vm) instanceof DiskMove move) {
           boolean seeded = seed != null && seed.getSeededEpochMs() != 0;
           disks.put(
@@ -126,8 +207,7 @@ final class Backlogs {
         : vm.vm();
   }
 
-  private static Site asAgentsHaveIt(Ledger ledger) {
-    Site listed = ledger.fleet().site();
+  private static Site asAgentsHaveIt(Ledger ledger, Site listed) {
     Site site = ledger.assumesMtu() ? listed.withAssumedMtu() : listed;
     return ledger.excessBytes().isEmpty() && ledger.fleet().cloud().isEmpty()
         ? site

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.planner.ClusterView;
-import waves.planner.Destinations;
 import waves.planner.Directives;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Load;
@@ -115,7 +114,7 @@ final class BookingWindow {
   }
 
   /** Looks over the bookings if that is due. The caller then {@linkplain #fill fills} each line. */
-  boolean review(Destinations book, double nowS) {
+  boolean review(Books book, double nowS) {
     if (!offers.areNeeded() || nowS < reviewAtS) {
       return false;
     }
@@ -137,7 +136,7 @@ final class BookingWindow {
     return true;
   }
 
-  private void follow(String vm, String host, Destinations book, double nowS) {
+  private void follow(String vm, String host, Books book, double nowS) {
     QueueEntry entry = queue.of(vm);
     int failures = entry == null ? 0 : entry.retries.failures();
     Booked own = booked.computeIfAbsent(vm, _ -> new Booked(nowS, failures));
@@ -240,16 +239,16 @@ final class BookingWindow {
   }
 
   /** Books a unit that is set aside, and will be back within the horizon. */
-  void expect(QueueEntry entry, Destinations book, double nowS) {
+  void expect(QueueEntry entry, Books book, double nowS) {
     vms(entry).forEach(vm -> bookAsPlanned(vm, book, nowS));
   }
 
-  private void bookAsPlanned(String vm, Destinations book, double nowS) {
+  private void bookAsPlanned(String vm, Books book, double nowS) {
     if (booked.get(vm) instanceof Booked own) {
       own.wantedAtS = nowS;
     } else if (offers.state(vm) == Offers.State.UNBOOKED
         && cluster.mayStart(vm)
-        && DestinationPicker.planned(vm, book, cluster) instanceof Host to) {
+        && DestinationPicker.planned(vm, book.of(vm), cluster) instanceof Host to) {
       toBook.put(vm, to.name());
     }
   }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.Controls;
-import waves.planner.Destinations;
 import waves.planner.DrainTerms;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
@@ -171,7 +170,7 @@ final class CommitGroups {
   }
 
   /** Follows a new plan. What has not been admitted at all goes back to the queue. */
-  void adopt(Destinations book) {
+  void adopt(Books book) {
     for (Migration migration : all.stream().flatMap(group -> group.members().stream()).toList()) {
       String name = migration.vm().name();
       Vm vm = cluster.vm(name);

@@ -136,14 +136,13 @@ final class DestinationPicker {
   }
 
   /** Asks for the admission of the members that are due. */
-  static List<Admission> admit(
-      CommitGroups groups, Destinations book, ClusterView cluster, double nowS) {
+  static List<Admission> admit(CommitGroups groups, Books book, ClusterView cluster, double nowS) {
     List<Admission> admissions = new ArrayList<>();
     for (CommitGroup group : groups.all()) {
       for (Migration migration : group.members()) {
         if (group.isActive() && migration.askAdmission(nowS)) {
           String vm = migration.vm().name();
-          Host to = cluster.mayStart(vm) ? destination(migration, book, cluster) : null;
+          Host to = cluster.mayStart(vm) ? destination(migration, book.of(vm), cluster) : null;
           if (to != null) {
             book.pin(vm, to.name());
             migration.route(migration.vm(), to);

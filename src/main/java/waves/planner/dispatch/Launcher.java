@@ -165,7 +165,8 @@ final class Launcher {
   private boolean book(QueueEntry entry, Current plan, double nowS) {
     if (!awaitsSeeding(entry, nowS)
         && !awaitsQuiet(entry, plan, nowS)
-        && admissionCheck.inspect(entry, plan.book(), nowS) instanceof AdmissionCheck.Start start) {
+        && admissionCheck.inspect(entry, plan.book().of(entry), nowS)
+            instanceof AdmissionCheck.Start start) {
       bookings.book(entry, start.members(), nowS);
       return true;
     }
@@ -187,7 +188,7 @@ final class Launcher {
       }
       due.blocked = null;
       if (!(due.awaitsQuiet && awaitsQuiet(due, plan, nowS))
-          && admissionCheck.inspect(due, plan.book(), nowS) != null) {
+          && admissionCheck.inspect(due, plan.book().of(due), nowS) != null) {
         queue.lineOf(due).add(due);
       }
     }
@@ -244,7 +245,7 @@ final class Launcher {
     for (int count = 1; count <= lower.size() && !clearing; count++) {
       kept.remove(lower.get(count - 1));
       if (guard.wouldAdmitBeside(entry.unit, Lists.transform(kept, CommitGroup::moves))) {
-        if (admissionCheck.inspect(entry, plan.book(), nowS) == null) {
+        if (admissionCheck.inspect(entry, plan.book().of(entry), nowS) == null) {
           return;
         }
         clearing = true;
@@ -374,7 +375,7 @@ final class Launcher {
   }
 
   private boolean start(QueueEntry entry, Current plan, double nowS) {
-    AdmissionCheck.Start start = admissionCheck.inspect(entry, plan.book(), nowS);
+    AdmissionCheck.Start start = admissionCheck.inspect(entry, plan.book().of(entry), nowS);
     if (start == null) {
       return false;
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
 import waves.planner.Precedence;
+import waves.planner.Resources;
 import waves.site.HallPair;
 import waves.site.Vm;
 
@@ -39,6 +41,9 @@ final class MoveQueue {
       new TreeSet<>(Comparator.<QueueEntry>comparingDouble(t -> t.lookAtS).thenComparing(BY_PLACE));
   private Map<String, QueueEntry> byVm = new HashMap<>();
   private Map<String, Obstacle> homeless = new LinkedHashMap<>();
+  private Set<String> requests = new HashSet<>();
+  private Resources resources = new Resources();
+  private int firstFreePlace;
 
   /** Only a entry that has ever been set aside has a record to hand on. */
   private Set<QueueEntry> recorded = new LinkedHashSet<>();
@@ -48,13 +53,17 @@ final class MoveQueue {
    *
    * @param changed the inventory or the settings have changed since the last one
    */
-  void adopt(PlannedQueue draft, boolean changed) {
+  void adopt(PlannedQueue draft, List<SidePlans.Planned> beside, boolean changed) {
     Set<QueueEntry> before = recorded;
     recorded = new LinkedHashSet<>();
     byVm = draft.byVm;
+    requests = draft.requests;
+    resources = draft.resources;
+    firstFreePlace = Integer.MIN_VALUE;
     ready = draft.lines;
     homeless = draft.homeless;
     aside.clear();
+    beside.forEach(this::add);
     for (QueueEntry old : before) {
       for (Vm vm : old.unit.vms()) {
         QueueEntry entry = of(vm.name());
@@ -64,6 +73,30 @@ final class MoveQueue {
         }
       }
     }
+  }
+
+  /**
+   * Puts a unit of a side plan ahead of those of the main plan, in place of any that its VMs had.
+   */
+  QueueEntry add(SidePlans.Planned side) {
+    QueueEntry entry =
+        PlannedQueue.entry(side.part().plan(), side.unit(), side.part().hosts(), resources);
+    entry.place = firstFreePlace++;
+    for (Vm vm : side.unit().vms()) {
+      homeless.remove(vm.name());
+      if (byVm.put(vm.name(), entry) instanceof QueueEntry old) {
+        remove(old);
+        recorded.remove(old);
+      }
+    }
+    requests.addAll(entry.requests);
+    lineOf(entry).add(entry);
+    return entry;
+  }
+
+  /** Those that the units serve. */
+  Set<String> requests() {
+    return requests;
   }
 
   private static void inherit(QueueEntry entry, QueueEntry old, boolean changed) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import waves.planner.Blocked;
 import waves.planner.Goal;
 import waves.planner.HallTraffic;
@@ -33,7 +33,7 @@ import waves.site.Vm;
  */
 final class PlannedQueue {
   final Map<MoveQueue.Line, NavigableSet<QueueEntry>> lines = new LinkedHashMap<>();
-  final Map<String, QueueEntry> byVm = new HashMap<>();
+  final Map<String, QueueEntry> byVm = new ConcurrentHashMap<>();
   final Map<String, Obstacle> homeless = new LinkedHashMap<>();
   final Set<String> requests = new HashSet<>();
   final Resources resources = new Resources();
@@ -41,30 +41,13 @@ final class PlannedQueue {
   PlannedQueue(Plan plan, HallTraffic chatter) {
     Site site = plan.backlog().site();
     Map<String, Host> hosts = Maps.uniqueIndex(site.hosts(), Host::name);
-    double payloadShare = site.payloadShare();
+
     int place = 0;
     for (Unit unit : inOrder(plan, chatter)) {
-      int priority = plan.backlog().controls().termsOf(unit.drain()).priority();
-      var entry = new QueueEntry(unit, plan.requests(unit), priority);
+      QueueEntry entry = entry(plan, unit, hosts, resources);
       requests.addAll(entry.requests);
       entry.place = place++;
-      Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
-      entry.urgent =
-          priority > 0 || unit.halls().isLocal() || (goal != null && goal.priority() > 0);
-      double packedBytes = 0;
-      double pagesBytes = 0;
-      for (Vm vm : unit.vms()) {
-        byVm.put(vm.name(), entry);
-        Host from = requireNonNull(hosts.get(vm.host()));
-        Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
-        Needs ports = resources.planned(vm, from, to, plan.backlog());
-        entry.ports.add(ports);
-        packedBytes += ports.packed() * (double) vm.memoryBytes();
-        pagesBytes += ports.pages().packed() * (double) vm.memoryBytes();
-      }
-      entry.resendFactor =
-          Math.max(1, (payloadShare * unit.bytes() + (pagesBytes - packedBytes)) / pagesBytes);
-      entry.ports.replaceAll(ports -> ports.overAllRounds(1 / entry.resendFactor));
+      unit.vms().forEach(vm -> byVm.put(vm.name(), entry));
       lines.computeIfAbsent(entry.line, _ -> new TreeSet<>(MoveQueue.BY_PLACE)).add(entry);
     }
     for (Wave wave : plan.waves()) {
@@ -80,6 +63,28 @@ final class PlannedQueue {
         homeless.put(blocked.vm(), blocked.obstacle());
       }
     }
+  }
+
+  static QueueEntry entry(Plan plan, Unit unit, Map<String, Host> hosts, Resources resources) {
+    Site site = plan.backlog().site();
+    int priority = plan.backlog().controls().termsOf(unit.drain()).priority();
+    var entry = new QueueEntry(unit, plan.requests(unit), priority);
+    Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
+    entry.urgent = priority > 0 || unit.halls().isLocal() || (goal != null && goal.priority() > 0);
+    double packedBytes = 0;
+    double pagesBytes = 0;
+    for (Vm vm : unit.vms()) {
+      Host from = requireNonNull(hosts.get(vm.host()));
+      Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
+      Needs ports = resources.planned(vm, from, to, plan.backlog());
+      entry.ports.add(ports);
+      packedBytes += ports.packed() * (double) vm.memoryBytes();
+      pagesBytes += ports.pages().packed() * (double) vm.memoryBytes();
+    }
+    entry.resendFactor =
+        Math.max(1, (site.payloadShare() * unit.bytes() + (pagesBytes - packedBytes)) / pagesBytes);
+    entry.ports.replaceAll(ports -> ports.overAllRounds(1 / entry.resendFactor));
+    return entry;
   }
 
   /**

@@ -12,7 +12,6 @@ import waves.planner.Amendment;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
-import waves.planner.Destinations;
 import waves.planner.HallTraffic;
 import waves.planner.Indexing;
 import waves.planner.LinkState;
@@ -34,9 +33,16 @@ final class Replanner {
 
   private static final double MEASURING_S = 90;
 
-  /** In a very large hall, settings bring a plan at most once in this long for each VM. */
+  /**
+   * In a very large cluster, changes bring a main plan at most once in this long for each of its
+   * VMs.
+   */
   private static final double REST_S_PER_VM = 0.001;
 
+  /** The share of that rest which a plan gets while some VM is blocked, and its least. */
+  private static final double BLOCKED_REST_SHARE = 0.2;
+
+  private static final double LEAST_REST_S = 5;
   private static final int VERY_LARGE_VMS = 15_000;
 
   /**
@@ -44,8 +50,7 @@ final class Replanner {
    *
    * @param revised the inventory, the goals or the settings had changed since the plan before
    */
-  record Current(
-      Plan plan, Destinations book, HallTraffic chatter, PlannedQueue draft, boolean revised) {}
+  record Current(Plan plan, Books book, HallTraffic chatter, PlannedQueue draft, boolean revised) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
@@ -53,6 +58,7 @@ final class Replanner {
   private final ChatterGuards chatter;
   private final OrderReview order;
   private final MoveQueue queue;
+  private final SidePlans sidePlans;
   private final CommitGroups groups;
   private final UnaryOperator<Plan> rearrange;
 
@@ -72,6 +78,14 @@ final class Replanner {
   private boolean measured;
   private boolean sorting;
   private boolean asked;
+
+  /** Some work is in no plan, and in none that is being made. */
+  private boolean lacking;
+
+  /** The plan that is being made is the first to have some work. */
+  private boolean completing;
+
+  private long sideRevision = -1;
   private double startedS;
   private int plannedCompressible;
 
@@ -90,6 +104,7 @@ final class Replanner {
     this.chatter = chatter;
     order = new OrderReview(cluster, chatter);
     this.queue = queue;
+    sidePlans = new SidePlans(cluster, sampler);
     this.groups = groups;
   }
 
@@ -99,7 +114,17 @@ final class Replanner {
 
   /** Whether the plan knows the present inventory, goals and settings. */
   boolean isCurrent() {
-    return current != null && revision == cluster.revision() && !(running && changed);
+    return current != null
+        && (isVeryLarge() ? isWhole() : revision == cluster.revision() && !(running && changed));
+  }
+
+  /** Whether the queue has all the work, or all but what was asked for in the last moments. */
+  boolean isWhole() {
+    return current != null && !lacking && !completing;
+  }
+
+  private boolean isVeryLarge() {
+    return cluster.inventory().vms().size() >= VERY_LARGE_VMS;
   }
 
   double ageS(double nowS) {
@@ -119,6 +144,10 @@ final class Replanner {
 
       current = fresh;
       running = false;
+      completing = false;
+      List<SidePlans.Planned> beside = sidePlans.lackedBy(fresh.plan, fresh.draft);
+      beside.forEach(side -> fresh.book.add(side.unit(), side.part().book()));
+      queue.adopt(fresh.draft, beside, fresh.revised);
       overtaken.forEach(this::landed);
       overtaken.clear();
     }
@@ -128,13 +157,33 @@ final class Replanner {
     }
     if (!running) {
       boolean whole = asked || hasLearned(nowS) || knowsMoreCompression(nowS);
-      if (whole || isOutdated(nowS)) {
+      if (whole || lacking || isOutdated(nowS)) {
         start(whole, nowS);
       } else if (isOutOfOrder()) {
         start(true, nowS);
       }
     }
     return fresh;
+  }
+
+  /** Queues the units of a side plan that has just been made, and returns them. */
+  List<QueueEntry> reviewSidePlans() {
+    if (current == null || !isVeryLarge()) {
+      return List.of();
+    }
+    List<QueueEntry> entries = new ArrayList<>();
+    for (SidePlans.Planned side : sidePlans.takeArrived()) {
+      current.book.add(side.unit(), side.part().book());
+      entries.add(queue.add(side));
+    }
+    if (sideRevision != cluster.workRevision()) {
+      sideRevision = cluster.workRevision();
+      sidePlans.follow();
+      sampler.watch();
+    }
+    sidePlans.begin(() -> rooms.states(chatter.byPair()));
+    lacking |= sidePlans.takeOverflow();
+    return entries;
   }
 
   /**
@@ -144,6 +193,10 @@ final class Replanner {
   private boolean isOutdated(double nowS) {
     if (revision == cluster.revision()) {
       return false;
+    } else if (current != null && isVeryLarge()) {
+      double restS = REST_S_PER_VM * current.plan.backlog().goals().size();
+      return ageS(nowS) >= Math.max(LEAST_REST_S, BLOCKED_REST_SHARE * restS)
+          && (ageS(nowS) >= restS || !queue.blocked().isEmpty());
     } else if (current == null
         || workRevision != cluster.workRevision()
         || !queue.blocked().isEmpty()) {
@@ -152,12 +205,13 @@ final class Replanner {
       revision = cluster.revision();
       return false;
     }
-    int vms = cluster.inventory().vms().size();
-    return vms < VERY_LARGE_VMS || ageS(nowS) >= REST_S_PER_VM * vms;
+    return true;
   }
 
   private boolean isOutOfOrder() {
-    return current != null && order.isOutdated(current.plan);
+    return current != null
+        && !(isVeryLarge() && current.plan.units().isEmpty())
+        && order.isOutdated(current.plan);
   }
 
   /** The chatter by the flow samples alone, or null if there are none. */
@@ -188,7 +242,9 @@ final class Replanner {
     asked = false;
     startedS = nowS;
     SampledTraffic sampled = cluster.sampledTraffic();
-    Supplier<Backlog> backlog = chatter.corrected(cluster.backlog());
+    Supplier<Backlog> backlog = backlog();
+    completing = lacking;
+    lacking = false;
     if (changed) {
       sampler.watch();
       sorting = true;
@@ -226,10 +282,27 @@ final class Replanner {
         });
   }
 
+  /**
+   * In a very large cluster, the work that side plans do not see to, in the halls that it concerns.
+   */
+  private Supplier<Backlog> backlog() {
+    if (!isVeryLarge()) {
+      return chatter.corrected(cluster.backlog());
+    }
+    Set<String> local = sidePlans.local(queue);
+    if (!lacking
+        && local.size() == sidePlans.vms()
+        && (current == null || current.plan.backlog().goals().isEmpty())) {
+      return cluster.backlogOf(List.of());
+    }
+    Supplier<Backlog> whole = chatter.corrected(cluster.backlog());
+    return () -> whole.get().without(local).narrowed();
+  }
+
   private static Current prepare(Plan plan, boolean revised) {
     HallTraffic chatter = plan.newChatter();
     return new Current(
-        plan, plan.newDestinations(), chatter, new PlannedQueue(plan, chatter), revised);
+        plan, new Books(plan.newDestinations()), chatter, new PlannedQueue(plan, chatter), revised);
   }
 
   /** The VM has a new owner. */

@@ -119,7 +119,7 @@ final class Sampler {
   private void sortSome() {
     if (outdated && !unsorted.hasNext()) {
       outdated = false;
-      unsorted = cluster.names();
+      unsorted = cluster.takeWatched();
     }
     for (int i = 0; i < MOST_SORTED && unsorted.hasNext(); i++) {
       String name = unsorted.next();
@@ -288,6 +288,16 @@ final class Sampler {
   /** The guests that have had their first samples by now, for another thread to gather. */
   Supplier<Map<String, Writes>> measured() {
     return gather(estimator -> estimator.measured ? estimator.writes : null);
+  }
+
+  Map<String, Writes> measured(Iterable<String> vms) {
+    Map<String, Writes> known = new HashMap<>();
+    for (String vm : vms) {
+      if (estimators.get(vm) instanceof DirtyRateEstimator estimator && estimator.measured) {
+        known.put(vm, estimator.writes);
+      }
+    }
+    return known;
   }
 
   Supplier<Map<String, Compression>> compressions() {

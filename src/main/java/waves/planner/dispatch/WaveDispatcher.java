@@ -151,12 +151,18 @@ public final class WaveDispatcher implements Dispatcher {
 
     changed |= groups.follow(moves, nowS);
     Replanner.Current fresh = replanner.review(nowS);
-    if (changed || fresh != null || nowS >= reviewAtS || !usable.isSameAs(bandwidth.usable())) {
+    List<QueueEntry> added = replanner.reviewSidePlans();
+    if (changed
+        || fresh != null
+        || !added.isEmpty()
+        || nowS >= reviewAtS
+        || !usable.isSameAs(bandwidth.usable())) {
       changed = false;
       bandwidth.offer(usable, nowS);
       if (fresh != null) {
         adopt(fresh, nowS);
       }
+      added.forEach(entry -> sampler.expect(entry.unit));
       review(directives, nowS);
     }
     Replanner.Current current = replanner.current();
@@ -174,7 +180,7 @@ public final class WaveDispatcher implements Dispatcher {
     halls.adopt(fresh.plan(), nowS);
     bandwidth.use(fresh.draft().resources);
     bandwidth.follow(fresh.chatter(), rooms::slackBytesPerS);
-    queue.adopt(fresh.draft(), fresh.revised());
+
     queue.ready().forEach(entry -> sampler.expect(entry.unit));
 
     chatter.adopt(fresh.plan(), fresh.chatter());
@@ -397,16 +403,14 @@ public final class WaveDispatcher implements Dispatcher {
   public Outlook outlook(double nowS) {
     Map<String, Double> requestsS =
         Maps.toMap(
-            replanner.current() instanceof Replanner.Current current
-                ? current.draft().requests
-                : Set.of(),
+            replanner.isWhole() ? queue.requests() : Set.<String>of(),
             request ->
                 Math.max(
                     criticalPaths.longestS(path -> path.forecastS(request))
                         + cluster.seedingS(request, nowS),
                     windows.leftS(request)));
     double leftS =
-        replanner.current() == null
+        !replanner.isWhole()
             ? Double.POSITIVE_INFINITY
             : criticalPaths.longestS(CriticalPath::forecastS)
                 + cluster.seedingS(Goal.EVACUATION, nowS);

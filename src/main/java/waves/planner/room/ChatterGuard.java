@@ -2,7 +2,6 @@ package waves.planner.room;
 
 import static java.util.stream.Collectors.toCollection;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -277,17 +276,7 @@ public final class ChatterGuard {
 
   /** The VMs that are in the hall which moves go to. */
   private List<Vm> crossed() {
-    List<Vm> vms = new ArrayList<>();
-
-    cluster
-        .names()
-        .forEachRemaining(name -> {
-          Vm vm = cluster.vm(name);
-          if (vm != null && cluster.host(vm.host()).hall().equals(halls.to())) {
-            vms.add(vm);
-          }
-        });
-    return vms;
+    return cluster.vmsIn(halls.to());
   }
 
   /**

@@ -66,7 +66,7 @@ public final class StillClusterView implements ClusterView {
   }
 
   @Override
-  public Iterator<String> names() {
+  public Iterator<String> takeWatched() {
     return inventory().vms().stream().map(Vm::name).iterator();
   }
 

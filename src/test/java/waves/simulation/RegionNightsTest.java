@@ -1,0 +1,83 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Command;
+import waves.control.proto.Cordon;
+import waves.control.proto.Evacuate;
+import waves.scheduler.api.DrainStatus;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/** Nights and drains in a cluster that is large enough for side plans. */
+class RegionNightsTest {
+  /** A hall of this many VMs, beside one of 15,000 idle ones that it has no link to. */
+  private static Drill surveyed(int vms) {
+    Site small = Drill.hall(vms).site();
+    List<Host> hosts = new ArrayList<>(small.hosts());
+    List<Vm> all = new ArrayList<>(small.vms());
+    IntStream.range(0, 300)
+        .forEach(i -> hosts.add(new Host("c" + i, "c", "r" + i / 10, 64L << 30, 16, 3e9)));
+    IntStream.range(0, 15_000)
+        .forEach(i ->
+            all.add(
+                new Vm(
+                    "idle" + i,
+                    "c" + i % 300,
+                    1L << 30,
+                    1,
+                    "",
+                    "",
+                    "",
+                    0.3,
+                    0.99,
+                    0.0,
+                    null,
+                    List.of())));
+    Site site = small.withHosts(hosts).withVms(all);
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    return drill.pass(5);
+  }
+
+  private static Command.Builder drain(AskDrain.Builder asked) {
+    return Command.newBuilder().setDrain(asked);
+  }
+
+  @Test
+  void aNightAndDrainsWithinAndBetweenHallsAllEndThoughTheLeaderDies() {
+    Drill drill = surveyed(30);
+    drill.ask(drain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
+    drill.ask(drain(AskDrain.newBuilder().addHosts("c0")));
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+    drill.pass(8).fault(Fault.Action.KILL, Fault.Kind.LEADER, 2);
+    String filled = drill.pass(8).ledger().fleet().get("vm0").host().name();
+    drill.ask(drain(AskDrain.newBuilder().addHosts(filled).setPriority(1)));
+
+    assertThat(drill.pass(45).lookAtRacks().drains())
+        .hasSize(4)
+        .allMatch(one -> one.state() == DrainStatus.State.DONE);
+    drill.finish();
+  }
+
+  @Test
+  void aVmThatASidePlanCannotPlaceIsShownAsBlockedAndGoesOnceThereIsRoom() {
+    Drill drill = surveyed(1);
+    Cordon.Builder cordon = Cordon.newBuilder().setHost("a1");
+    drill.ask(Command.newBuilder().setCordon(cordon.setCordoned(true)));
+    drill.ask(drain(AskDrain.newBuilder().addHosts("a0")));
+    assertThat(drill.pass(3).lookAtRacks().drains().getFirst().blocked()).isOne();
+
+    drill.ask(Command.newBuilder().setCordon(cordon.setCordoned(false)));
+    assertThat(drill.pass(15).runs("vm0")).containsExactly("a0", "a1");
+  }
+}
