@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
-import waves.control.ledger.WayBack;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -176,7 +175,7 @@ final class Meddler {
     Command.Builder command = Command.newBuilder().setSurvey(swapped);
     if (idle && random.nextBoolean()) {
       command.getEvacuateBuilder().setInventory(swapped);
-    } else if (ledger != null && !WayBack.hasBegun(ledger.fleet().all()) && random.nextBoolean()) {
+    } else if (ledger != null && !ledger.fleet().isReturning() && random.nextBoolean()) {
       command.getEvacuateBuilder().setBack(true);
     }
     if (!insist(command)) {

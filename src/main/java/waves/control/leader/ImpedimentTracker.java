@@ -322,8 +322,8 @@ final class ImpedimentTracker implements FailingHosts.Records {
       declaredIn = fleet.files();
       declared.clear();
       fleet
-          .all()
-          .forEach(vm -> declared.compute(vm.name(), (_, _) -> Impediments.declared(vm.listed())));
+          .declaredCold()
+          .forEach(vm -> declared.put(vm.name(), Impediments.declared(vm.listed())));
       changed();
     }
     if (cloud.follow()) {

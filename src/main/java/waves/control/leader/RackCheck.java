@@ -243,8 +243,8 @@ final class RackCheck {
 
   /** The hosts that the inventory lacks, and that were or were not declared off. */
   private List<String> outsiders(boolean off) {
-    return ledger.agents().stream()
-        .filter(agent -> agent.getOff() == off && ledger.fleet().findHost(agent.getHost()) == null)
+    return ledger.outsiders().stream()
+        .filter(agent -> agent.getOff() == off)
         .map(AgentState::getHost)
         .toList();
   }

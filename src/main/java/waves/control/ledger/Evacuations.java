@@ -100,7 +100,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
   private Reply.Builder goBack(Evacuate request) throws Refusal {
-    boolean begins = !WayBack.hasBegun(ledger.fleet().all());
+    boolean begins = !ledger.fleet().isReturning();
     boolean idle = ledger.fleet().vmsLeft() == 0;
     boolean adds =
         begins

@@ -141,6 +141,16 @@ public final class Fleet {
     return Collections.unmodifiableSet(index.withDisks);
   }
 
+  /** The VMs that their rows say cannot move live. */
+  public List<VmState> declaredCold() {
+    return get(index.declaredCold);
+  }
+
+  /** Whether the present evacuation is a way back. */
+  public boolean isReturning() {
+    return index.returning > 0;
+  }
+
   public List<String> members(String group) {
     return Collections.unmodifiableList(index.members.get(group));
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.ObservedVm.Check;
@@ -61,6 +62,12 @@ final class FleetIndex {
   /** Those that were asked back to where a host drain took them from. */
   final Set<String> undoing = new TreeSet<>();
 
+  /** Those that their rows say cannot move live. */
+  final Set<String> declaredCold = new TreeSet<>();
+
+  /** How many a return has asked for. */
+  int returning;
+
   int vmsLeft;
   int drainedOnly;
   long bytesLeft;
@@ -87,14 +94,20 @@ final class FleetIndex {
     if (next != null && !stays) {
       place(next, true);
     }
-    vmsLeft += (next != null && next.due() ? 1 : 0) - (old != null && old.due() ? 1 : 0);
-    drainedOnly +=
-        (next != null && next.drainsOnly() ? 1 : 0) - (old != null && old.drainsOnly() ? 1 : 0);
+    vmsLeft += change(old, next, VmState::due);
+    drainedOnly += change(old, next, VmState::drainsOnly);
+    returning += change(old, next, vm -> vm.assignment().hasOriginalHost());
     bytesLeft += dueBytes(next) - dueBytes(old);
     list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
     list(undoing, name, next != null && next.request().hasUndo());
     list(withDisks, name, next != null && next.vm().disks().mayMove());
+    list(declaredCold, name, next != null && next.listed().coldMoveReason() != null);
     list(offRow, name, next != null && isOffRow(next));
+  }
+
+  private static int change(
+      @Nullable VmState old, @Nullable VmState next, Predicate<VmState> counts) {
+    return (next != null && counts.test(next) ? 1 : 0) - (old != null && counts.test(old) ? 1 : 0);
   }
 
   private static long dueBytes(@Nullable VmState vm) {

@@ -53,6 +53,7 @@ public final class Ledger {
   private Controls controls = Controls.NONE;
   private @Nullable Scope emptying;
   private @Nullable DiskRules diskRules;
+  private @Nullable List<AgentState> outsiders;
   private long revision;
   private long workRevision;
   private long rankedForMs;
@@ -122,6 +123,7 @@ public final class Ledger {
     archive = other.archive;
     events = other.events;
     agents = other.agents;
+    outsiders = null;
     excessBytes = other.excessBytes;
     withdrawn = other.withdrawn;
     fleet = other.fleet;
@@ -265,6 +267,17 @@ public final class Ledger {
     return Collections.unmodifiableCollection(agents.values());
   }
 
+  /** The agents whose hosts the files lack. */
+  public List<AgentState> outsiders() {
+    if (outsiders == null) {
+      outsiders =
+          agents.values().stream()
+              .filter(agent -> fleet.findHost(agent.getHost()) == null)
+              .toList();
+    }
+    return outsiders;
+  }
+
   /** Rises when the inventory, the goals or the settings change. It is local to this replica. */
   public long revision() {
     return revision;
@@ -347,6 +360,7 @@ public final class Ledger {
 
   void setFiles(SiteIndex next) {
     fleet.setFiles(next);
+    outsiders = null;
 
     excessBytes.keySet().removeIf(host -> next.findHost(host) == null);
     revise();
@@ -358,6 +372,7 @@ public final class Ledger {
 
   void putAgent(AgentState agent) {
     boolean assumed = assumesMtu();
+    outsiders = null;
     AgentState before = agents.put(agent.getHost(), agent);
     assumingMtu +=
         (agent.getAssumesMtu() ? 1 : 0) - (before != null && before.getAssumesMtu() ? 1 : 0);

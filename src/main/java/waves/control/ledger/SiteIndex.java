@@ -2,7 +2,6 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.HashMap;
@@ -71,7 +70,7 @@ public final class SiteIndex {
   }
 
   String toHall() {
-    return Iterables.getFirst(toHalls(), "");
+    return toHalls().isEmpty() ? "" : toHalls().getFirst();
   }
 
   /** All the halls that the evacuation may fill. {@link #toHall} is the first. */

@@ -70,16 +70,11 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
         swapped(out, vms, EvacuationClock.of(ledger.settings()), epochMs), hosts, moving);
   }
 
-  /** Whether the present evacuation is a way back. */
-  public static boolean hasBegun(Collection<VmState> vms) {
-    return vms.stream().anyMatch(vm -> vm.assignment().hasOriginalHost());
-  }
-
   /** The inventory with the halls of the way out, which is how the links' counters stay. */
   public static Site outbound(Fleet fleet) {
     Site site = fleet.site();
     var night = site.evacuation();
-    return night.targets().size() == 1 && hasBegun(fleet.all())
+    return night.targets().size() == 1 && fleet.isReturning()
         ? site.withEvacuation(
             new Evacuation(
                 night.targets().getFirst(), night.from(), night.withinS(), night.byEpochMs()))

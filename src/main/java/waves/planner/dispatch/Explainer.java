@@ -237,15 +237,15 @@ final class Explainer {
       }
     }
     String unplanned = holding ? held : replanner.isCurrent() ? null : "it is being planned";
-    Map<String, QueueEntry> entries = queue.byVm();
+    var entries = queue.byVm();
     Set<@Nullable String> reasons = new HashSet<>();
     Maps.filterValues(queue.lines(), line -> !line.isEmpty())
         .forEach((line, _) -> reasons.add(byLine.get(line)));
     return new Waits(
         byVm,
         reasons.size() > 1 ? null : reasons.isEmpty() ? unplanned : reasons.iterator().next(),
-        vm -> entries.get(vm) instanceof QueueEntry entry ? byLine.get(entry.line) : unplanned,
-        vm -> entries.get(vm) instanceof QueueEntry entry ? entry.wave : 0);
+        vm -> entries.apply(vm) instanceof QueueEntry entry ? byLine.get(entry.line) : unplanned,
+        vm -> entries.apply(vm) instanceof QueueEntry entry ? entry.wave : 0);
   }
 
   private static String underWay(Migration migration) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,11 @@ final class MoveQueue {
   private Resources resources = new Resources();
   private int firstFreePlace;
 
+  /** The entries of side plans. The map is copied before a change if another thread may have it. */
+  private Map<String, QueueEntry> sideByVm = new HashMap<>();
+
+  private boolean sideShared;
+
   /** Only a entry that has ever been set aside has a record to hand on. */
   private Set<QueueEntry> recorded = new LinkedHashSet<>();
 
@@ -57,6 +63,7 @@ final class MoveQueue {
     Set<QueueEntry> before = recorded;
     recorded = new LinkedHashSet<>();
     byVm = draft.byVm;
+    sideByVm = new HashMap<>();
     requests = draft.requests;
     resources = draft.resources;
     firstFreePlace = Integer.MIN_VALUE;
@@ -82,12 +89,15 @@ final class MoveQueue {
     QueueEntry entry =
         PlannedQueue.entry(side.part().plan(), side.unit(), side.part().hosts(), resources);
     entry.place = firstFreePlace++;
+    sideByVm = sideShared ? new HashMap<>(sideByVm) : sideByVm;
+    sideShared = false;
     for (Vm vm : side.unit().vms()) {
       homeless.remove(vm.name());
-      if (byVm.put(vm.name(), entry) instanceof QueueEntry old) {
+      if (of(vm.name()) instanceof QueueEntry old) {
         remove(old);
         recorded.remove(old);
       }
+      sideByVm.put(vm.name(), entry);
     }
     requests.addAll(entry.requests);
     lineOf(entry).add(entry);
@@ -110,7 +120,7 @@ final class MoveQueue {
   }
 
   @Nullable QueueEntry of(String vm) {
-    return byVm.get(vm);
+    return sideByVm.get(vm) instanceof QueueEntry entry ? entry : byVm.get(vm);
   }
 
   /** That of a group under way, whose window presses if its unit's does. */
@@ -140,8 +150,11 @@ final class MoveQueue {
   }
 
   /** The present plan's entries. Any thread may read their lines and waves. */
-  Map<String, QueueEntry> byVm() {
-    return byVm;
+  Function<String, @Nullable QueueEntry> byVm() {
+    Map<String, QueueEntry> main = byVm;
+    Map<String, QueueEntry> side = sideByVm;
+    sideShared = true;
+    return vm -> side.getOrDefault(vm, main.get(vm));
   }
 
   Collection<QueueEntry> aside() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import waves.planner.Blocked;
 import waves.planner.Goal;
 import waves.planner.HallTraffic;
@@ -33,7 +33,7 @@ import waves.site.Vm;
  */
 final class PlannedQueue {
   final Map<MoveQueue.Line, NavigableSet<QueueEntry>> lines = new LinkedHashMap<>();
-  final Map<String, QueueEntry> byVm = new ConcurrentHashMap<>();
+  final Map<String, QueueEntry> byVm = new HashMap<>();
   final Map<String, Obstacle> homeless = new LinkedHashMap<>();
   final Set<String> requests = new HashSet<>();
   final Resources resources = new Resources();

@@ -2,17 +2,19 @@ package waves.scheduler.view;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
@@ -43,19 +45,21 @@ final class VmIndex {
 
   synchronized VmCounts tally(VmTable latest, VmRows rows) {
     follow(latest, rows.fromHall());
-    NavigableMap<Long, VmState> notable = new TreeMap<>();
-    rows.notable()
-        .map(byName::get)
-        .filter(Objects::nonNull)
-        .forEach(vm -> notable.put(vm.id(), vm));
+    Queue<VmState> notable =
+        rows.notable()
+            .distinct()
+            .map(byName::get)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingLong(VmState::id))
+            .collect(Collectors.toCollection(ArrayDeque::new));
     VmCounts tally = new VmCounts(rows);
-    var pending = Iterators.peekingIterator(notable.entrySet().iterator());
+
     involved.forEach((id, row) -> {
-      while (pending.hasNext() && pending.peek().getKey() < id) {
-        tally.count(pending.next().getValue());
+      while (!notable.isEmpty() && notable.element().id() < id) {
+        tally.count(notable.remove());
       }
-      if (pending.hasNext() && pending.peek().getKey().equals(id)) {
-        tally.count(pending.next().getValue());
+      if (!notable.isEmpty() && notable.element().id() == id) {
+        tally.count(notable.remove());
       } else if (!row.plain) {
         tally.count(row.vm);
       } else if (row.state == State.WAITING) {
@@ -64,7 +68,7 @@ final class VmIndex {
         tally.countSettled(row.state, row.hall, row.bytes, row.switchedEpochMs);
       }
     });
-    pending.forEachRemaining(rest -> tally.count(rest.getValue()));
+    notable.forEach(tally::count);
     rows.silent().names().stream()
         .filter(residents::containsKey)
         .sorted()
