@@ -16,7 +16,7 @@ final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   /** This many real bytes keep a pump about half busy. */
-  private static final double BYTES_PER_S_A_PUMP = 1.5e9;
+  private static final double BYTES_PER_S_A_PUMP = 0.6e9;
 
   /** No lane carries more, so a lease above this puts no more on the path. */
   private static final double MOST_BYTES_PER_S = 4e9;
