@@ -2,10 +2,7 @@ package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
-import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +12,16 @@ import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.Qmp;
+import waves.net.EagerChannel;
 import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
-final class Incoming implements WritableByteChannel {
+final class Incoming implements EagerChannel {
   static final List<String> CAPABILITIES = List.of("events");
 
   final long memoryBytes;
 
-  private final SocketChannel socket = DestinationSocket.open();
+  private final DestinationSocket socket = new DestinationSocket();
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;
@@ -48,7 +46,7 @@ final class Incoming implements WritableByteChannel {
         Capabilities.add(qmp, List.of("late-block-activate"));
       }
       qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
-      socket.connect(UnixDomainSocketAddress.of(path));
+      socket.connect(path);
     } catch (IOException e) {
       close();
       throw e;
@@ -94,6 +92,11 @@ final class Incoming implements WritableByteChannel {
   @Override
   public void close() {
     SecureSocket.closeQuietly(socket);
+  }
+
+  @Override
+  public int writeNow(ByteBuffer from) {
+    return socket.writeNow(from);
   }
 
   @Override

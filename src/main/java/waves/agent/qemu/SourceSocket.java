@@ -1,14 +1,11 @@
 package waves.agent.qemu;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -32,15 +29,14 @@ final class SourceSocket {
   private static final int SCRATCH_BYTES = 256 << 10;
 
   private final SocketChannel socket;
-  private final Selector selector;
+  private final Readiness readable = new Readiness();
   private final ByteBuffer held = ByteBuffer.allocate(1);
   private volatile boolean released;
   private volatile boolean shut;
 
   SourceSocket(SocketChannel socket) throws IOException {
     this.socket = socket;
-    selector = Selector.open();
-    socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    readable.watch(socket, SelectionKey.OP_READ);
   }
 
   /** Listens at a path until the migration that is launched has connected to it. */
@@ -87,7 +83,7 @@ final class SourceSocket {
     // QEMU may hang up before the write returns, and the reader must know why.
     released = true;
     socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
-    selector.wakeup();
+    readable.wake();
   }
 
   Path path() throws IOException {
@@ -113,7 +109,7 @@ final class SourceSocket {
         if (read < 0 && whole == released) {
           return -1;
         } else if (read == 0) {
-          awaitBytes();
+          readable.await();
         }
       }
     }
@@ -147,7 +143,7 @@ final class SourceSocket {
     ByteBuffer scratch = afterLastRead();
     try {
       while (socket.read(scratch.clear()) >= 0) {
-        awaitBytes();
+        readable.await();
       }
     } catch (IOException hungUp) {
       // That is what was waited for.
@@ -159,7 +155,7 @@ final class SourceSocket {
   /** Fails every read from now on. QEMU notices nothing. */
   void shut() {
     shut = true;
-    selector.wakeup();
+    readable.wake();
   }
 
   private synchronized ByteBuffer afterLastRead() {
@@ -169,18 +165,7 @@ final class SourceSocket {
   /** Breaks the migration, unless it is over. */
   void close() {
     shut = true;
-    SecureSocket.closeQuietly(selector);
+    readable.close();
     SecureSocket.closeQuietly(socket);
-  }
-
-  private void awaitBytes() throws IOException {
-    try {
-      selector.select(_ -> {});
-    } catch (ClosedSelectorException closed) {
-      throw new ClosedChannelException();
-    }
-    if (Thread.currentThread().isInterrupted()) {
-      throw new InterruptedIOException("interrupted while waiting for QEMU's stream");
-    }
   }
 }
