@@ -275,7 +275,9 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       if ((early ? earliestS : dueS) <= 0) {
         return frame(lane.cost.payloadFor(pacer.tokens(nowS), ready), nowS);
       }
-      hungryForBytes = ready < lane.fullPayloadBytes() ? ready + 1 : 0;
+      // The first byte sets a short frame's timer, and only a full frame is due before that.
+      int wantedBytes = ready == 0 ? 1 : lane.fullPayloadBytes();
+      hungryForBytes = ready < wantedBytes ? wantedBytes : 0;
       seat.comeBack(Math.min(deadAtS, nowS + earliestS), Math.min(deadAtS, nowS + dueS));
       return NO_FRAME;
     } finally {
