@@ -272,12 +272,17 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private void logUse() {
     StreamStatus status = stream.status();
     double usedShare = status.carriedBytes() / Math.max(1, status.leasedBytes());
+    Progress.Builder figures = Progress.newBuilder();
+    references.ifPresent(each -> each.addFigures(figures));
     LOG.info(
-        "closed {} lease_used_pct={} compressed_bytes={} left_bytes={}",
+        "closed {} lease_used_pct={} compressed_bytes={} left_bytes={} referred_bytes={}"
+            + " missed_bytes={}",
         id,
         Math.round(1000 * usedShare) / 10.0,
         Math.round(status.compressed().inBytes()),
-        Math.round(status.compressed().outBytes()));
+        Math.round(status.compressed().outBytes()),
+        Math.round(figures.getReferredBytes()),
+        Math.round(figures.getMissedBytes()));
   }
 
   private void progressed(Progress.Builder memory) {

@@ -61,7 +61,11 @@ record Drive(GuestDisk disk, String top, String node) {
                 .setObstacle(obstacle(qmp, device, image, format));
         if (!store.isEmpty()) {
           disk.setPathInFolder(folders.pathIn(store, disk.getPath()));
-          addBacking(disk, image.at("/image/backing-image"), folders, store);
+          addBacking(
+              disk,
+              underFilters(device.at("/inserted/image")).path("backing-image"),
+              folders,
+              store);
         }
         drives.add(new Drive(disk.build(), top, node));
       }
@@ -152,10 +156,14 @@ record Drive(GuestDisk disk, String top, String node) {
   }
 
   private static boolean isUnderFilters(JsonNode top, JsonNode image) {
+    return underFilters(top).path("format").equals(image.path("format"))
+        && underFilters(top).path("virtual-size").equals(image.path("virtual-size"));
+  }
+
+  private static JsonNode underFilters(JsonNode top) {
     return DiskLayout.FILTERS.contains(top.path("format").asText())
-        ? isUnderFilters(top.path("backing-image"), image)
-        : top.path("format").equals(image.path("format"))
-            && top.path("virtual-size").equals(image.path("virtual-size"));
+        ? underFilters(top.path("backing-image"))
+        : top;
   }
 
   private static boolean isShared(QemuCommands qmp, JsonNode device) throws IOException {

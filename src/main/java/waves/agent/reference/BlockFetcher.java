@@ -183,15 +183,14 @@ public final class BlockFetcher {
   private void check(Pending entry) {
     Offer offer = entry.fetched.offer;
     var found = new BitSet();
+    var hasher = new PageHasher(requireNonNull(opening).salt());
     synchronized (entry) {
       for (int i = 0; i < offer.references().size() && !entry.dropped; i++) {
         Reference page = offer.references().get(i);
         found.set(
             i,
             entry.read.get(page.at() / PAGE_BYTES)
-                && requireNonNull(opening)
-                    .digest(entry.fetched.chunk, page.at())
-                    .equals(page.digest()));
+                && hasher.digest(entry.fetched.chunk, page.at()).equals(page.digest()));
       }
     }
     entry.found = found;

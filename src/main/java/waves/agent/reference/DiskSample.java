@@ -5,13 +5,12 @@ import static waves.agent.hypervisor.References.PAGE_BYTES;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.Job;
-import waves.agent.reference.ReferenceFormat.Opening;
+import waves.agent.reference.ReferenceFormat.Digest;
 import waves.control.proto.DiskMatch;
 
 /** Looks some of a guest's pages up and hashes them, as a stream would, on one of the cores. */
@@ -33,7 +32,7 @@ public final class DiskSample {
 
   /** Gathers the pages that the index lacks, and returns the seconds that it took. */
   private static double sift(byte[] pages, BlockTable table, ByteArrayOutputStream others) {
-    var opening = Opening.fresh(List.of());
+    var hasher = new PageHasher(new Digest(0, 0));
     var bytes = ByteBuffer.wrap(pages);
     int[] starts = IntStream.range(0, pages.length / PAGE_BYTES).map(i -> i * PAGE_BYTES).toArray();
     long beganNanos = System.nanoTime();
@@ -42,7 +41,7 @@ public final class DiskSample {
       if (blocks[i] == BlockTable.NONE) {
         others.write(pages, starts[i], PAGE_BYTES);
       } else {
-        var _ = opening.digest(bytes, starts[i]);
+        var _ = hasher.digest(bytes, starts[i]);
       }
     }
     others.write(pages, starts.length * PAGE_BYTES, pages.length % PAGE_BYTES);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -79,12 +78,6 @@ final class ReferenceFormat {
       return new Opening(new Digest(random.nextLong(), random.nextLong()), disks);
     }
 
-    Digest digest(ByteBuffer chunk, int at) {
-      var hasher = Hashing.sha256().newHasher().putLong(salt.high).putLong(salt.low);
-      return Digest.read(
-          ByteBuffer.wrap(hasher.putBytes(chunk.slice(at, PAGE_BYTES)).hash().asBytes()));
-    }
-
     ByteBuffer toRecord() {
       byte[] names = String.join("\0", disks).getBytes(UTF_8);
       int length = Digest.BYTES + names.length;
@@ -104,7 +97,7 @@ final class ReferenceFormat {
       return into.putLong(high).putLong(low);
     }
 
-    private static Digest read(ByteBuffer from) {
+    static Digest read(ByteBuffer from) {
       return new Digest(from.getLong(), from.getLong());
     }
   }

@@ -272,10 +272,11 @@ public final class Referrer implements ReadableByteChannel {
     try {
       int[] pages = chunk.pages.toIntArray();
       long[] blocks = table.find(chunk.bytes, pages);
+      var hasher = new PageHasher(opening.salt());
       List<Reference> references = new ArrayList<>();
       for (int i = 0; i < pages.length && !hurried; i++) {
         if (blocks[i] != BlockTable.NONE && budget.take(PAGE_BYTES)) {
-          references.add(new Reference(pages[i], blocks[i], opening.digest(chunk.bytes, pages[i])));
+          references.add(new Reference(pages[i], blocks[i], hasher.digest(chunk.bytes, pages[i])));
         }
       }
       chunk.references = references;
