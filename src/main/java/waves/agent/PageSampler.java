@@ -21,6 +21,9 @@ final class PageSampler {
   /** More than one, so that a guest that does not answer holds up no other. */
   private static final int AT_ONCE = 2;
 
+  /** The page cache lies in long stretches, so the few runs of one draw may miss it. */
+  private static final int DRAWS_FOR_DISKS = 4;
+
   private final Machinery machinery;
   private final CompressionStage stage;
   private final Runnable afterEach;
@@ -51,7 +54,7 @@ final class PageSampler {
     try {
       byte[] pages = monitoring.samplePages(vm, stage.sampleBytes());
       if (pages.length > 0) {
-        Compressibility figures = measure(vm, pages);
+        Compressibility figures = measure(monitoring, vm, pages);
         machinery
             .loop()
             .post((core, _) -> {
@@ -65,7 +68,8 @@ final class PageSampler {
     }
   }
 
-  private Compressibility measure(String vm, byte[] pages) throws IOException {
+  private Compressibility measure(Monitoring monitoring, String vm, byte[] pages)
+      throws IOException {
     Supplier<Codec> codecs = Codecs.of(machinery.hypervisor(), vm);
     CompressionStage.Sample all = stage.sample(pages, codecs);
     Compressibility.Builder figures =
@@ -74,7 +78,12 @@ final class PageSampler {
         instanceof References own) {
       try (var table = BlockTable.load(new Indexes(own.indexFolder()), vm, _ -> true)) {
         if (table.awaitComplete()) {
-          figures.setDiskMatch(DiskSample.measure(pages, table, stage, codecs));
+          var sample = new DiskSample(table, stage, codecs);
+          sample.add(pages);
+          for (int i = 1; i < DRAWS_FOR_DISKS; i++) {
+            sample.add(monitoring.samplePages(vm, stage.sampleBytes()));
+          }
+          figures.setDiskMatch(sample.match());
         }
       }
     }

@@ -15,23 +15,43 @@ import waves.control.proto.DiskMatch;
 
 /** Looks some of a guest's pages up and hashes them, as a stream would, on one of the cores. */
 public final class DiskSample {
-  private DiskSample() {}
+  private final BlockTable table;
+  private final CompressionStage stage;
+  private final Supplier<Codec> codecs;
+  private double allBytes;
+  private double otherBytes;
+  private double packedBytes;
 
-  public static DiskMatch measure(
-      byte[] pages, BlockTable table, CompressionStage stage, Supplier<Codec> codecs)
-      throws IOException {
+  /** The best of the draws, since the first runs before its code is compiled. */
+  private double hashBytesPerS;
+
+  public DiskSample(BlockTable table, CompressionStage stage, Supplier<Codec> codecs) {
+    this.table = table;
+    this.stage = stage;
+    this.codecs = codecs;
+  }
+
+  public void add(byte[] pages) throws IOException {
     var others = new ByteArrayOutputStream(pages.length);
-    double tookS =
-        Job.start(() -> sift(pages, table, others), stage.cores().queue(() -> false)).await();
+    double tookS = Job.start(() -> sift(pages, others), stage.cores().queue(() -> false)).await();
+    hashBytesPerS = Math.max(hashBytesPerS, pages.length / tookS * stage.scale());
+    allBytes += pages.length;
+    if (others.size() > 0) {
+      otherBytes += others.size();
+      packedBytes += others.size() * stage.sample(others.toByteArray(), codecs).packed();
+    }
+  }
+
+  public DiskMatch match() {
     return DiskMatch.newBuilder()
-        .setOnDisk(1 - (double) others.size() / pages.length)
-        .setPackedRest(others.size() == 0 ? 1 : stage.sample(others.toByteArray(), codecs).packed())
-        .setHashBytesPerS(pages.length / tookS * stage.scale())
+        .setOnDisk(1 - otherBytes / allBytes)
+        .setPackedRest(otherBytes == 0 ? 1 : packedBytes / otherBytes)
+        .setHashBytesPerS(hashBytesPerS)
         .build();
   }
 
   /** Gathers the pages that the index lacks, and returns the seconds that it took. */
-  private static double sift(byte[] pages, BlockTable table, ByteArrayOutputStream others) {
+  private double sift(byte[] pages, ByteArrayOutputStream others) {
     var hasher = new PageHasher(new Digest(0, 0));
     var bytes = ByteBuffer.wrap(pages);
     int[] starts = IntStream.range(0, pages.length / PAGE_BYTES).map(i -> i * PAGE_BYTES).toArray();

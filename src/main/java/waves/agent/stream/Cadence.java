@@ -31,7 +31,7 @@ final class Cadence {
       notBeforeS = quietSinceS + share * PING_S;
     } else if (lane.stream.ended()) {
       wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
-    } else if (readyBytes < wantedBytes) {
+    } else if (readyBytes < wantedBytes && !lane.stream.listener.awaitsNote()) {
       notBeforeS = lane.stream.takenAtS() + share * REFILL_S;
     }
     double wireBytes =

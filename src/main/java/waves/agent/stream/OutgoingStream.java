@@ -44,7 +44,7 @@ public final class OutgoingStream implements Closeable {
 
     /**
      * Whether the channel's next read may wait for a note, so that what it has given is not held
-     * back to fill a batch. It must not block.
+     * back to fill a batch or a frame. It must not block.
      */
     default boolean awaitsNote() {
       return false;
@@ -244,9 +244,9 @@ public final class OutgoingStream implements Closeable {
     return ended;
   }
 
-  /** Whether more is known to come, and no stopped guest waits for any one frame. */
+  /** Whether more is known to come, and no stopped guest or note waits for any one frame. */
   boolean bulk() {
-    return intake.hasExpected() && !hurried && !ended;
+    return intake.hasExpected() && !hurried && !ended && !listener.awaitsNote();
   }
 
   void answered(double sentAtS) {

@@ -190,7 +190,9 @@ final class ReferencesTest implements Referrer.Link {
     byte[] pages = Arrays.copyOf(host.disk, 40 * PAGE_BYTES);
     Arrays.fill(pages, 10 * PAGE_BYTES, pages.length, (byte) 7);
     try (BlockTable table = host.table()) {
-      DiskMatch match = DiskSample.measure(pages, table, stage, ZstdCodec::new);
+      var sample = new DiskSample(table, stage, ZstdCodec::new);
+      sample.add(pages);
+      DiskMatch match = sample.match();
       assertThat(match.getOnDisk()).isEqualTo(0.25);
       assertThat(match.getPackedRest()).isLessThan(0.01);
     }
