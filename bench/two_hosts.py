@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import re
 import socket
 import subprocess
 import threading
@@ -24,6 +25,10 @@ def spawn(work: Callable[..., object], *arguments: object) -> None:
 def free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return "%s:%d" % probe.getsockname()
+
+
+def loopback_bytes() -> int:
+    return int(re.search(r"lo: *(\d+)", Path("/proc/net/dev").read_text())[1])
 
 
 def start(stack: contextlib.ExitStack, log: Path, *words: str | Path) -> subprocess.Popen:
