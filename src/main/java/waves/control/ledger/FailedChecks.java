@@ -73,7 +73,10 @@ public final class FailedChecks {
     if (!fleet.residents(attempt.getDestination()).contains(attempt.getVm())) {
       return;
     } else if (failure.isEmpty()) {
-      Check result = word.getCheckPassed() ? Check.PASSED : Check.UNCHECKED;
+      Check result =
+          word.getCheckPassed()
+              ? Check.PASSED
+              : attempt.hasCheck() ? Check.UNCHECKED : Check.NO_CHECK;
       fleet.observe(attempt.getVm(), row -> row.clearFailedCheck().setCheck(result));
       return;
     }
