@@ -49,6 +49,11 @@ final class FoundSite {
         host -> host.portBytesPerS() == 0,
         "A port of %.0f Gbps is assumed for".formatted(ASSUMED_PORT_GBPS),
         notes);
+    note(
+        found,
+        host -> host.guests().stream().anyMatch(guest -> guest.vcpus() == 0),
+        "One vCPU is assumed, unless a cloud knows better, for each paused guest of",
+        notes);
     Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
     List<Host> hosts = found.hosts().stream().map(FoundSite::host).toList();
     List<Vm> vms = new ArrayList<>();
@@ -84,7 +89,7 @@ final class FoundSite {
             guest.vm(),
             host.host(),
             guest.memoryBytes(),
-            guest.vcpus(),
+            Math.max(1, guest.vcpus()),
             "",
             "",
             "",
