@@ -54,3 +54,7 @@ first evacuation of a real cloud.
 An import of 100,000 servers on 2,000 hosts, from a stand-in over TLS that takes 15 ms a call, took 120 s on three
 shared cores. About half was two calls to Placement for each host, one after another. With eight at once it took 26 s.
 Each ran once, and the cores were busier during the first.
+
+Looking at each booking every second filled a real API of one thread on crowded cores: with nine bookings, reads took
+43 s of one minute, and requests timed out behind them. A move that is going well is now looked at every 4 s, with one
+call, and callers share one list of services.

@@ -18,6 +18,7 @@ import waves.planner.Impediments.Impediment;
 import waves.planner.Impediments.Refusal;
 import waves.planner.Obstacle;
 import waves.site.Host;
+import waves.site.Shell;
 
 /** The moves that the cloud's rows say its control plane would refuse, in the planner's terms. */
 final class CloudLimits {
@@ -65,7 +66,9 @@ final class CloudLimits {
     Obstacle obstacle =
         vm == null || vm.getObstacle().isEmpty()
             ? null
-            : new Obstacle("the cloud will not move it live: " + vm.getObstacle(), null);
+            : new Obstacle(
+                "the cloud will not move it live: " + vm.getObstacle(),
+                Shell.command("openstack server show", vm.getUuid()));
     Refusal refusal = vm == null ? null : byNeeds.computeIfAbsent(vm.getNeedsList(), this::refusal);
     boolean changed = put(guests, name, obstacle);
     return put(refusals, name, refusal == null || refusal.hosts().isEmpty() ? null : refusal)
@@ -96,7 +99,12 @@ final class CloudLimits {
           && !host.hall().equals(ledger.fleet().site().evacuation().from())
           && !ledger.controls().emptied().contains(host.name())) {
         String why = "%s takes no guests: %s".formatted(host.name(), closed.getClosed());
-        hosts.put(host.name(), new Impediment(new Obstacle(why, null), false));
+        hosts.put(
+            host.name(),
+            new Impediment(
+                new Obstacle(
+                    why, Shell.option("openstack compute service list --long --host", host.name())),
+                false));
       }
     }
     return !hosts.equals(before);

@@ -71,8 +71,8 @@ final class ImpedimentTracker implements FailingHosts.Records {
       Map<String, Impediment> byVm = new TreeMap<>(guests.impediments());
       networks.addTo(byVm);
       misfits.homeless().forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
-      cloud.guests.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       listed.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
+      cloud.guests.forEach((vm, obstacle) -> byVm.put(vm, new Impediment(obstacle, false)));
       // What a hypervisor has shown is not hidden, since it holds under any files.
       declared.forEach((vm, obstacle) ->
           byVm.merge(

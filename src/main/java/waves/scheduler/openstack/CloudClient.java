@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -214,10 +215,14 @@ public final class CloudClient {
     return "2." + (path.startsWith("/os-hypervisors") ? Math.min(87, microversion) : microversion);
   }
 
-  /** Callers that find none share one login, and its failure. */
   private Session session() throws IOException {
+    return shared(session, this::logIn);
+  }
+
+  /** The cache's one value. Callers that find none share one call, and its failure. */
+  static <T> T shared(Cache<String, T> cache, Callable<T> call) throws IOException {
     try {
-      return session.get("", this::logIn);
+      return cache.get("", call);
     } catch (ExecutionException e) {
       throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     }

@@ -5,12 +5,13 @@ import static waves.scheduler.openstack.CloudClient.Service.NOVA;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import waves.control.ControlPlane.Standing;
 
 /** Each host's nova-compute, as Nova last listed it. Any thread may call. */
@@ -47,21 +48,17 @@ final class ComputeServices {
     }
   }
 
-  private record Listed(Map<String, Compute> byHost, Stopwatch age) {}
-
   private final CloudClient cloud;
-  private final Ticker ticker;
-  private volatile @Nullable Listed last;
+  private final Cache<String, Map<String, Compute>> last;
 
   ComputeServices(CloudClient cloud, Ticker ticker) {
     this.cloud = cloud;
-    this.ticker = ticker;
+    last = CacheBuilder.newBuilder().ticker(ticker).expireAfterWrite(KEPT).build();
   }
 
   /** By host, and at most a few seconds old. */
   Map<String, Compute> recent() throws IOException {
-    Listed known = last;
-    return known != null && known.age().elapsed().compareTo(KEPT) < 0 ? known.byHost() : fresh();
+    return CloudClient.shared(last, this::fresh);
   }
 
   private Map<String, Compute> fresh() throws IOException {
@@ -79,13 +76,12 @@ final class ComputeServices {
               json.path("disabled_reason").asText(""),
               json.path("updated_at").asText("")));
     }
-    last = new Listed(byHost, Stopwatch.createStarted(ticker));
     return byHost;
   }
 
   /** A host that somebody else has disabled is left as it is, both now and afterwards. */
   Standing close(Set<String> hosts) throws IOException {
-    Stopwatch spent = Stopwatch.createStarted(ticker);
+    Stopwatch spent = Stopwatch.createStarted();
     Standing standing = Standing.DONE;
     for (Compute compute : fresh().values()) {
       boolean wanted = hosts.contains(compute.host());
@@ -107,7 +103,7 @@ final class ComputeServices {
                 "%s is not yet %s: %s"
                     .formatted(compute.host(), wanted ? "disabled" : "enabled", e.getMessage()));
       }
-      last = null;
+      last.invalidateAll();
     }
     return standing;
   }

@@ -59,8 +59,17 @@ public final class Nova implements Cloud {
     if (booking.getUuid().isEmpty()) {
       return Standing.guestRefused("Nova lists no such server");
     }
+    Progress seen = progress.getUnchecked(booking.getId());
+    if (seen.isResting()) {
+      return Standing.DONE;
+    }
     var move = new Move(booking);
-    if (move.newest.isAtSource() && move.isAnswer()) {
+    boolean ended = move.isAnswer() && !move.newest.isOpen();
+    if ((move.isAnswer() && move.newest.isAtSource()) || (!ended && seen.wasJustAccepted())) {
+      // The record must be seen soon, since it goes if the server is deleted.
+      if (move.isAnswer()) {
+        seen.rest();
+      }
       return Standing.DONE;
     }
     return move.server() instanceof Server server
@@ -194,6 +203,7 @@ public final class Nova implements Cloud {
             path + "/action",
             Map.of("os-migrateLive", order),
             CloudClient.TIMEOUT.minus(spent.elapsed()));
+        seen.accepted();
         return Standing.DONE;
       } catch (CloudClient.Rejection e) {
         if (Set.of(400, 403, 404, 409).contains(e.status)) {

@@ -21,6 +21,9 @@ final class Progress {
   /** A longer gap between two heartbeats may have been an outage. */
   private static final Duration LONGEST_BEAT = Duration.ofSeconds(15);
 
+  /** Each look at a move that is going well takes time from Nova's API, and so from the others. */
+  private static final Duration REST = Duration.ofSeconds(4);
+
   /** The id of the server's newest migration when Nova was first asked, or -1 before that. */
   long askedAfter = -1;
 
@@ -34,6 +37,8 @@ final class Progress {
   private final Stopwatch unchanged;
   private final Stopwatch sinceBeat;
   private final Stopwatch sinceAbort;
+  private final Stopwatch sinceAccepted;
+  private final Stopwatch sinceLook;
   private List<?> state = List.of();
   private String heartbeat = "";
   private Duration idle = Duration.ZERO;
@@ -42,6 +47,29 @@ final class Progress {
     unchanged = Stopwatch.createStarted(ticker);
     sinceBeat = Stopwatch.createStarted(ticker);
     sinceAbort = Stopwatch.createUnstarted(ticker);
+    sinceAccepted = Stopwatch.createUnstarted(ticker);
+    sinceLook = Stopwatch.createUnstarted(ticker);
+  }
+
+  /** Nova's API has taken the request. */
+  void accepted() {
+    sinceAccepted.reset().start();
+  }
+
+  boolean wasJustAccepted() {
+    return isWithin(sinceAccepted, LONGEST_BEAT);
+  }
+
+  void rest() {
+    sinceLook.reset().start();
+  }
+
+  boolean isResting() {
+    return isWithin(sinceLook, REST);
+  }
+
+  private static boolean isWithin(Stopwatch since, Duration time) {
+    return since.isRunning() && since.elapsed().compareTo(time) < 0;
   }
 
   /**
@@ -84,7 +112,7 @@ final class Progress {
 
   /** Nova may lose an abort, but logs each one among the server's actions. */
   boolean takeTurnToAbort() {
-    boolean due = !sinceAbort.isRunning() || sinceAbort.elapsed().compareTo(LONGEST_BEAT) > 0;
+    boolean due = !isWithin(sinceAbort, LONGEST_BEAT);
     if (due) {
       sinceAbort.reset().start();
     }

@@ -99,6 +99,18 @@ class NovaTest {
   }
 
   @Test
+  void seldomLooksAtAMoveThatIsGoingWell() throws IOException {
+    nova.ask(booking);
+    conduct("accepted", "b");
+    mock.requests.clear();
+    for (int second = 0; second < 12; second++) {
+      mock.pass(1);
+      assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    }
+    assertThat(mock.requests).hasSize(3);
+  }
+
+  @Test
   void leavesAnotherMigrationAlone() throws IOException {
     conduct("running", "c");
 
