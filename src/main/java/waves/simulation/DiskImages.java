@@ -25,7 +25,7 @@ import waves.site.Vm;
  * the site says something has one disk. It fences nothing, and records all that it is told to do.
  */
 public final class DiskImages {
-  private static final String DISK = "vda";
+  public static final String DISK = "vda";
 
   /** Stands for the space of a folder of which the site says nothing. */
   private static final long BOUNDLESS_BYTES = 1L << 60;
@@ -79,6 +79,7 @@ public final class DiskImages {
             GuestDisk.newBuilder()
                 .setName(DISK)
                 .setFormat("raw")
+                .setPathInFolder(vm)
                 .setSizeBytes(image.vm.disks().bytes())
                 .setDataBytes(image.vm.disks().bytes())
                 .setStore(image.store)

@@ -169,13 +169,17 @@ public record World(
     return next;
   }
 
-  /** The share of the moving VMs' memory that is left if all are compressed that may be. */
+  /**
+   * The share of the moving VMs' memory that is left if all are compressed that may be, with
+   * references.
+   */
   public double packed() {
     double bytes = 0;
     double leftBytes = 0;
     for (Vm vm : site.moving()) {
       bytes += vm.memoryBytes();
-      leftBytes += vm.memoryBytes() * (site.mayCompress(vm) ? memory(vm.name(), 0).packed() : 1);
+      leftBytes +=
+          vm.memoryBytes() * (site.mayCompress(vm) ? memory(vm.name(), 0).onDisk().sentShare() : 1);
     }
     return bytes > 0 ? leftBytes / bytes : 1;
   }

@@ -72,7 +72,15 @@ record Commands(
         Thread.sleep(Glances.EVERY);
         return new Reply(request.id(), "", List.of(), machine.guests());
       }
-      case DISKS, FOLDERS, READ_DISK, FLUSH_COPY, SET_ASIDE, END_TRANSFER, DELETE_DISKS -> {
+      case DISKS,
+          FOLDERS,
+          READ_DISK,
+          FLUSH_COPY,
+          SET_ASIDE,
+          END_TRANSFER,
+          DELETE_DISKS,
+          CACHE,
+          BLOCKS_READ -> {
         machine.requireAttached(attachment);
         return requireNonNull(disks).carryOut(request);
       }

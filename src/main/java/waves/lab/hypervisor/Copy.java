@@ -150,6 +150,9 @@ final class Copy {
     }
     workloads.requireFreeOf(UNMIGRATABLE, vm);
     var pages = new Outgoing(paging, run, checksum, workloads.nowS());
+    if (memory().onDisk().share() > 0) {
+      pages.beginWith(new PageCache(vm, paging, memory().packed(), memory().onDisk()));
+    }
     sending = new Sending(pages, watch(pages::write), wire);
     gaveOut = false;
   }

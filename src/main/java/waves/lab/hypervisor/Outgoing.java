@@ -3,6 +3,7 @@ package waves.lab.hypervisor;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Progress;
 
 /** The pre-copy of one guest: its pages' versions, the dirty bitmap, the rounds and the stream. */
@@ -20,6 +21,7 @@ final class Outgoing {
   private final BitSet dirty = new BitSet();
   private final CRC32C crc = new CRC32C();
   private final PageBytes pageBytes = new PageBytes();
+  private @Nullable PageCache cache;
   private ByteBuffer record;
   private long records;
   private long checksum;
@@ -40,6 +42,11 @@ final class Outgoing {
     unsent.set(0, paging.pages());
     record = ByteBuffer.allocate(paging.realBytes()).limit(0);
     roundBeganS = nowS;
+  }
+
+  /** Round one will give these pages. One that is written meanwhile is sent again anyway. */
+  void beginWith(PageCache pages) {
+    cache = pages;
   }
 
   /** The guest writes to a page. */
@@ -105,8 +112,14 @@ final class Outgoing {
     if (!unsent.isEmpty()) {
       cursor = unsent.nextSetBit(cursor);
       unsent.clear(cursor);
-      pageBytes.fill(record.clear(), 0, paging.realBytes(), packed);
-      crc.update(record.putLong(0, head(cursor, versions[cursor])).array());
+      if (round == 1 && cache != null) {
+        cache.fillRecord(record.clear(), cursor);
+        records++;
+      } else {
+        pageBytes.fill(record.clear(), 0, paging.realBytes(), packed);
+        record.putLong(0, head(cursor, versions[cursor]));
+      }
+      crc.update(record.array());
       return true;
     }
     if (!finishing || endWritten) {
@@ -121,7 +134,7 @@ final class Outgoing {
   }
 
   private long head(int page, int version) {
-    return ((long) page << Integer.SIZE | version) ^ Paging.mask(records++);
+    return Paging.head(page, version, records++);
   }
 
   private void nextRound() {

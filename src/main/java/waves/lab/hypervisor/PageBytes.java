@@ -5,15 +5,25 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * Makes the real bytes of pages, which compress to a given share: noise, and then zeros. They are
- * new each time, since only a page's head has a meaning.
+ * Makes the real bytes of pages, which compress to a given share: noise, and then zeros. Only a
+ * page's head has a meaning.
  */
 final class PageBytes {
   /** What zstd spends on a page's zeros. */
   private static final double ZEROS_COST_BYTES = 1.5;
 
-  private final SplittableRandom random = new SplittableRandom();
+  private final SplittableRandom random;
   private double owedBytes;
+
+  PageBytes() {
+    random = new SplittableRandom();
+  }
+
+  /** Makes the same bytes for the same seed. */
+  PageBytes(long seed) {
+    random = new SplittableRandom(seed);
+    owedBytes = random.nextDouble();
+  }
 
   /** Fills a span of a heap buffer, and leaves room for the head at its start. */
   void fill(ByteBuffer page, int from, int length, double packed) {

@@ -31,6 +31,11 @@ record Paging(int pages, int realBytes, double scale) {
     return realBytes * scale;
   }
 
+  /** The head of a stream's nth record. */
+  static long head(int page, int version, long record) {
+    return ((long) page << Integer.SIZE | version) ^ mask(record);
+  }
+
   /** Makes the head of a stream's nth record look like noise, so that it never compresses. */
   static long mask(long record) {
     return HashCommon.murmurHash3(record + 1);

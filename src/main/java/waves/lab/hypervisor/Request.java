@@ -43,6 +43,8 @@ record Request(
     FLUSH_COPY,
     SET_ASIDE,
     END_TRANSFER,
+    CACHE,
+    BLOCKS_READ,
     DELETE_DISKS
   }
 

@@ -30,6 +30,7 @@ import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.Recovery;
+import waves.agent.hypervisor.References;
 import waves.world.VirtualSwitches;
 
 /** One attachment to one host. Commands share a connection, and each stream has its own. */
@@ -58,9 +59,17 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
 
   @Override
   public <T extends Capability> Optional<T> capability(Class<T> kind) {
+    if (kind == References.class && hasDisks) {
+      return Optional.of(kind.cast(references()));
+    }
     return kind == DiskMoves.class && hasDisks
         ? Optional.of(kind.cast(new StandInDiskMoves(this)))
         : Hypervisor.super.capability(kind);
+  }
+
+  /** The indexes lie beside the socket, which all hosts reach. */
+  private StandInReferences references() {
+    return new StandInReferences(this, address.getPath().resolveSibling("indexes"), host);
   }
 
   @Override
@@ -92,6 +101,10 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
   /** Pages are made as they are needed, so only how they compress has to cross the socket. */
   @Override
   public byte[] samplePages(String vm, int mostBytes) throws IOException {
+    byte[] cached = hasDisks ? references().samplePages(vm, mostBytes) : new byte[0];
+    if (cached.length > 0) {
+      return cached;
+    }
     Reply memory = call(Request.Verb.MEMORY, vm, 0);
     int pageBytes = (int) Math.min(memory.whole(2), mostBytes);
     var pages = ByteBuffer.allocate(mostBytes / pageBytes * pageBytes);

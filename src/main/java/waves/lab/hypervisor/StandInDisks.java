@@ -19,6 +19,7 @@ import waves.simulation.DiskImages;
 import waves.site.Host;
 import waves.site.Vm;
 import waves.world.Defects;
+import waves.world.GuestMemory;
 import waves.world.World;
 
 /** The disks of the stand-in's hosts, which outlive their agents. Bytes are modelled bytes. */
@@ -33,6 +34,7 @@ final class StandInDisks {
   private final Consumer<Event> evidence;
   private final Set<String> compressed;
   private final Map<String, Host> hosts;
+  private final Map<String, Vm> vms;
   private final Map<Long, Source> sources = new HashMap<>();
 
   /** By VM and host. */
@@ -68,6 +70,7 @@ final class StandInDisks {
             .map(Vm::name)
             .collect(Collectors.toSet());
     images = new DiskImages(world.site(), EvidenceWriter::nowS, evidence);
+    vms = Maps.uniqueIndex(world.site().vms(), Vm::name);
     hosts = Maps.uniqueIndex(world.site().hosts(), Host::name);
   }
 
@@ -96,6 +99,17 @@ final class StandInDisks {
             request.id(),
             flushed.merge(transfer.getId(), request.attempt(), Math::max).doubleValue());
       }
+      case CACHE -> {
+        Vm vm = vms.get(request.vm());
+        GuestMemory memory = workloads.memory(request.vm());
+        return StandInReferences.reply(
+            request.id(),
+            vm == null ? 0 : vm.memoryBytes(),
+            vm == null ? 0 : vm.disks().bytes(),
+            scale,
+            memory);
+      }
+      case BLOCKS_READ -> blocksRead(request);
       case SET_ASIDE -> images.setAside(Transfer.parseFrom(request.body()), request.attempt());
       case END_TRANSFER -> {
         sources.remove(request.attempt());
@@ -110,6 +124,33 @@ final class StandInDisks {
       default -> throw new IOException(request.verb() + " is not about disks");
     }
     return Reply.done(request.id());
+  }
+
+  /**
+   * Puts on record the real bytes of the request's value. Its attempt is the span in nanoseconds.
+   */
+  private void blocksRead(Request request) throws IOException {
+    workloads.requireFreeOf(Defects.Kind.BAD_DISK, request.host());
+    String vm = request.vm();
+    var purpose = StandInReferences.Purpose.valueOf(request.body().toStringUtf8());
+    boolean referred = purpose == StandInReferences.Purpose.REFERENCES;
+    String store =
+        referred && lastSent.get(List.of(vm, request.host())) instanceof Transfer seed
+            ? seed.getDisks(0).getStore()
+            : images.storeOf(vm);
+    double atS = EvidenceWriter.nowS();
+    evidence.accept(
+        new Event.DiskRead(
+            atS,
+            atS - (double) request.attempt() / 1e9,
+            vm,
+            request.host(),
+            store,
+            request.value() * scale,
+            referred));
+    if (purpose == StandInReferences.Purpose.END_OF_INDEX) {
+      evidence.accept(new Event.Indexed(atS, vm));
+    }
   }
 
   /** A guest runs on its host's image in the last transfer that the host took part in. */
