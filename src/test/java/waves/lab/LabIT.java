@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +117,27 @@ class LabIT {
         .filteredOn(image -> image.state() == Event.ImageState.FLUSHED)
         .extracting(Event.Image::vm)
         .containsOnly("one", "two");
+  }
+
+  @Test
+  void sendsReferencesToDisksThatAHostOfTheStoresHallHasIndexed() throws Exception {
+    Files.writeString(
+        site().resolve("site.yaml"),
+        "compression: true\nstores: [{name: far, hall: new, read_mb_s: 4000}]\n",
+        StandardOpenOption.APPEND);
+    Files.writeString(
+        site().resolve("vms.csv"), "vm,host,memory_gib,vcpus,disk_gib,store\none,a,2,1,2,far\n");
+    Files.writeString(
+        site().resolve("lab/memory.csv"), "vm,packed,core_mb_s,on_disk\none,0.5,500,0.6\n");
+    succeed("lab", "up", site(), "--out", out());
+
+    assertThat(steer("prepare", site(), "--watch")).contains("1 of 1 VMs indexed");
+    assertThat(steer("why", "one")).contains("of its memory can cross as references");
+    steer("evacuate", site(), "--watch");
+    succeed("lab", "down", out());
+
+    assertThat(succeed("audit", out())).startsWith("Moved 1 of 1 VM");
+    assertThat(summary().get("referred_share").asDouble()).isPositive();
   }
 
   @Test

@@ -94,6 +94,7 @@ final class Indexer {
   private static final class Reading {
     final Host reader;
     final String owner;
+    final double diskBytes;
     final Supply supply;
     final List<GuestDisk> disks;
     double heardAtS;
@@ -107,9 +108,13 @@ final class Indexer {
 
     boolean over;
 
-    Reading(Host reader, String owner, Supply supply, List<GuestDisk> disks, double nowS) {
+    Reading(Host reader, VmState vm, Supply supply, List<GuestDisk> disks, double nowS) {
       this.reader = reader;
-      this.owner = owner;
+      owner = vm.host().name();
+      diskBytes =
+          vm.observed().getDisksList().stream()
+              .mapToDouble(disk -> (double) disk.getSizeBytes())
+              .sum();
       this.supply = supply;
       this.disks = disks;
       heardAtS = nowS;
@@ -315,14 +320,10 @@ final class Indexer {
     return reading.over && before == 0 && busyHosts.remove(reading.reader.name());
   }
 
-  /** A fetch is given no more than ends it within a round. */
+  /** No reading is given more than ends it within half a round. */
   private double rate(Reading reading) {
-    double bytes =
-        Indexing.INDEX_SHARE
-            * (double) reading.disks.stream().mapToLong(GuestDisk::getSizeBytes).sum();
-    return Math.min(
-        spareBytesPerS(reading.supply),
-        reading.supply.way == null ? Double.POSITIVE_INFINITY : Math.ceil(2 * bytes / ROUND_S));
+    double bytes = reading.diskBytes * (reading.supply.way == null ? 1 : Indexing.INDEX_SHARE);
+    return Math.min(spareBytesPerS(reading.supply), Math.ceil(2 * bytes / ROUND_S));
   }
 
   /** One core hashes each index. */
@@ -444,7 +445,7 @@ final class Indexer {
             idle,
             Comparator.comparingInt(
                 host -> HashCommon.murmurHash3(Objects.hash(vm.name(), host.name(), failures))));
-    var reading = new Reading(reader, owner, supply, atHome ? List.of() : listedDisks(vm), nowS);
+    var reading = new Reading(reader, vm, supply, atHome ? List.of() : listedDisks(vm), nowS);
     readings.put(vm.name(), reading);
     busyHosts.add(reader.name());
     order(vm.name(), reading, rate(reading));

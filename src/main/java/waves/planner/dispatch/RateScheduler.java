@@ -187,7 +187,7 @@ final class RateScheduler {
             .toList();
     roomy.forEach(group -> speedUp(group, true));
     roomy.forEach(group -> speedUp(group, false));
-    stores.served();
+    stores.served(allocator);
     line.forEach(place -> publish(place.group, paces, nowS));
     vacancies.standBy();
   }

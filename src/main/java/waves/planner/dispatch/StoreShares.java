@@ -3,28 +3,37 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import waves.planner.Allocator;
 import waves.planner.Load;
 import waves.planner.Needs;
 import waves.planner.Resource;
 
 /**
  * Chooses which moves send references where a shared store cannot serve them all: those that spare
- * the links most for each byte read. The others send their pages, so no move waits for a store.
+ * the links most for each byte read. A few more that spare above the average wait for it. The
+ * others fill the links with their pages. journal/references-planning.md has the measurements.
  */
 final class StoreShares {
   /** A move keeps its references until another would gain this many times as much. */
   private static final double KEPT = 1.1;
 
-  /** A move is left reads for this many times its last rate, so that it can speed up. */
-  private static final double GROWTH = 1.1;
+  /** A move sends references only if the store has this share of the rate that it could use. */
+  private static final double LEAST_SHARE = 0.5;
 
-  /** The memory that each move which could send references was last given rate for. */
+  /** Moves wait for a store until it is asked for this many times its rate. */
+  private static final double MOST_ASKED = 3;
+
+  /** For each move of the last round, the memory that its hosts and racks had rate for. */
   private final Map<Migration, Double> memoryBytesPerS = new HashMap<>();
 
   private final List<Migration> wanting = new ArrayList<>();
+
+  /** Over all the moves that have wanted references. */
+  private final DoubleSummaryStatistics gains = new DoubleSummaryStatistics();
 
   /** Comes once every encoding has been chosen. */
   void choose(Collection<CommitGroup> groups) {
@@ -33,30 +42,49 @@ final class StoreShares {
       for (Migration member : group.members()) {
         if (member.refers()) {
           wanting.add(member);
+          if (!memoryBytesPerS.containsKey(member)) {
+            gains.accept(member.gainPerRead());
+          }
         }
       }
     }
     wanting.sort(
         Comparator.comparingDouble(
             member -> -member.gainPerRead() * (member.referred() ? KEPT : 1)));
-    var reads = new Load();
-    for (Migration member : wanting) {
-      Needs ports = member.ports();
-      double bytesPerS =
-          Math.min(
-              ports.topPerS(), GROWTH * ports.packed() * memoryBytesPerS.getOrDefault(member, 0.0));
-      if (reads.longestS(ports, Resource.Kind.STORE) < 1) {
-        reads.add(ports, bytesPerS);
-      } else {
-        member.sendPages();
-      }
+    var asked = new Load();
+    wanting.forEach(member -> choose(member, asked));
+  }
+
+  private void choose(Migration member, Load asked) {
+    Needs ports = member.ports();
+    double bytesPerS =
+        Math.min(
+            ports.topPerS(),
+            ports.packed() * memoryBytesPerS.getOrDefault(member, Double.POSITIVE_INFINITY));
+    boolean waits = member.gainPerRead() > KEPT * gains.getAverage();
+    asked.add(ports, LEAST_SHARE * bytesPerS);
+    boolean served = asked.longestS(ports, Resource.Kind.STORE) < (waits ? MOST_ASKED : 1);
+    asked.add(ports, -LEAST_SHARE * bytesPerS);
+    if (!served) {
+      member.sendPages();
+    } else if (member.bytesPerS() > 0 || (waits && member.schedule().wantedBytesPerS() > 0)) {
+      asked.add(ports, bytesPerS);
     }
   }
 
   /** Comes once every rate has been handed out. */
-  void served() {
+  void served(Allocator allocator) {
     memoryBytesPerS.clear();
-    wanting.forEach(
-        member -> memoryBytesPerS.put(member, member.bytesPerS() / member.ports().packed()));
+    for (Migration member : wanting) {
+      Needs ports = member.ports();
+      double moreBytesPerS = Double.POSITIVE_INFINITY;
+      for (int i = 0; i < ports.size(); i++) {
+        if (ports.resource(i).kind() != Resource.Kind.STORE) {
+          moreBytesPerS =
+              Math.min(moreBytesPerS, allocator.free(ports.resource(i)) / ports.cost(i));
+        }
+      }
+      memoryBytesPerS.put(member, (member.bytesPerS() + moreBytesPerS) / ports.packed());
+    }
   }
 }
