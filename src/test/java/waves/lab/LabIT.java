@@ -137,7 +137,7 @@ class LabIT {
     succeed("lab", "down", out());
 
     assertThat(succeed("audit", out())).startsWith("Moved 1 of 1 VM");
-    assertThat(summary().get("referred_share").asDouble()).isPositive();
+    assertThat(events(Event.DiskRead.class)).anyMatch(Event.DiskRead::referred);
   }
 
   @Test
