@@ -69,6 +69,18 @@ class LayersTest {
     }
   }
 
+  /** Tests have every library, and an agent that starts from its cache does not. */
+  @Test
+  void theAgentUsesNoLibraryThatItsStartCacheLeavesOut() {
+    noClasses()
+        .that(resideInAnyPackage("waves.agent..", "waves.control.host.."))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "it.unimi..", "org.apache..", "io.javalin..", "io.micrometer..", "org.bouncycastle..")
+        .check(PRODUCT);
+  }
+
   @Test
   void theAuditUsesNothingThatItJudges() {
     noClasses()

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 import static waves.agent.reference.BlockAddress.SECTOR_BYTES;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ import java.util.zip.CRC32C;
 final class IndexFile implements Closeable {
   private static final long SECTOR_MASK = PAGE_BYTES / SECTOR_BYTES - 1;
   private static final long OF_ZEROS = checksums(ByteBuffer.allocate(PAGE_BYTES), 0);
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int STATE_BYTES = 3 * Long.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -85,7 +85,8 @@ final class IndexFile implements Closeable {
    * computes these two checksums ten times as fast as a hash that would.
    */
   static long fingerprint(ByteBuffer bytes, int at) {
-    return HashCommon.murmurHash3(checksums(bytes, at) ^ OF_ZEROS) & ~SECTOR_MASK;
+    long mixed = (checksums(bytes, at) ^ OF_ZEROS) * GOLDEN_RATIO;
+    return (mixed ^ (mixed >>> Integer.SIZE)) & ~SECTOR_MASK;
   }
 
   private static long checksums(ByteBuffer bytes, int at) {

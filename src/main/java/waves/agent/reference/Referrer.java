@@ -4,8 +4,8 @@ import static waves.agent.hypervisor.References.PAGE_BYTES;
 import static waves.agent.reference.ReferenceFormat.CHUNK_PREFIX_BYTES;
 import static waves.agent.reference.ReferenceFormat.MOST_CHUNK_BYTES;
 
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
@@ -61,7 +61,7 @@ public final class Referrer implements ReadableByteChannel {
   private static final class Chunk {
     final int number;
     final ByteBuffer bytes;
-    final IntArrayList pages = new IntArrayList();
+    final List<Integer> pages = new ArrayList<>();
     volatile boolean hashing;
     volatile List<Reference> references = List.of();
     volatile @Nullable BitSet found;
@@ -246,7 +246,7 @@ public final class Referrer implements ReadableByteChannel {
       fill(chunk);
     }
     int pages = chunk.pages.size();
-    int lastPageEnd = pages == 0 ? 0 : chunk.pages.getInt(pages - 1) + PAGE_BYTES;
+    int lastPageEnd = pages == 0 ? 0 : chunk.pages.getLast() + PAGE_BYTES;
     bytes.limit(Math.max(bytes.position(), lastPageEnd));
     while (bytes.hasRemaining() && !drained) {
       fill(chunk);
@@ -270,7 +270,7 @@ public final class Referrer implements ReadableByteChannel {
   private void lookUp(Chunk chunk) {
     long beganNanos = System.nanoTime();
     try {
-      int[] pages = chunk.pages.toIntArray();
+      int[] pages = Ints.toArray(chunk.pages);
       long[] blocks = table.find(chunk.bytes, pages);
       var hasher = new PageHasher(opening.salt());
       List<Reference> references = new ArrayList<>();
