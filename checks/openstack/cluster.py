@@ -43,7 +43,7 @@ class Cluster:
         return json.loads(self.on('ctl', '/lab/cloud.py', *words) or 'null')
 
     def waves(self, *words, allowed=(0,)):
-        return self.on('ctl', '/lab/waves', *words, allowed=allowed)
+        return self.on('ctl', 'timeout', 3 * PATIENCE_S, '/lab/waves', *words, allowed=allowed)
 
     def proc(self, host):
         return pathlib.Path('/proc', (self.run / host / 'pid').read_text().strip())
