@@ -125,7 +125,8 @@ public record Assessment(
       Map<Hop, LinkState> links,
       PastMoves pastMoves,
       SideWork side) {
-    Planner.Ranged ranged = Planner.planRanged(backlog.atStart(), measured, links, pastMoves, side);
+    Planner.Ranged ranged =
+        Planner.planRanged(backlog.atStart().narrowed(), measured, links, pastMoves, side);
     Plan plan = ranged.plan();
     Forecast forecast = plan.of(Goal.EVACUATION).forecast();
     // The range is of all the moves, of which other requests' may end later.

@@ -63,7 +63,13 @@ public final class HallTraffic {
 
   /** What flows each way between VMs in different halls. */
   public double bytesPerS() {
-    return byPair().values().stream().mapToDouble(Double::doubleValue).sum() / 2;
+    double sum = 0;
+    for (int from = 0; from < bytesPerS.length; from++) {
+      for (int to = 0; to < from; to++) {
+        sum += Math.max(0, bytesPerS[from][to]);
+      }
+    }
+    return sum;
   }
 
   /** What the {@link Topology#bottlenecks} between the halls carry, of any halls' chatter. */

@@ -1,9 +1,11 @@
 package waves.planner;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import waves.site.HallPair;
 import waves.site.Hop;
@@ -36,6 +38,11 @@ public final class LinkRates {
     return byHop[topology.number(hop)];
   }
 
+  /** By the hop's place in {@link Topology#hops()}. */
+  double of(int hop) {
+    return byHop[hop];
+  }
+
   public boolean isSameAs(LinkRates other) {
     return topology.equals(other.topology) && Arrays.equals(byHop, other.byHop);
   }
@@ -54,9 +61,8 @@ public final class LinkRates {
   double beside(HallPair halls, Map<HallPair, Double> others) {
     if (halls.isLocal()) {
       return UNLIMITED;
-    } else if (others.isEmpty()
-        && Arrays.stream(topology.paths(halls)).allMatch(path -> path.length == 1)) {
-      return Arrays.stream(topology.paths(halls)).mapToDouble(this::narrowest).sum();
+    } else if (others.isEmpty() && topology.hasSeparatePaths(halls)) {
+      return narrowestAdded(topology.paths(halls));
     }
     PathFlows flows = newFlows();
     others.forEach((other, bytesPerS) ->
@@ -66,9 +72,14 @@ public final class LinkRates {
   }
 
   /** The most that the links carry for these pairs together. */
-  public double together(Collection<HallPair> pairs) {
+  public double together(Collection<HallPair> all) {
+    List<HallPair> pairs = new ArrayList<>(all);
+    pairs.removeIf(HallPair::isLocal);
+    if (pairs.size() == 1) {
+      return between(pairs.getFirst());
+    }
     PathFlows flows = newFlows();
-    pairs.stream().filter(halls -> !halls.isLocal()).forEach(halls -> flows.add(halls, 1));
+    pairs.forEach(halls -> flows.add(halls, 1));
     return Arrays.stream(flows.program().maximize()).sum();
   }
 
@@ -91,6 +102,10 @@ public final class LinkRates {
     if (sum == 0) {
       return new Solution(0, topology.rates(_ -> 0));
     }
+    HallPair first = bytes.keySet().iterator().next();
+    if (bytes.size() == 1 && topology.hasSeparatePaths(first)) {
+      return new Solution(sum / between(first), spread(bytes));
+    }
     PathFlows flows = newFlows();
     int total = flows.program().variable(1);
     bytes.forEach((halls, own) -> {
@@ -111,10 +126,7 @@ public final class LinkRates {
     double[] loads = new double[byHop.length];
     chatter.forEach((halls, bytesPerS) -> {
       int[][] paths = topology.paths(halls);
-      double all = 0;
-      for (int[] path : paths) {
-        all += narrowest(path);
-      }
+      double all = narrowestAdded(paths);
       for (int[] path : paths) {
         for (int hop : path) {
           loads[hop] += all > 0 ? bytesPerS * narrowest(path) / all : 0;
@@ -122,6 +134,14 @@ public final class LinkRates {
       }
     });
     return new LinkRates(topology, loads);
+  }
+
+  private double narrowestAdded(int[][] paths) {
+    double sum = 0;
+    for (int[] path : paths) {
+      sum += narrowest(path);
+    }
+    return sum;
   }
 
   private double narrowest(int[] path) {

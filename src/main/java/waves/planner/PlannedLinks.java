@@ -1,10 +1,11 @@
 package waves.planner;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import waves.site.HallPair;
 import waves.site.Hop;
@@ -50,7 +51,7 @@ final class PlannedLinks {
   }
 
   private final Topology topology;
-  private final Map<Hop, Member> members = new HashMap<>();
+  private final List<Member> members = new ArrayList<>();
   private final double moveS;
   private final LinkRates capacity;
   private final LinkRates room;
@@ -69,8 +70,7 @@ final class PlannedLinks {
     }
     for (Hop hop : topology.hops()) {
       Link link = hop.link();
-      members.put(
-          hop,
+      members.add(
           new Member(
               link,
               states.getOrDefault(hop, new LinkState(link.bytesPerS(), 0)),
@@ -89,7 +89,7 @@ final class PlannedLinks {
   }
 
   Member member(Hop hop) {
-    return Objects.requireNonNull(members.get(hop));
+    return members.get(topology.number(hop));
   }
 
   /** Each link's part of this chatter. */
@@ -103,7 +103,7 @@ final class PlannedLinks {
 
   LinkRates room(Map<HallPair, Double> chatter) {
     LinkRates loads = spread(chatter);
-    return topology.rates(hop -> member(hop).room(loads.of(hop)));
+    return topology.ratesByNumber(hop -> members.get(hop).room(loads.of(hop)));
   }
 
   /** What streams can be leased of the room. */
@@ -113,8 +113,8 @@ final class PlannedLinks {
 
   LinkRates usable(Map<HallPair, Double> chatter) {
     LinkRates loads = spread(chatter);
-    return topology.rates(hop -> {
-      Member link = member(hop);
+    return topology.ratesByNumber(hop -> {
+      Member link = members.get(hop);
       // A second's budget must also hold the bytes that are on their way as it begins.
       return USABLE_SHARE
           * moveS
@@ -126,12 +126,14 @@ final class PlannedLinks {
   /** The same for a rehearsal of moves between these halls, which must come to an end. */
   LinkRates rehearsed(Map<HallPair, Double> chatter, Collection<HallPair> pairs) {
     Set<Hop> shut = new HashSet<>();
-    pairs.stream()
-        .filter(halls -> room.between(halls) <= 0)
-        .forEach(halls -> shut.addAll(topology.hops(halls)));
+    for (HallPair halls : pairs) {
+      if (room.between(halls) <= 0) {
+        shut.addAll(topology.hops(halls));
+      }
+    }
     LinkRates left = usable(chatter);
-    return topology.rates(hop ->
-        usable.of(hop) <= 0 && shut.contains(hop)
+    return topology.ratesByNumber(hop ->
+        usable.of(hop) <= 0 && shut.contains(topology.hops().get(hop))
             ? rated.of(hop)
             : Math.max(CHOKED_SHARE * usable.of(hop), left.of(hop)));
   }

@@ -1,10 +1,9 @@
 package waves.planner;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +16,6 @@ import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Job.PlannedMove;
 import waves.site.HallPair;
-import waves.site.Hop;
 
 /**
  * Plays the night as a flow of bytes: by {@link Precedence} and in order, each move that the {@link
@@ -76,13 +74,13 @@ final class Rehearsal implements StartRule {
   private final Map<HallPair, Pair> pairs = new LinkedHashMap<>();
 
   /** Those between which some move has yet to cross. */
-  private final Set<HallPair> busy = Maps.filterValues(pairs, pair -> pair.left > 0).keySet();
+  private final List<HallPair> busy = new ArrayList<>();
 
   /** What the links carry between each pair in all. */
   private final Map<HallPair, Double> linkBytes = new LinkedHashMap<>();
 
   /** What each hop has offered so far. */
-  private final Map<Hop, Double> offeredBytes = new HashMap<>();
+  private final double[] offeredBytes;
 
   /** What each resource carries in all, and has yet to carry. */
   private final Load carried = new Load();
@@ -133,6 +131,7 @@ final class Rehearsal implements StartRule {
     double portShare = forwards ? BUSY_SHARE : BOOKED_SHARE;
     resources.all().forEach(resource -> allocator.limit(resource, portShare * resource.perS()));
     this.links = links;
+    offeredBytes = new double[links.topology().hops().size()];
     chatter = new HallTraffic(traffic);
   }
 
@@ -262,7 +261,9 @@ final class Rehearsal implements StartRule {
       carried.add(stream.needs, move.bytes);
       addLeft(stream, move.bytes);
       addToLinks(stream, move.bytes);
-      pair.left++;
+      if (pair.left++ == 0) {
+        busy.add(move.ports.halls());
+      }
       waiting.add(stream);
     }
   }
@@ -352,19 +353,21 @@ final class Rehearsal implements StartRule {
   /** Notes for the forecast what the links carried in the span that has just passed. */
   private void record(double spanS) {
     LinkRates usable = allocator.links().usable();
-    usable
-        .topology()
-        .hops()
-        .forEach(hop -> offeredBytes.merge(hop, spanS * usable.of(hop), Double::sum));
+    for (int hop = 0; hop < offeredBytes.length; hop++) {
+      offeredBytes[hop] += spanS * usable.of(hop);
+    }
     double chatterBytesPerS = chatter.bytesPerS();
     chatterBytes += spanS * chatterBytesPerS;
     peakChatterBytesPerS = Math.max(peakChatterBytesPerS, chatterBytesPerS);
     Map<HallPair, Double> used = allocator.links().used();
-    double usedBytesPerS = used.values().stream().mapToDouble(Double::doubleValue).sum();
+    double usedBytesPerS = 0;
+    for (double bytesPerS : used.values()) {
+      usedBytesPerS += bytesPerS;
+    }
     double usedShare = roomBytesPerS > 0 ? Math.min(usedBytesPerS / roomBytesPerS, 1) : 1;
     spells.add(new Forecast.Spell(nowS, usedShare, used, chatterNow));
     LinkRates room = links.room(chatterNow);
-    if (busy.stream().anyMatch(halls -> room.between(halls) <= 0)) {
+    if (Iterables.any(busy, halls -> room.between(halls) <= 0)) {
       chokedS += spanS;
     }
   }
@@ -418,7 +421,11 @@ final class Rehearsal implements StartRule {
   private void commit(Job job) {
     HallPair halls = job.pair();
     double before = job.staged ? job.chatterBytesPerS : chatter.on(halls);
-    job.moves.forEach(move -> pair(move.ports.halls()).left--);
+    for (PlannedMove move : job.moves) {
+      if (--pair(move.ports.halls()).left == 0) {
+        busy.remove(move.ports.halls());
+      }
+    }
     job.endS = nowS;
     if (!job.staged) {
       job.underBytesPerS = before;
@@ -452,7 +459,7 @@ final class Rehearsal implements StartRule {
     LinkShares shares = allocator.links();
     busy.forEach(halls ->
         pair(halls).unused = shares.free(halls) > UNUSED_SHARE * shares.usable().between(halls));
-    if (busy.stream().anyMatch(this::wereUnused)) {
+    if (Iterables.any(busy, this::wereUnused)) {
       serveInTurn();
     }
     if (anyOpen) {
@@ -581,7 +588,7 @@ final class Rehearsal implements StartRule {
       LinkRates mean =
           nowS == 0
               ? links.usable()
-              : links.topology().rates(hop -> offeredBytes.getOrDefault(hop, 0.0) / nowS);
+              : links.topology().ratesByNumber(hop -> offeredBytes[hop] / nowS);
       double bytes = linkBytes.values().stream().mapToDouble(Double::doubleValue).sum();
       bounds.add(new Bound(Kind.LINKS, "", bytes, mean.timeS(linkBytes)));
     }

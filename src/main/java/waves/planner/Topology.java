@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import waves.site.HallPair;
 import waves.site.Hop;
@@ -30,6 +31,7 @@ public final class Topology {
   private final Map<HallPair, Set<Hop>> hopsOfPairs = new HashMap<>();
 
   private final Map<HallPair, List<Hop>> bottlenecks = new HashMap<>();
+  private final Map<HallPair, Boolean> separate = new HashMap<>();
 
   public Topology(Site site) {
     this.site = site;
@@ -56,6 +58,13 @@ public final class Topology {
                 .collect(ImmutableSet.toImmutableSet()));
   }
 
+  /** Whether no two of the paths between the halls share a hop, so that their rates just add up. */
+  boolean hasSeparatePaths(HallPair halls) {
+    return separate.computeIfAbsent(
+        halls,
+        _ -> Arrays.stream(paths(halls)).mapToInt(path -> path.length).sum() == hops(halls).size());
+  }
+
   /** Whether moves between the one pair of halls can take rate from those between the other. */
   public boolean compete(HallPair one, HallPair other) {
     return !Collections.disjoint(hops(one), hops(other));
@@ -79,8 +88,12 @@ public final class Topology {
   }
 
   public LinkRates rates(ToDoubleFunction<Hop> bytesPerS) {
+    return ratesByNumber(hop -> bytesPerS.applyAsDouble(hops.get(hop)));
+  }
+
+  LinkRates ratesByNumber(IntToDoubleFunction bytesPerS) {
     double[] rates = new double[hops.size()];
-    Arrays.setAll(rates, hop -> bytesPerS.applyAsDouble(hops.get(hop)));
+    Arrays.setAll(rates, bytesPerS);
     return new LinkRates(this, rates);
   }
 
