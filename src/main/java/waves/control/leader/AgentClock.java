@@ -1,7 +1,6 @@
 package waves.control.leader;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import waves.control.leader.Session.Ask;
 
@@ -28,13 +27,17 @@ final class AgentClock {
 
   void hear(Ask report) {
     double nowS = report.arrivedAtS();
-    recent.removeIf(old -> nowS - old.arrivedAtS() > KEPT_S);
-    double seen =
-        recent.stream()
-            .filter(old -> nowS - old.arrivedAtS() >= LEAST_SPAN_S)
-            .max(Comparator.comparingDouble(AgentClock::aheadS))
-            .map(quickest -> paceBetween(quickest, report))
-            .orElse(Double.POSITIVE_INFINITY);
+    while (!recent.isEmpty() && nowS - recent.getFirst().arrivedAtS() > KEPT_S) {
+      recent.removeFirst();
+    }
+    Ask quickest = null;
+    for (Ask old : recent) {
+      if (nowS - old.arrivedAtS() >= LEAST_SPAN_S
+          && (quickest == null || aheadS(old) > aheadS(quickest))) {
+        quickest = old;
+      }
+    }
+    double seen = quickest == null ? Double.POSITIVE_INFINITY : paceBetween(quickest, report);
     if (seen <= ClockCheck.MOST_PACE) {
       readings.removeIf(old -> nowS - old.atS() > HELD_S || old.pace() <= seen);
       readings.add(new Reading(seen, nowS));

@@ -58,6 +58,9 @@ final class AgentRegistry {
   private long lastRequest;
   private double announceAtS = Session.LONG_AGO;
 
+  /** Those that any agent has listed to this leader. */
+  final Set<Integer> streamFormats = new HashSet<>();
+
   AgentRegistry(
       long term,
       Ledger ledger,
@@ -263,6 +266,7 @@ final class AgentRegistry {
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.listing = listing;
+      streamFormats.add(listing.getStreamFormat());
       unheard.remove(host);
       flows.listed(host, listing);
       dependents.listed(host, listing);

@@ -1,8 +1,10 @@
 package waves.control.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,12 +91,12 @@ final class Leases {
   List<String> hostsThatClog(String link) {
     List<String> clogging = new ArrayList<>();
     for (Flight flight : flights) {
-      if (flight.lease.lanes.stream()
+      if (flight.sender.silentS(seenAtS) > Timing.LEASE_WAIT_S
+          && flight.lease.lanes.stream()
               .anyMatch(lane ->
                   lane.heldAllowanceBytes > lane.wantedAllowanceBytes
                       && lane.account.links.stream()
-                          .anyMatch(way -> way.isClogged() && way.name.equals(link)))
-          && flight.sender.silentS(seenAtS) > Timing.LEASE_WAIT_S) {
+                          .anyMatch(way -> way.isClogged() && way.name.equals(link)))) {
         clogging.add(flight.sender.host);
       }
     }
@@ -319,13 +321,13 @@ final class Leases {
   }
 
   private boolean grantAndCheck(double nowS) {
-    Map<LinkAccount, LinkTotals> before = new LinkedHashMap<>();
+    Set<LinkAccount> links = new LinkedHashSet<>();
     for (Flight flight : flights) {
-      for (LaneLease lane : flight.lease.unfinished ? flight.lease.lanes : List.<LaneLease>of()) {
-        lane.account.links.forEach(
-            link -> before.computeIfAbsent(link, _ -> LinkTotals.of(link, flights)));
+      if (flight.lease.unfinished) {
+        flight.lease.lanes.forEach(lane -> links.addAll(lane.account.links));
       }
     }
+    Map<LinkAccount, LinkTotals> before = LinkTotals.of(links, flights);
     boolean needsLog = false;
     List<Runnable> undo = new ArrayList<>();
     for (Flight flight : flights) {
@@ -334,9 +336,10 @@ final class Leases {
         needsLog |= grant(flight, nowS);
       }
     }
+    Map<LinkAccount, LinkTotals> now = LinkTotals.of(links, flights);
     for (var earlier : before.entrySet()) {
       LinkAccount link = earlier.getKey();
-      LinkTotals after = LinkTotals.of(link, flights);
+      LinkTotals after = requireNonNull(now.get(link));
       if (!after.mayFollow(earlier.getValue(), link.budgetBytesPerS)) {
         // No host has heard of this round yet.
         undo.forEach(Runnable::run);

@@ -1,6 +1,12 @@
 package waves.control.leader;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * What the lanes of one link may put on it, added up afresh. It checks the book of leases, and so
@@ -10,20 +16,27 @@ import java.util.List;
  *     of
  */
 record LinkTotals(long bytesPerS, long allowanceBytes, long unloggedBytes) {
-  static LinkTotals of(LinkAccount link, List<Flight> flights) {
-    long bytesPerS = 0;
-    long allowanceBytes = 0;
-    long unloggedBytes = 0;
+  /** Those of each of the links, from one pass over the moves. */
+  static Map<LinkAccount, LinkTotals> of(Set<LinkAccount> links, List<Flight> flights) {
+    Map<LinkAccount, long[]> sums = new IdentityHashMap<>();
+    links.forEach(link -> sums.put(link, new long[3]));
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
-        if (lane.account.links.contains(link)) {
-          bytesPerS += Math.max(lane.grantedBytesPerS, lane.heldBytesPerS);
-          allowanceBytes += Math.max(lane.grantedAllowanceBytes, lane.heldAllowanceBytes);
-          unloggedBytes += Math.max(0, lane.grantedAllowanceBytes - lane.loggedAllowanceBytes);
+        for (int i = 0; i < lane.account.links.size(); i++) {
+          if (sums.get(lane.account.links.get(i)) instanceof long[] sum) {
+            sum[0] += Math.max(lane.grantedBytesPerS, lane.heldBytesPerS);
+            sum[1] += Math.max(lane.grantedAllowanceBytes, lane.heldAllowanceBytes);
+            sum[2] += Math.max(0, lane.grantedAllowanceBytes - lane.loggedAllowanceBytes);
+          }
         }
       }
     }
-    return new LinkTotals(bytesPerS, allowanceBytes, unloggedBytes);
+    return Maps.toMap(
+        links,
+        link -> {
+          long[] sum = requireNonNull(sums.get(link));
+          return new LinkTotals(sum[0], sum[1], sum[2]);
+        });
   }
 
   /**

@@ -293,8 +293,9 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public boolean hasMixedAgents() {
-    return StreamFormats.areMixed(
-        ledger.fleet().site().hosts().stream().map(host -> registry.find(host.name())));
+    return registry.streamFormats.size() > 1
+        && StreamFormats.areMixed(
+            ledger.fleet().site().hosts().stream().map(host -> registry.find(host.name())));
   }
 
   @Override

@@ -372,7 +372,9 @@ public final class Ledger {
 
   void putAgent(AgentState agent) {
     boolean assumed = assumesMtu();
-    outsiders = null;
+    if (outsiders != null && fleet.findHost(agent.getHost()) == null) {
+      outsiders = null;
+    }
     AgentState before = agents.put(agent.getHost(), agent);
     assumingMtu +=
         (agent.getAssumesMtu() ? 1 : 0) - (before != null && before.getAssumesMtu() ? 1 : 0);

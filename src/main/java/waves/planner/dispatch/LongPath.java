@@ -1,8 +1,8 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Feasibility;
 import waves.planner.Obstacle;
@@ -38,7 +38,7 @@ final class LongPath {
    * null if none does.
    */
   @Nullable Obstacle rulingOut(CommitGroup group) {
-    return obstacle(group.vms(), latestS);
+    return obstacle(Lists.transform(group.members(), Migration::vm), latestS);
   }
 
   /** Adds the unit's VMs, if the path as it was last measured is too long for one of them. */
@@ -49,10 +49,11 @@ final class LongPath {
   }
 
   private static @Nullable Obstacle obstacle(List<Vm> vms, double roundTripS) {
-    return vms.stream()
-        .map(vm -> Feasibility.ofPause(vm, roundTripS))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    for (Vm vm : vms) {
+      if (Feasibility.ofPause(vm, roundTripS) instanceof Obstacle obstacle) {
+        return obstacle;
+      }
+    }
+    return null;
   }
 }

@@ -1,8 +1,7 @@
 package waves.planner.room;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.Arrays;
 
 /** What migration has put on one link over the last minutes, by the agents' reports. */
 final class OwnTraffic {
@@ -12,14 +11,27 @@ final class OwnTraffic {
   private static final double STEP_S = 0.04;
   private static final double KEPT_S = 300;
   private static final int POINTS = 5;
+  private static final int LATE_POINTS = 64;
 
-  private final NavigableMap<Double, Double> reportedBytes = new TreeMap<>();
+  private final DoubleArrayList timesS = new DoubleArrayList();
+  private final DoubleArrayList sums = new DoubleArrayList();
+
+  /** The points before this one are too old, and are dropped in batches. */
+  private int first;
 
   /** Takes the sum of all reports so far. */
   void reported(double bytes, double nowS) {
-    if (reportedBytes.isEmpty() || nowS >= reportedBytes.lastKey() + STEP_S) {
-      reportedBytes.put(nowS, bytes);
-      reportedBytes.headMap(nowS - KEPT_S).clear();
+    if (timesS.isEmpty() || nowS >= timesS.topDouble() + STEP_S) {
+      timesS.add(nowS);
+      sums.add(bytes);
+      while (timesS.getDouble(first) < nowS - KEPT_S) {
+        first++;
+      }
+      if (first > timesS.size() / 2) {
+        timesS.removeElements(0, first);
+        sums.removeElements(0, first);
+        first = 0;
+      }
     }
   }
 
@@ -43,12 +55,19 @@ final class OwnTraffic {
   }
 
   private double reportedBytes(double atS) {
-    Map.Entry<Double, Double> before = reportedBytes.floorEntry(atS);
-    Map.Entry<Double, Double> after = reportedBytes.higherEntry(atS);
-    if (before == null || after == null) {
-      return before != null ? before.getValue() : after != null ? after.getValue() : 0;
+    int size = timesS.size();
+    // Most questions are about the last seconds.
+    int from =
+        size - LATE_POINTS > first && timesS.getDouble(size - LATE_POINTS) <= atS
+            ? size - LATE_POINTS
+            : first;
+    int found = Arrays.binarySearch(timesS.elements(), from, size, atS);
+    int after = found >= 0 ? found + 1 : -found - 1;
+    if (after == first || after == size) {
+      return size == 0 ? 0 : sums.getDouble(Math.min(after, size - 1));
     }
-    double share = (atS - before.getKey()) / (after.getKey() - before.getKey());
-    return before.getValue() + share * (after.getValue() - before.getValue());
+    double beforeS = timesS.getDouble(after - 1);
+    double share = (atS - beforeS) / (timesS.getDouble(after) - beforeS);
+    return sums.getDouble(after - 1) + share * (sums.getDouble(after) - sums.getDouble(after - 1));
   }
 }
