@@ -61,6 +61,15 @@ use_unicode() {
   esac
 }
 
+# Whether an argument is a site of over 25,000 VMs.
+names_large_site() {
+  local word
+  for word; do
+    [[ -f $word/vms.csv && -r $word/vms.csv ]] && (($(wc -l <"$word/vms.csv") > 25000)) && return 0
+  done
+  return 1
+}
+
 # Replaces this shell with waves.
 # usage: run_waves JAR AGENT_OPTIONS_FILE [ARGUMENT...]
 run_waves() {
@@ -72,8 +81,8 @@ run_waves() {
   options=(-Xlog:disable '-Xlog:all=warning,cds*=off,aot*=off:stderr'
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
   local kind=${1:-}
-  # With a cluster, a plan starts as its other commands do.
-  [[ $kind != plan || ( -z ${WAVES_CLUSTER:-} && " $*" != *" --cluster"* ) ]] || kind=status
+  # A small hall's plan is over before the optimising compiler would pay.
+  [[ $kind != plan ]] || names_large_site "$@" || kind=status
   case $kind in
   agent)
     export MALLOC_ARENA_MAX=1
@@ -112,6 +121,13 @@ run_waves() {
     [[ $# -gt 1 ]] || asks_only=false
     # Much of their code runs once for each VM, so it is compiled after fewer calls than usual.
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:CompileThresholdScaling=0.25)
+    use_cache command
+    ;;
+  plan)
+    # See journal/planning-speed.md.
+    options+=(-XX:+UseParallelGC -Xmn256m -XX:MaxTenuringThreshold=1 -XX:MetaspaceSize=128m
+      -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:LoopUnrollLimit=0)
+    [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
     use_cache command
     ;;
   simulate | audit)

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +21,7 @@ import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.PastMoves;
 import waves.planner.SeedForecast;
+import waves.planner.SideWork;
 import waves.report.AppWindows;
 import waves.report.PlanReport;
 import waves.report.ReportFiles;
@@ -92,7 +94,7 @@ final class PlanCommand implements Callable<Integer> {
                 Map.of(),
                 Map.of(),
                 PastMoves.NONE,
-                work -> CompletableFuture.supplyAsync(work)::join)
+                new OnOtherCores())
             : whatIf.evacuate(site, request.build()).plan(prepare.seconds(site));
     List<String> doubts =
         known == null
@@ -116,6 +118,13 @@ final class PlanCommand implements Callable<Integer> {
       System.err.println("The report is " + page);
     }
     return plan.fits() ? Exit.OK : Exit.DOES_NOT_FIT;
+  }
+
+  private static final class OnOtherCores implements SideWork {
+    @Override
+    public <T> Supplier<T> start(Supplier<T> work) {
+      return CompletableFuture.supplyAsync(work)::join;
+    }
   }
 
   private record Known(Status status, WhatIf whatIf) {}

@@ -48,9 +48,10 @@ public final class Destinations {
     Site site = backlog.site();
     Map<String, HostCapacity.Rack> racks = new HashMap<>();
     for (Host host : site.hosts()) {
-      var rack = racks.computeIfAbsent(host.rackKey(), _ -> new HostCapacity.Rack());
+      var rack = racks.computeIfAbsent(host.rackKey(), _ -> new HostCapacity.Rack(racks.size()));
       boolean open = backlog.takesVms(host.name());
-      HostCapacity capacity = new HostCapacity(host, site.limits().vcpusPerCore(), open, rack);
+      HostCapacity capacity =
+          new HostCapacity(capacities.size(), host, site.limits().vcpusPerCore(), open, rack);
       capacities.put(host.name(), capacity);
       if (open) {
         halls.computeIfAbsent(host.hall(), _ -> new ArrayList<>()).add(capacity);

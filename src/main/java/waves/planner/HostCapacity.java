@@ -22,6 +22,9 @@ final class HostCapacity {
   final Host host;
   final boolean open;
 
+  /** Its place among the hosts of its book. */
+  final int number;
+
   /** These may still be sent elsewhere. */
   final List<Vm> planned = new ArrayList<>();
 
@@ -33,9 +36,9 @@ final class HostCapacity {
    * @param spread its VMs, by spread group
    * @param soft how many it has of each soft spread group, which may hold thousands
    */
-  record Rack(ListMultimap<String, Placed> spread, Multiset<String> soft) {
-    Rack() {
-      this(ArrayListMultimap.create(), HashMultiset.create());
+  record Rack(int number, ListMultimap<String, Placed> spread, Multiset<String> soft) {
+    Rack(int number) {
+      this(number, ArrayListMultimap.create(), HashMultiset.create());
     }
   }
 
@@ -46,7 +49,8 @@ final class HostCapacity {
   private double freeVcpus;
   private double freeDiskBytes;
 
-  HostCapacity(Host host, double vcpusPerCore, boolean open, Rack rack) {
+  HostCapacity(int number, Host host, double vcpusPerCore, boolean open, Rack rack) {
+    this.number = number;
     this.rack = rack;
     this.host = host;
     this.open = open;
@@ -54,6 +58,10 @@ final class HostCapacity {
     freeBytes = host.memoryBytes();
     freeVcpus = vcpus;
     freeDiskBytes = host.disks().spaceBytes();
+  }
+
+  int rackNumber() {
+    return rack.number;
   }
 
   long freeBytes() {
@@ -73,7 +81,7 @@ final class HostCapacity {
   }
 
   boolean fits(Vm vm) {
-    return isOpenTo(vm) && hasRoom(vm) && broken(vm) == null;
+    return hasRoom(vm) && isOpenTo(vm) && broken(vm) == null;
   }
 
   private boolean isOpenTo(Vm vm) {
@@ -123,7 +131,9 @@ final class HostCapacity {
    */
   double crowding(Vm vm) {
     String group = vm.rules().softSpreadGroup();
-    return SOFT_STEP * weight(soft.count(group)) + weight(rack.soft.count(group));
+    return group.isEmpty()
+        ? 0
+        : SOFT_STEP * weight(soft.count(group)) + weight(rack.soft.count(group));
   }
 
   private static double weight(int mates) {

@@ -107,6 +107,7 @@ final class Job {
   List<String> halls;
 
   String hall;
+  private @Nullable HallPair pair;
 
   SwitchWindow window = SwitchWindow.ALWAYS;
 
@@ -266,7 +267,10 @@ final class Job {
 
   /** The hall that it leaves, and the one that it is planned for. */
   HallPair pair() {
-    return pair(hall);
+    if (pair == null || !pair.to().equals(hall)) {
+      pair = pair(hall);
+    }
+    return pair;
   }
 
   HallPair pair(String to) {

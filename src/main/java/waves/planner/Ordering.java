@@ -3,6 +3,7 @@ package waves.planner;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.ComparisonChain;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 import waves.planner.Job.PlannedMove;
 import waves.planner.graph.Arrangement;
 import waves.planner.graph.Clustering;
@@ -35,11 +37,14 @@ final class Ordering {
   private static final double MOST_EXTRA_CHATTER = 0.05;
 
   private static final Comparator<Job> MOST_URGENT_FIRST =
-      Comparator.<Job, Boolean>comparing(job -> !job.split)
-          .thenComparing(job -> job.drainPriority, Comparator.reverseOrder())
-          .thenComparing(job -> !job.inFlight)
-          .thenComparingInt(job -> -job.priority)
-          .thenComparing(job -> !job.leads);
+      (one, other) ->
+          ComparisonChain.start()
+              .compareTrueFirst(one.split, other.split)
+              .compare(other.drainPriority, one.drainPriority)
+              .compareTrueFirst(one.inFlight, other.inFlight)
+              .compare(other.priority, one.priority)
+              .compareTrueFirst(one.leads, other.leads)
+              .result();
 
   /** What is ordered together: the jobs of one drain that leave one hall, or that stay in it. */
   private record Batch(String drain, String from, boolean local) {}
@@ -80,7 +85,8 @@ final class Ordering {
   }
 
   /** Gives each job a cluster, and returns each batch in the order that its traffic asks for. */
-  static List<List<Job>> arrange(List<Job> jobs, Traffic traffic, PlannedLinks links) {
+  static List<List<Job>> arrange(
+      List<Job> jobs, Traffic traffic, PlannedLinks links, SideWork side) {
     List<Job> urgent = jobs.stream().filter(Job::urgent).toList();
     List<List<Job>> orders = new ArrayList<>();
     int clusters = 0;
@@ -89,7 +95,8 @@ final class Ordering {
       orders.add(
           local
               ? hostsInTurn(batch)
-              : byTraffic(batch, urgent, traffic, links.workingBytesPerS(batch.getFirst().pair())));
+              : byTraffic(
+                  batch, urgent, traffic, links.workingBytesPerS(batch.getFirst().pair()), side));
       for (Job job : batch) {
         job.cluster += clusters;
       }
@@ -146,7 +153,7 @@ final class Ordering {
   }
 
   private static List<Job> byTraffic(
-      List<Job> jobs, List<Job> urgent, Traffic traffic, double roomBytesPerS) {
+      List<Job> jobs, List<Job> urgent, Traffic traffic, double roomBytesPerS, SideWork side) {
     List<Job> order =
         new ArrayList<>(jobs.stream().filter(Job::urgent).sorted(MOST_URGENT_FIRST).toList());
     List<Job> free = jobs.stream().filter(job -> !job.urgent()).toList();
@@ -154,12 +161,13 @@ final class Ordering {
     double bytes = free.stream().mapToDouble(Job::sizeBytes).sum();
     int vms = free.stream().mapToInt(job -> job.moves.size()).sum();
     double mostBytes = bytes * Math.min(0.5, (double) CLUSTER_VMS / Math.max(1, vms));
-    Partition clusters = Clustering.of(graph, mostBytes);
+    Supplier<Partition> clustering = side.start(() -> Clustering.of(graph, mostBytes));
+    int[] best = Arrangement.of(graph);
+    Partition clusters = clustering.get();
     for (int i = 0; i < order.size(); i++) {
       order.get(i).cluster = clusters.count() + i;
     }
     List<Job> arranged = new ArrayList<>();
-    int[] best = Arrangement.of(graph);
     for (int node : best) {
       Job job = free.get(node);
       job.cluster = clusters.of(node);

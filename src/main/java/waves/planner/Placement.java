@@ -97,7 +97,7 @@ final class Placement {
                         - (double) host.freeBytes() / host.host.memoryBytes()))
             .limit(2 * sources)
             .toList();
-    arrivals = new ArrivalLoad(backlog.site().limits());
+    arrivals = new ArrivalLoad(backlog.site());
     rackBytesPerS = backlog.site().limits().rackBudgetBytesPerS();
     streamBytesPerS = Math.min(rackBytesPerS, backlog.site().limits().streamBytesPerS());
     long vms = jobs.stream().mapToLong(job -> job.moves.size()).sum();

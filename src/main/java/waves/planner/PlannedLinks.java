@@ -50,6 +50,8 @@ final class PlannedLinks {
     }
   }
 
+  private final Backlog backlog;
+  private final Map<Hop, LinkState> states;
   private final Topology topology;
   private final List<Member> members = new ArrayList<>();
   private final double moveS;
@@ -59,10 +61,19 @@ final class PlannedLinks {
   private final LinkRates rated;
 
   PlannedLinks(Backlog backlog, Map<Hop, LinkState> states) {
+    this(
+        backlog,
+        states,
+        backlog.site().vms().stream().mapToDouble(Vm::memoryBytes).average().orElse(1)
+            / backlog.site().limits().streamBytesPerS());
+  }
+
+  private PlannedLinks(Backlog backlog, Map<Hop, LinkState> states, double moveS) {
+    this.backlog = backlog;
+    this.states = states;
+    this.moveS = moveS;
     Site site = backlog.site();
     topology = new Topology(site);
-    double meanBytes = site.vms().stream().mapToDouble(Vm::memoryBytes).average().orElse(1);
-    moveS = meanBytes / site.limits().streamBytesPerS();
     Map<Link, Double> roundTripsS = new HashMap<>();
     for (LinkPath path : site.allPaths()) {
       double roundTripS = backlog.roundTripS(path.halls());
@@ -82,6 +93,11 @@ final class PlannedLinks {
     room = room(Map.of());
     usable = usable(Map.of());
     rated = topology.rates(hop -> site.budgetBytesPerS(hop.link()));
+  }
+
+  /** The same links, for another thread. */
+  PlannedLinks copy() {
+    return new PlannedLinks(backlog, states, moveS);
   }
 
   Topology topology() {

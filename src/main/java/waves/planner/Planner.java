@@ -67,6 +67,8 @@ public final class Planner {
   private final Traffic traffic;
   private final Map<Hop, LinkState> states;
   private final PlannedLinks links;
+  private final SideWork side;
+  private final double hallBytes;
   private final double floorS;
   private final List<Job> jobs = new ArrayList<>();
   private final List<Blocked> immovable = new ArrayList<>();
@@ -81,7 +83,16 @@ public final class Planner {
       PastMoves pastMoves,
       Progress progress,
       boolean keepHosts) {
-    this(backlog, backlog.goals(), Map.of(), measured, states, pastMoves, progress, keepHosts);
+    this(
+        backlog,
+        backlog.goals(),
+        Map.of(),
+        measured,
+        states,
+        pastMoves,
+        progress,
+        keepHosts,
+        SideWork.IN_TURN);
   }
 
   private Planner(
@@ -92,14 +103,22 @@ public final class Planner {
       Map<Hop, LinkState> states,
       PastMoves pastMoves,
       Progress progress,
-      boolean keepHosts) {
+      boolean keepHosts,
+      SideWork side) {
+    this.side = side;
     this.booked = booked;
     this.backlog = backlog;
     this.pastMoves = pastMoves;
     this.measured = measured;
     givenUp = progress.givenUp();
 
-    traffic = new Traffic(backlog.site());
+    Supplier<Traffic> graph = side.start(() -> new Traffic(backlog.site()));
+    Supplier<Destinations> room = side.start(() -> new Destinations(backlog, booked));
+    hallBytes =
+        backlog.site().vms().stream()
+            .filter(vm -> backlog.goals().containsKey(vm.name()))
+            .mapToDouble(new Rates(measured, 1, pastMoves)::filledBytes)
+            .sum();
     this.states = states;
     links = new PlannedLinks(backlog, states);
     Impediments impediments = backlog.allImpediments();
@@ -111,20 +130,21 @@ public final class Planner {
         job.resume(progress);
       }
     }
+    traffic = graph.get();
     Predictor predictor = predictor();
-    var unplanned = new Destinations(backlog, booked);
+    Destinations unplanned = room.get();
     floorS = floorS(unplanned);
     jobs.forEach(job -> HallChoice.narrow(job, unplanned, links, predictor));
     route(jobs);
     Stranding.find(jobs, traffic, links, predictor);
-    List<List<Job>> batches = Ordering.arrange(jobs, traffic, links);
+    List<List<Job>> batches = Ordering.arrange(jobs, traffic, links, side);
     HallChoice.choose(batches, traffic, unplanned, links);
     schedule(batches, progress, keepHosts);
     Set<Job> talkers = Stranding.talkers(byStart, traffic, links);
     if (!talkers.isEmpty() || byStart.stream().anyMatch(job -> job.leads)) {
       rehearse(byStart);
       if (Stranding.promote(byStart, talkers, traffic, predictor())) {
-        schedule(Ordering.arrange(jobs, traffic, links), progress, keepHosts);
+        schedule(Ordering.arrange(jobs, traffic, links, side), progress, keepHosts);
         rehearse(byStart);
       }
       Stranding.block(byStart, predictor());
@@ -300,7 +320,16 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
       Progress progress) {
-    return new Planner(backlog, goals, booked, measured, states, PastMoves.NONE, progress, false)
+    return new Planner(
+            backlog,
+            goals,
+            booked,
+            measured,
+            states,
+            PastMoves.NONE,
+            progress,
+            false,
+            SideWork.IN_TURN)
         .toPlan();
   }
 
@@ -319,7 +348,17 @@ public final class Planner {
       Map<Hop, LinkState> states,
       PastMoves pastMoves,
       SideWork side) {
-    Planner planner = new Planner(backlog, measured, states, pastMoves, Progress.NONE, false);
+    var planner =
+        new Planner(
+            backlog,
+            backlog.goals(),
+            Map.of(),
+            measured,
+            states,
+            pastMoves,
+            Progress.NONE,
+            false,
+            side);
     Site site = backlog.site();
     boolean sure =
         measured.keySet().containsAll(backlog.goals().keySet())
@@ -405,7 +444,7 @@ public final class Planner {
   /** Routes the jobs by the hosts that they have now, and predicts them there. */
   private void route(List<Job> some) {
     some.forEach(job -> job.route(resources, backlog));
-    some.forEach(predictor()::predict);
+    side.inParts(some, part -> part.forEach(predictor(1, backlog.site(), links.copy())::predict));
     for (Job job : some) {
       job.fitWindow(backlog);
       double neededS = job.inFlight || job.staged ? 0 : job.timeS;
@@ -421,7 +460,7 @@ public final class Planner {
   private Predictor predictor(double doubt, Site site, PlannedLinks links) {
     var costs = new CostModel(site.limits(), Encoding.of(site), pastMoves.sweepS());
     var rates = new Rates(measured, doubt, pastMoves);
-    return new Predictor(backlog, rates, costs, links, traffic);
+    return new Predictor(backlog, rates, costs, links, traffic, hallBytes);
   }
 
   /**

@@ -36,7 +36,14 @@ final class Predictor {
   private CostModel costs;
   private WireRate room = new WireRate(0);
 
-  Predictor(Backlog backlog, Rates rates, CostModel costs, PlannedLinks links, Traffic traffic) {
+  /** {@code hallBytes} is the memory in use of all the VMs that are to move. */
+  Predictor(
+      Backlog backlog,
+      Rates rates,
+      CostModel costs,
+      PlannedLinks links,
+      Traffic traffic,
+      double hallBytes) {
     this.backlog = backlog;
     this.rates = rates;
     this.costs = costs;
@@ -44,11 +51,7 @@ final class Predictor {
     this.links = links;
     this.traffic = traffic;
 
-    hallBytes =
-        backlog.site().vms().stream()
-            .filter(vm -> backlog.goals().containsKey(vm.name()))
-            .mapToDouble(rates::filledBytes)
-            .sum();
+    this.hallBytes = hallBytes;
   }
 
   private void takeUp(Job job) {

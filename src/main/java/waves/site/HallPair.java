@@ -14,4 +14,15 @@ public record HallPair(String from, String to) {
   public HallPair reversed() {
     return new HallPair(to, from);
   }
+
+  /** A record's own is several times slower in a command, which has no optimising compiler. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof HallPair pair && from.equals(pair.from) && to.equals(pair.to);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * from.hashCode() + to.hashCode();
+  }
 }

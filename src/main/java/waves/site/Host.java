@@ -25,6 +25,14 @@ public record Host(
   /** The label of a host whose guests a control plane manages. */
   public static final String MANAGED = "waves-managed";
 
+  /**
+   * Names of halls are compared all the time, and one copy of each stays in the processor's cache.
+   */
+  public Host {
+    hall = hall.intern();
+    rack = rack.intern();
+  }
+
   /** One with no labels, and the usual cores for migration. */
   public Host(
       String name,

@@ -47,7 +47,8 @@ final class OrderBench {
                 new Rates(Map.of(), 1, PastMoves.NONE),
                 CostModel.of(site),
                 new PlannedLinks(backlog, Map.of()),
-                new Traffic(site))
+                new Traffic(site),
+                units.stream().mapToDouble(Job::sizeBytes).sum())
             ::predict);
   }
 
@@ -92,7 +93,8 @@ final class OrderBench {
     Site told =
         new Site(site.links(), site.limits(), site.evacuation(), site.hosts(), site.vms(), flows);
     var links = new PlannedLinks(Backlog.of(told, 0), Map.of());
-    return Ordering.byEnd(Ordering.arrange(units, new Traffic(told), links), links);
+    return Ordering.byEnd(
+        Ordering.arrange(units, new Traffic(told), links, SideWork.IN_TURN), links);
   }
 
   /** Recursive bisection numbers its parts from one end of the tree to the other. */
