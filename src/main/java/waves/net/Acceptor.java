@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +39,7 @@ public final class Acceptor implements Closeable {
   public Acceptor(Address address, int maxConnections) throws IOException {
     this.maxConnections = maxConnections;
     handshakes = new HandshakeQueue(1, () -> false, () -> false);
-    server = new ServerSocket();
+    server = ServerSocketChannel.open().socket();
     try {
       server.setReuseAddress(true);
       server.bind(address.resolve(), maxConnections);

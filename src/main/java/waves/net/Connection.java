@@ -2,19 +2,19 @@ package waves.net;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.security.cert.X509Certificate;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,9 @@ public final class Connection<O extends MessageLite> implements Closeable {
   private static final int UNASKED_KEEP_ALIVE_MS = 2_500;
   private static final int SILENCE_MS = 5_000;
   private static final int KEEP_ALIVE = -1;
-  private static final int WRITE_BUFFER_BYTES = 2_048;
+  private static final int MOST_UNREAD_BYTES = 64 << 10;
+  private static final int WRITE_BYTES = 2_048;
+  private static final byte[] END = {};
 
   /** Like processes draw like identity hashes, and a thousand would wake at the same moment. */
   private static final int OWN_PHASE = ThreadLocalRandom.current().nextInt();
@@ -45,7 +47,7 @@ public final class Connection<O extends MessageLite> implements Closeable {
     /** Comes first. Throw to refuse the peer. */
     void opened(Connection<O> connection) throws IOException;
 
-    /** Nothing more is read until this returns, so blocking here holds the peer back. */
+    /** Little more is read until this returns, so blocking here holds the peer back. */
     void received(Connection<O> connection, I message);
 
     /** Comes last, and only if {@link #opened} returned. */
@@ -53,19 +55,34 @@ public final class Connection<O extends MessageLite> implements Closeable {
   }
 
   private final SecureSocket socket;
-  private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
-  private final Semaphore due = new Semaphore(0);
+  private final Poller poller;
+  private final int phaseMs;
+  private final Queue<ByteBuffer> outgoing = new ConcurrentLinkedQueue<>();
+  private final BlockingQueue<byte[]> incoming = new LinkedBlockingQueue<>();
+  private final AtomicLong unreadBytes = new AtomicLong();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
 
-  private Connection(SecureSocket socket) {
+  // Only the poller's thread touches these.
+  private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
+  private ByteBuffer filling = header;
+  private @Nullable SelectionKey key;
+  private long heardAtMs = Poller.nowMs();
+  private long speakAtMs;
+
+  private Connection(SecureSocket socket, int phaseMs) throws IOException {
     this.socket = socket;
+    this.phaseMs = phaseMs;
+    poller = Poller.any();
+    spoke();
   }
 
   /** Speaks this framing on every socket that an {@link Acceptor} or a {@link Redialer} gives. */
   public static <I, O extends MessageLite> SecureSocket.Handler handler(
       Parser<I> parser, Listener<I, O> listener) {
-    return socket -> new Connection<O>(socket).serve(parser, listener);
+    return socket ->
+        new Connection<O>(socket, System.identityHashCode(listener) ^ OWN_PHASE)
+            .serve(parser, listener);
   }
 
   /** Whom the peer's certificate names. */
@@ -103,14 +120,16 @@ public final class Connection<O extends MessageLite> implements Closeable {
     } else if (queuedBytes.addAndGet(Integer.BYTES + frame.length) > MAX_QUEUED_BYTES) {
       fail(new IOException("the peer is more than " + MAX_QUEUED_BYTES + " bytes behind"));
     } else {
-      queue.add(frame);
-      due.release();
+      outgoing.add(
+          ByteBuffer.allocate(Integer.BYTES + frame.length).putInt(frame.length).put(frame).flip());
+      poller.stir(this);
     }
   }
 
   /** Closes without blocking. Messages that the peer has not yet read may be lost. */
   @Override
   public void close() {
+    incoming.removeIf(frame -> frame != END);
     fail(new IOException("closed by this end"));
   }
 
@@ -120,74 +139,143 @@ public final class Connection<O extends MessageLite> implements Closeable {
   }
 
   private <I> void serve(Parser<I> parser, Listener<I, O> listener) throws IOException {
-    socket.readTimeoutMs(SILENCE_MS);
-    DataInputStream in = new DataInputStream(socket.in());
     listener.opened(this);
-    Thread writer =
-        Thread.ofVirtual()
-            .name("connection-writer")
-            .start(() -> write(System.identityHashCode(listener) ^ OWN_PHASE));
     try {
-      while (failure.get() == null) {
-        int length = in.readInt();
-        if (length != KEEP_ALIVE) {
-          listener.received(this, parser.parseFrom(readFrame(in, length)));
-        } else if (!socket.dialled() && due.availablePermits() == 0) {
-          due.release();
-        }
-      }
-    } catch (IOException e) {
-      fail(e);
-    } finally {
-      IOException cause = fail(new IOException("the listener failed"));
-      writer.interrupt();
-      listener.closed(this, cause);
-    }
-  }
-
-  private static byte[] readFrame(DataInputStream in, int length) throws IOException {
-    if (length < 0 || length > MAX_FRAME_BYTES) {
-      throw tooLong(Integer.toUnsignedLong(length));
-    }
-    byte[] frame = in.readNBytes(length);
-    if (frame.length < length) {
-      throw new EOFException("the connection ended inside a frame");
-    }
-    return frame;
-  }
-
-  private void write(int phaseMs) {
-    try {
-      var out = new DataOutputStream(new BufferedOutputStream(socket.out(), WRITE_BUFFER_BYTES));
-      while (failure.get() == null) {
-        long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-        long waitMs =
-            socket.dialled()
-                ? KEEP_ALIVE_MS - Math.floorMod(nowMs + phaseMs, KEEP_ALIVE_MS)
-                : UNASKED_KEEP_ALIVE_MS;
-        byte[] frame = due.tryAcquire(waitMs, TimeUnit.MILLISECONDS) ? queue.poll() : null;
-        if (frame == null) {
-          out.writeInt(KEEP_ALIVE);
-        } else {
-          out.writeInt(frame.length);
-          out.write(frame);
-          queuedBytes.addAndGet(-(Integer.BYTES + frame.length));
-        }
-        if (queue.isEmpty()) {
-          out.flush();
+      poller.stir(this);
+      for (byte[] frame = incoming.take(); frame != END; frame = incoming.take()) {
+        listener.received(this, parser.parseFrom(frame));
+        long before = unreadBytes.getAndAdd(-weight(frame));
+        if (before >= MOST_UNREAD_BYTES && before - weight(frame) < MOST_UNREAD_BYTES) {
+          poller.stir(this);
         }
       }
     } catch (IOException e) {
       fail(e);
     } catch (InterruptedException e) {
       close();
+      Thread.currentThread().interrupt();
+    } finally {
+      listener.closed(this, fail(new IOException("the listener failed")));
+    }
+  }
+
+  /** About the memory that it takes while it waits. */
+  private static int weight(byte[] frame) {
+    return 64 + frame.length;
+  }
+
+  /** Reads and writes what it can without waiting, on the poller's thread. */
+  void turn(Selector selector, boolean mayRead) {
+    try {
+      boolean first = key == null;
+      SelectionKey own = key != null ? key : socket.register(selector, this);
+      key = own;
+      if ((mayRead || first) && unreadBytes.get() < MOST_UNREAD_BYTES) {
+        socket.readNow(this::take);
+      }
+      boolean written = writeQueued();
+      own.interestOps(
+          (unreadBytes.get() < MOST_UNREAD_BYTES ? SelectionKey.OP_READ : 0)
+              | (written ? 0 : SelectionKey.OP_WRITE));
+    } catch (IOException e) {
+      fail(e);
+    } catch (RuntimeException e) {
+      fail(new IOException(e));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void take(ByteBuffer plain) throws IOException {
+    heardAtMs = Poller.nowMs();
+    while (plain.hasRemaining() || !filling.hasRemaining()) {
+      int count = Math.min(plain.remaining(), filling.remaining());
+      filling.put(plain.slice(plain.position(), count));
+      plain.position(plain.position() + count);
+      if (filling.hasRemaining()) {
+        return;
+      } else if (filling != header) {
+        unreadBytes.addAndGet(weight(filling.array()));
+        incoming.add(filling.array());
+        filling = header.clear();
+      } else {
+        begin(header.getInt(0));
+      }
+    }
+  }
+
+  private void begin(int length) throws IOException {
+    if (length == KEEP_ALIVE) {
+      header.clear();
+      if (!socket.dialled()) {
+        sayAlive();
+      }
+    } else if (length < 0 || length > MAX_FRAME_BYTES) {
+      throw tooLong(Integer.toUnsignedLong(length));
+    } else {
+      filling = ByteBuffer.allocate(length);
+    }
+  }
+
+  /** Returns whether nothing is left to write. */
+  private boolean writeQueued() throws IOException {
+    while (socket.flushNow()) {
+      if (outgoing.isEmpty()) {
+        return true;
+      }
+      spoke();
+      // Messages that wait together leave in one packet.
+      for (int bytes = 0; bytes < WRITE_BYTES && outgoing.peek() instanceof ByteBuffer next; ) {
+        bytes += next.remaining();
+        socket.seal(next);
+        if (!next.hasRemaining()) {
+          queuedBytes.addAndGet(-outgoing.remove().limit());
+        }
+      }
+    }
+    return false;
+  }
+
+  private void spoke() {
+    long nowMs = Poller.nowMs();
+    speakAtMs =
+        nowMs
+            + (socket.dialled()
+                ? KEEP_ALIVE_MS - Math.floorMod(nowMs + phaseMs, KEEP_ALIVE_MS)
+                : UNASKED_KEEP_ALIVE_MS);
+  }
+
+  /** When {@link #keepAlive} is next due. */
+  long dueAtMs() {
+    return Math.min(speakAtMs, heardAtMs + SILENCE_MS);
+  }
+
+  void keepAlive(long nowMs) {
+    if (unreadBytes.get() >= MOST_UNREAD_BYTES) {
+      heardAtMs = nowMs;
+    }
+    if (nowMs >= heardAtMs + SILENCE_MS) {
+      fail(new SocketTimeoutException("Read timed out"));
+    } else if (nowMs >= speakAtMs) {
+      sayAlive();
+      spoke();
+    }
+  }
+
+  private void sayAlive() {
+    if (outgoing.isEmpty()) {
+      queuedBytes.addAndGet(Integer.BYTES);
+      outgoing.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, KEEP_ALIVE));
     }
   }
 
   /** Closes the socket, and returns the first cause that it was closed for. */
   private IOException fail(IOException cause) {
     IOException earlier = failure.compareAndExchange(null, cause);
-    socket.close();
+    if (earlier == null) {
+      socket.close();
+      incoming.add(END); // The kernel lets go of the socket once its poller has.
+      poller.stir(this);
+    }
     return earlier == null ? cause : earlier;
   }
 

@@ -4,8 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.Proxy;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -100,7 +100,7 @@ public final class Redialer implements Closeable {
   }
 
   private SecureSocket dial(Address address) throws IOException {
-    var tcp = new Socket(Proxy.NO_PROXY);
+    Socket tcp = SocketChannel.open().socket();
     hurried.drainPermits();
     idleDial.set(tcp);
     Need stated = need;

@@ -8,6 +8,9 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.ExecutionException;
@@ -29,11 +32,15 @@ public final class SecureSocket implements Closeable {
   private final boolean dialled;
   private final InputStream in;
   private final OutputStream out;
+  private final TlsStreams streams;
+  private final SSLEngine engine;
   private final Identity peer;
   private final X509Certificate certificate;
 
   private SecureSocket(Socket tcp, TlsStreams streams, SSLEngine engine) throws IOException {
     this.tcp = tcp;
+    this.streams = streams;
+    this.engine = engine;
     dialled = engine.getUseClientMode();
     in = streams.in(engine);
     out = streams.out(engine);
@@ -130,6 +137,25 @@ public final class SecureSocket implements Closeable {
 
   boolean dialled() {
     return dialled;
+  }
+
+  /** From now on its streams cannot be used, and nothing waits. */
+  SelectionKey register(Selector selector, Object attachment) throws IOException {
+    return tcp.getChannel().configureBlocking(false).register(selector, 0, attachment);
+  }
+
+  void readNow(TlsStreams.Reader reader) throws IOException {
+    streams.readNow(tcp.getChannel(), engine, reader);
+  }
+
+  /** Takes up to a record's worth, for {@link #flushNow} to send. */
+  void seal(ByteBuffer plain) throws IOException {
+    streams.seal(engine, plain);
+  }
+
+  /** Returns whether all that was sealed has been sent. */
+  boolean flushNow() throws IOException {
+    return streams.flushNow(tcp.getChannel());
   }
 
   public InputStream in() {

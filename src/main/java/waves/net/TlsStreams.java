@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -26,6 +27,11 @@ final class TlsStreams {
   /** Has arithmetic done somewhere else, and waits for it. */
   interface Worker {
     void run(Arithmetic work) throws IOException;
+  }
+
+  /** Takes all the bytes that it is given. */
+  interface Reader {
+    void take(ByteBuffer plain) throws IOException;
   }
 
   private static final int FIRST_BUFFER_BYTES = 1 << 10;
@@ -146,6 +152,37 @@ final class TlsStreams {
     };
   }
 
+  /** Hands over whatever has arrived, without waiting. */
+  void readNow(SocketChannel channel, SSLEngine engine, Reader reader) throws IOException {
+    handOver(engine, reader);
+    sealedIn.compact();
+    sealedIn = sealedIn.hasRemaining() ? sealedIn : grown(sealedIn);
+    int read = channel.read(sealedIn);
+    sealedIn.flip();
+    if (read < 0) {
+      throw new EOFException("closed by the other end");
+    }
+    handOver(engine, reader);
+  }
+
+  private void handOver(SSLEngine engine, Reader reader) throws IOException {
+    while (plainIn.hasRemaining() || hasRecord()) {
+      if (plainIn.hasRemaining()) {
+        reader.take(plainIn);
+      } else {
+        open(engine);
+      }
+    }
+  }
+
+  boolean flushNow(SocketChannel channel) throws IOException {
+    if (sealedOut.position() > 0) {
+      channel.write(sealedOut.flip());
+      sealedOut.compact();
+    }
+    return sealedOut.position() == 0;
+  }
+
   private void awaitPlain(SSLEngine engine) throws IOException {
     while (!plainIn.hasRemaining()) {
       receiveRecord();
@@ -182,7 +219,7 @@ final class TlsStreams {
     requireOk(status);
   }
 
-  private void seal(SSLEngine engine, ByteBuffer plain) throws SSLException {
+  void seal(SSLEngine engine, ByteBuffer plain) throws SSLException {
     SSLEngineResult.Status status;
     while ((status = engine.wrap(plain, sealedOut).getStatus())
         == SSLEngineResult.Status.BUFFER_OVERFLOW) {
