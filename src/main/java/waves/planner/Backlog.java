@@ -1,7 +1,6 @@
 package waves.planner;
 
 import com.google.common.collect.Maps;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -89,37 +88,14 @@ public record Backlog(
   public Backlog narrowed() {
     Map<String, Host> hosts = Maps.uniqueIndex(site.hosts(), Host::name);
     Set<String> halls = new HashSet<>();
-    Set<String> groups = new HashSet<>();
+
     for (Vm vm : site.vms()) {
       if (goals.get(vm.name()) instanceof Goal goal && hosts.get(vm.host()) instanceof Host from) {
         halls.add(from.hall());
         halls.addAll(goal.halls());
-        groups.add(vm.affinityGroup());
       }
     }
-    groups.remove("");
-    Set<String> keptHosts =
-        new HashSet<>(Maps.filterValues(hosts, host -> halls.contains(host.hall())).keySet());
-    if (keptHosts.size() == hosts.size()) {
-      return this;
-    }
-    Set<String> kept =
-        site.vms().stream()
-            .filter(vm -> keptHosts.contains(vm.host()) || groups.contains(vm.affinityGroup()))
-            .map(Vm::name)
-            .collect(Collectors.toCollection(HashSet::new));
-    List<Flow> flows =
-        site.traffic().stream()
-            .filter(flow -> kept.contains(flow.from()) || kept.contains(flow.to()))
-            .toList();
-    flows.forEach(flow -> Collections.addAll(kept, flow.from(), flow.to()));
-    List<Vm> vms = site.vms().stream().filter(vm -> kept.contains(vm.name())).toList();
-    vms.forEach(vm -> keptHosts.add(vm.host()));
-    return withSite(
-        site.withHosts(
-                site.hosts().stream().filter(host -> keptHosts.contains(host.name())).toList())
-            .withVms(vms)
-            .withTraffic(flows));
+    return withSite(site.around(halls));
   }
 
   /** Without the moves of these VMs. */

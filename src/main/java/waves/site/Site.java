@@ -1,6 +1,8 @@
 package waves.site;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +161,42 @@ public record Site(
             (double) acknowledgedEpochMs,
             SwitchWindow.of(moving(), acknowledgedEpochMs).opensEpochMs());
     return (Math.min(lastMs - (double) acknowledgedEpochMs, DAY_MS)) / 1e3;
+  }
+
+  /**
+   * Only these halls, and beyond them the VMs that theirs talk to or share a declared group with.
+   */
+  public Site around(Set<String> halls) {
+    Set<String> keptHosts =
+        hosts.stream()
+            .filter(host -> halls.contains(host.hall()))
+            .map(Host::name)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (keptHosts.size() == hosts.size()) {
+      return this;
+    }
+    Set<String> kept = new HashSet<>();
+    Set<String> groups = new HashSet<>();
+    for (Vm vm : vms) {
+      if (keptHosts.contains(vm.host())) {
+        kept.add(vm.name());
+        groups.add(vm.affinityGroup());
+      }
+    }
+    groups.remove("");
+    List<Flow> flows =
+        traffic.stream()
+            .filter(flow -> kept.contains(flow.from()) || kept.contains(flow.to()))
+            .toList();
+    flows.forEach(flow -> Collections.addAll(kept, flow.from(), flow.to()));
+    List<Vm> keptVms =
+        vms.stream()
+            .filter(vm -> kept.contains(vm.name()) || groups.contains(vm.affinityGroup()))
+            .toList();
+    keptVms.forEach(vm -> keptHosts.add(vm.host()));
+    return withHosts(hosts.stream().filter(host -> keptHosts.contains(host.name())).toList())
+        .withVms(keptVms)
+        .withTraffic(flows);
   }
 
   /** The same site, where declared groups may cross in several commits if they must. */

@@ -1,8 +1,8 @@
 package waves.control.flows;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Listing;
@@ -26,6 +26,7 @@ public final class FlowSummaries {
   private final Map<String, Listing> listings = new LinkedHashMap<>();
   private @Nullable TrafficEstimate estimate;
   private @Nullable Site estimatedSite;
+  private Set<String> estimatedHalls = Set.of();
   private double estimatedAtS = Double.NEGATIVE_INFINITY;
   private double newsAtS = Double.POSITIVE_INFINITY;
 
@@ -59,18 +60,29 @@ public final class FlowSummaries {
   }
 
   /** The same object until there is enough news, or another inventory. Null with no summary. */
-  @SuppressWarnings("ReferenceEquality") // Comparing inventories would cost as much as they hold.
   public @Nullable TrafficEstimate estimate(Site site) {
-    if (!summaries.isEmpty() && (estimate == null || site != estimatedSite)) {
+    return estimate(site, Set.of());
+  }
+
+  /** The same, of the traffic around some halls alone if any are given. */
+  @SuppressWarnings("ReferenceEquality") // Comparing inventories would cost as much as they hold.
+  public @Nullable TrafficEstimate estimate(Site site, Set<String> halls) {
+    if (!summaries.isEmpty()
+        && (estimate == null || site != estimatedSite || !halls.equals(estimatedHalls))) {
+      estimatedHalls = halls;
       estimatedSite = site;
-      estimate = latest(site);
+      estimate = latest(site, halls);
     }
     return estimate;
   }
 
   /** From all that has come by now. */
   public TrafficEstimate latest(Site site) {
+    return latest(site, Set.of());
+  }
+
+  private TrafficEstimate latest(Site site, Set<String> halls) {
     return new TrafficEstimate(
-        site, List.copyOf(listings.values()), new LinkedHashMap<>(summaries));
+        site, halls, new LinkedHashMap<>(listings), new LinkedHashMap<>(summaries));
   }
 }

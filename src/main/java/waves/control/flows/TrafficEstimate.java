@@ -3,6 +3,7 @@ package waves.control.flows;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import waves.control.proto.FlowSummary;
 import waves.control.proto.Listing;
 import waves.planner.SampledTraffic;
 import waves.site.Flow;
+import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -28,11 +30,27 @@ public final class TrafficEstimate implements SampledTraffic {
   private final Supplier<Result> result;
   private final Supplier<Boolean> coversTheHall;
 
-  TrafficEstimate(Site site, List<Listing> listings, Map<String, FlowSummary> summaries) {
+  TrafficEstimate(
+      Site site,
+      Set<String> halls,
+      Map<String, Listing> listings,
+      Map<String, FlowSummary> summaries) {
     this.summaries = Collections.unmodifiableMap(summaries);
     result =
-        Suppliers.memoize(
-            () -> result(site, new Measurement(site.vms(), listings, summaries.values())));
+        Suppliers.memoize(() -> {
+          Site part = halls.isEmpty() ? site : site.around(halls);
+          Set<String> others =
+              site.hosts().stream()
+                  .filter(host -> !halls.isEmpty() && !halls.contains(host.hall()))
+                  .map(Host::name)
+                  .collect(toSet());
+          return result(
+              part,
+              new Measurement(
+                  part.vms(),
+                  Maps.filterKeys(listings, host -> !others.contains(host)).values(),
+                  Maps.filterKeys(summaries, host -> !others.contains(host)).values()));
+        });
     coversTheHall = Suppliers.memoize(() -> covers(site, summaries.keySet()));
   }
 

@@ -20,6 +20,7 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Belongs;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
+import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Listing;
@@ -48,6 +49,10 @@ final class AgentRegistry {
   private final Map<String, Session> sessions = new LinkedHashMap<>();
   private final Set<Session> unlisted = new LinkedHashSet<>();
   private final SequencedSet<Session> toCheck = new LinkedHashSet<>();
+
+  /** Those whose last listings that were checked were not just their VMs, all running. */
+  private final Set<Session> unsettled = new LinkedHashSet<>();
+
   private final double electedAtS;
 
   /** The agents of earlier leaders, until each is heard or lost, or the registry call ends. */
@@ -326,8 +331,13 @@ final class AgentRegistry {
   }
 
   void checkAll() {
-    impediments.followLedger();
     toCheck.addAll(sessions.values());
+  }
+
+  /** Checks the hosts whose listings a change elsewhere could make news. */
+  void checkUnsettled() {
+    impediments.followLedger();
+    toCheck.addAll(unsettled);
   }
 
   void tick(double nowS) {
@@ -355,6 +365,15 @@ final class AgentRegistry {
     Listing listing = session.listing;
     if (listing == null || session.reconciling) {
       return;
+    }
+    Set<String> residents = ledger.fleet().residents(session.host);
+    if (listing.getGuestsCount() == residents.size()
+        && listing.getGuestsList().stream()
+            .allMatch(guest ->
+                guest.getState() == GuestState.RUNNING && residents.contains(guest.getVm()))) {
+      unsettled.remove(session);
+    } else {
+      unsettled.add(session);
     }
     impediments.listed(session.host, listing);
     sightings.listed(session.host, listing);

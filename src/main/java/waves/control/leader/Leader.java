@@ -101,6 +101,7 @@ public final class Leader {
 
   private StopGate.@Nullable Hold handOver;
   private long revision = -1;
+  private long rulesRevision = -1;
   private boolean resigned;
   private double tickAtS;
   private double nextRoundAtS;
@@ -159,7 +160,7 @@ public final class Leader {
     nextRoundAtS = nowS;
     nextSteerAtS = nowS;
     connected.forEach(registry::connected);
-    followRevision();
+    followRevision(false);
     ledger.attempts().all().forEach(attempt -> flights.follow(attempt, nowS));
     seeder.seeds().follow(ledger.transfers().all(), nowS);
     seeder.scheduler().takeOver(nowS);
@@ -173,7 +174,7 @@ public final class Leader {
   }
 
   public void applied(long term, Entry entry, Ledger.Applied applied, double nowS) {
-    followRevision();
+    followRevision(entry.getCommand().hasDrain() || entry.getCommand().hasSteerDrain());
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
     seeder.seeds().follow(ledger.transfers().changed(), nowS);
     bookings.follow(nowS);
@@ -209,15 +210,22 @@ public final class Leader {
     }
   }
 
-  private void followRevision() {
+  /** {@code ofDrain} if a drain was asked for or steered, which says nothing of any guest. */
+  private void followRevision(boolean ofDrain) {
     if (revision == ledger.revision() || !ledger.hasInventory()) {
       return;
     }
     revision = ledger.revision();
     Fleet fleet = ledger.fleet();
     flights.undecided().forEach(flight -> flight.follow(fleet));
-    leases.configure(fleet, ledger.controls());
-    registry.checkAll();
+    if (rulesRevision != ledger.rulesRevision()) {
+      rulesRevision = ledger.rulesRevision();
+      leases.configure(fleet, ledger.controls());
+      if (!ofDrain) {
+        registry.checkAll();
+      }
+    }
+    registry.checkUnsettled();
     planner.start();
   }
 

@@ -56,6 +56,7 @@ public final class Ledger {
   private @Nullable List<AgentState> outsiders;
   private long revision;
   private long workRevision;
+  private long churnRevisions;
   private long rankedForMs;
   private int assumingMtu;
 
@@ -288,6 +289,11 @@ public final class Ledger {
     return workRevision;
   }
 
+  /** As {@link #revision}, but not for the coming and going of VMs. */
+  public long rulesRevision() {
+    return revision - churnRevisions;
+  }
+
   /** Whether some agents pay for packet headers on the links that name no MTU. */
   public boolean assumesMtu() {
     return assumingMtu > 0;
@@ -419,6 +425,14 @@ public final class Ledger {
 
   private long nightDeadlineEpochMs() {
     return fleet.vmsLeft() > 0 ? settings.getDeadlineEpochMs() : 0;
+  }
+
+  /** A VM has come or gone, or takes more room than it was thought to. */
+  void reviseForChurn() {
+    churnRevisions++;
+    revision++;
+    workRevision++;
+    diskRules = null;
   }
 
   void revise() {

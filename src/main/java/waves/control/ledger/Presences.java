@@ -88,7 +88,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
           row.clearProgramOwed().clearProgramFailure().clearUnwatched();
           row.getJourneyBuilder().setLeftHost(crossing ? vm.leftHost() : "");
         });
-    ledger.revise();
+    ledger.reviseForChurn();
   }
 
   /** Takes the operator's word that a VM which is not seen to run does not. */
@@ -115,7 +115,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         leftOut.forget(List.of(vm));
       }
       fleet.groups().review(vm.group(), epochMs);
-      ledger.revise();
+      ledger.reviseForChurn();
     }
   }
 
@@ -155,7 +155,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     told.ofVm(Kind.FOUND, vm, "");
     Newcomers.turnUp(fleet, vm, before);
     fleet.groups().review(fleet.get(vm).group(), epochMs);
-    ledger.revise();
+    ledger.reviseForChurn();
   }
 
   private void discover(Guest guest, Host host) {

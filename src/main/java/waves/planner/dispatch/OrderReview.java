@@ -47,7 +47,7 @@ final class OrderReview {
 
   /** Whether the plan has been found outdated. Begins a review if there is a new estimate. */
   @SuppressWarnings("ReferenceEquality") // Comparing plans would cost as much as they hold.
-  boolean isOutdated(Plan plan) {
+  boolean isOutdated(Plan plan, Supplier<Supplier<Backlog>> work) {
     if (plan == outdated) {
       return true;
     }
@@ -56,7 +56,7 @@ final class OrderReview {
     if (!running && traffic != null && !traffic.equals(reviewed)) {
       running = true;
       reviewed = traffic;
-      Supplier<Backlog> backlog = chatter.corrected(cluster.backlog());
+      Supplier<Backlog> backlog = work.get();
       cluster.background(
           () -> judge(plan, backlog.get(), traffic),
           verdict -> {

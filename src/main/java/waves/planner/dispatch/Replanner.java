@@ -211,7 +211,7 @@ final class Replanner {
   private boolean isOutOfOrder() {
     return current != null
         && !(isVeryLarge() && current.plan.units().isEmpty())
-        && order.isOutdated(current.plan);
+        && order.isOutdated(current.plan, this::backlog);
   }
 
   /** The chatter by the flow samples alone, or null if there are none. */

@@ -2,6 +2,7 @@ package waves.scheduler.scale;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
 import java.io.BufferedReader;
@@ -22,6 +23,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowKey;
@@ -31,6 +34,7 @@ import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.site.Host;
+import waves.site.Site;
 import waves.site.Vm;
 import waves.world.GuestLoad;
 import waves.world.Steps;
@@ -44,13 +48,13 @@ import waves.world.World;
  */
 public final class Crowd implements AutoCloseable {
   private static final double PRINT_EVERY_S = 0.02;
-  private static final int MOST_DIALLING = 48;
+  private static final int MOST_DIALLING = 1_500;
 
   final Set<PaperHost> senders = new HashSet<>();
   private final ScheduledThreadPoolExecutor loop = new ScheduledThreadPoolExecutor(1);
   private final Semaphore dialling = new Semaphore(MOST_DIALLING);
   private final long beganNanos = System.nanoTime();
-  private final World world;
+  private final Map<String, Steps<GuestLoad>> loads;
   private final @Nullable VirtualSwitches<FlowKey> switches;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Consumer<String> out;
@@ -60,7 +64,7 @@ public final class Crowd implements AutoCloseable {
 
   private Crowd(World world, Consumer<String> out) {
     this.out = out;
-    this.world = world;
+    loads = world.guests();
     switches = BigHall.FLOWS.equals("off") ? null : VirtualSwitches.keyed(world);
     loop.setRemoveOnCancelPolicy(true);
   }
@@ -68,20 +72,44 @@ public final class Crowd implements AutoCloseable {
   /** Arguments: the cluster file, the VMs, the shrink, this crowd's index, and the crowds. */
   public static void main(String[] args) throws IOException {
 
-    var crowd =
-        new Crowd(
-            new BigHall(Integer.parseInt(args[1]), Integer.parseInt(args[2])).world(),
-            System.out::println);
+    int index = Integer.parseInt(args[3]);
+    int crowds = Integer.parseInt(args[4]);
+    World world = new BigHall(Integer.parseInt(args[1]), Integer.parseInt(args[2])).world();
+    var crowd = new Crowd(withOwnTraffic(world, index, crowds), System.out::println);
     Thread.ofPlatform().start(crowd::obeyInput);
     crowd.keepPrinting(0);
-    crowd.start(
-        ClusterFile.read(Path.of(args[0])), Integer.parseInt(args[3]), Integer.parseInt(args[4]));
+    crowd.start(world, ClusterFile.read(Path.of(args[0])), index, crowds);
+  }
+
+  /**
+   * To spare memory, a switch knows the flows of the night's VMs and of this crowd's first guests
+   * only.
+   */
+  private static World withOwnTraffic(World world, int index, int crowds) {
+    Site site = world.site();
+    Set<String> hosts =
+        IntStream.iterate(index, i -> i < site.hosts().size(), i -> i + crowds)
+            .mapToObj(i -> site.hosts().get(i).name())
+            .collect(toSet());
+    Set<String> vms =
+        Stream.concat(
+                site.moving().stream(), site.vms().stream().filter(vm -> hosts.contains(vm.host())))
+            .map(Vm::name)
+            .collect(toSet());
+    return new World(
+        site,
+        world.guests(),
+        world.links(),
+        world.traffic().stream()
+            .filter(flow -> vms.contains(flow.from()) || vms.contains(flow.to()))
+            .toList(),
+        List.of());
   }
 
   /** Every host of the world, inside this process and with nothing printed. */
   public static Crowd join(World world, ClusterFile cluster) throws IOException {
     var crowd = new Crowd(world, _ -> {});
-    crowd.start(cluster, 0, 1);
+    crowd.start(world, cluster, 0, 1);
     return crowd;
   }
 
@@ -116,7 +144,7 @@ public final class Crowd implements AutoCloseable {
     out.accept(step + " " + subject + " " + System.nanoTime());
   }
 
-  private void start(ClusterFile cluster, int index, int crowds) throws IOException {
+  private void start(World world, ClusterFile cluster, int index, int crowds) throws IOException {
     Map<String, List<Vm>> byHost = world.site().vms().stream().collect(groupingBy(Vm::host));
     List<Host> hosts = world.site().hosts();
     for (int i = index; i < hosts.size(); i += crowds) {
@@ -167,7 +195,7 @@ public final class Crowd implements AutoCloseable {
   }
 
   Steps<GuestLoad> loads(String vm) {
-    return world.guest(vm);
+    return loads.getOrDefault(vm, Steps.constant(new GuestLoad(0, 0)));
   }
 
   Future<?> after(double delayS, DoubleConsumer event) {

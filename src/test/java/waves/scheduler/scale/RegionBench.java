@@ -106,6 +106,7 @@ public final class RegionBench {
     for (String id : keepers.keySet()) {
       untilS(() -> isWhole(id));
     }
+    sleep(PHASE_S / 4);
     cores("idle agents", () -> sleep(PHASE_S / 3));
     show("first survey: acknowledged", timeS(() -> note(client.survey(site))), "s");
     show(
