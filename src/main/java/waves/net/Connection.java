@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <O> the messages that this end sends
  */
+@SuppressWarnings("ReferenceEquality")
 public final class Connection<O extends MessageLite> implements Closeable {
   public static final int MAX_FRAME_BYTES = 1 << 20;
   public static final int MAX_QUEUED_BYTES = 4 << 20;
@@ -184,7 +185,6 @@ public final class Connection<O extends MessageLite> implements Closeable {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void take(ByteBuffer plain) throws IOException {
     heardAtMs = Poller.nowMs();
     while (plain.hasRemaining() || !filling.hasRemaining()) {

@@ -66,6 +66,7 @@ final class Launcher {
   // For one round.
 
   private int mayBegin;
+  private int window;
   private boolean launched;
   private boolean clearing;
   private final List<CommitGroup> inTheWay = new ArrayList<>();
@@ -117,6 +118,7 @@ final class Launcher {
   /** Returns whether it launched anything. */
   boolean launch(Current plan, int vacant, double nowS) {
     mayBegin = vacant;
+    window = vacant + groups.underWay();
     launched = false;
     clearing = false;
     bringBack(plan, nowS);
@@ -287,6 +289,21 @@ final class Launcher {
     return groups.moves(halls) > streams + NightEnd.MOST_PARKED;
   }
 
+  /**
+   * Whether only other kinds of moves fill the admission window: those of a lower priority, and
+   * those within halls if it crosses, or the reverse. They can last for minutes.
+   */
+  private boolean isShutOutByOthers(QueueEntry entry) {
+    long alike =
+        groups.all().stream()
+            .filter(group ->
+                !group.convergence().isParked()
+                    && group.halls().isLocal() == entry.unit.halls().isLocal()
+                    && groups.terms(group).priority() >= entry.precedence.priority())
+            .count();
+    return alike < Math.min(window, groups.underWay());
+  }
+
   private double roomBytesPerS(QueueEntry entry) {
     return bandwidth.of(entry.unit.halls()).now().bytesPerS();
   }
@@ -304,8 +321,10 @@ final class Launcher {
         looks.add(new Look(line, line.first(), all ? Integer.MAX_VALUE : LOOKAHEAD, 0));
       }
     }
-    while (mayBegin > 0
-        && looks.poll() instanceof Look(var line, QueueEntry entry, int passes, int passed)) {
+    while (looks.poll() instanceof Look(var line, QueueEntry entry, int passes, int passed)) {
+      if (mayBegin <= 0 && !isShutOutByOthers(entry)) {
+        continue;
+      }
       HallPair halls = entry.unit.halls();
       vacancies.reckonFor(entry.precedence.priority());
       if (!vacancies.wantsMore(halls) && !criticalPaths.of(halls).isPortBound()) {
