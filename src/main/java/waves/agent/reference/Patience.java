@@ -17,10 +17,13 @@ final class Patience {
 
   private static final double MOST_S = 0.25;
   private static final double MOST_OFFERS = 64;
-  private static final double OFFERS_AN_ANSWER = 0.5;
+
+  /** A wait that has lost more than this was stretched by the source's own host. */
+  private static final double MOST_WAIT_S = 0.01;
 
   private double creditS = FIRST_S;
   private double offers = MOST_OFFERS;
+  private int firstAfterStall;
 
   boolean mayWait() {
     return creditS > 0;
@@ -36,20 +39,24 @@ final class Patience {
 
   /** A wait has left the lease unused for so long. */
   void idled(double seconds) {
-    earn(-seconds);
+    earn(-Math.min(seconds, MOST_WAIT_S));
   }
 
   /** An answer came in time, and the lease would have taken so long over the raw pages. */
   void found(double seconds) {
     earn(SAVED_SHARE * seconds);
-    offers = Math.min(MOST_OFFERS, offers + OFFERS_AN_ANSWER);
+    offers = Math.min(MOST_OFFERS, offers + 1);
   }
 
-  void gaveUp() {
-    offers = Math.max(1, offers / 2);
+  /** One stall makes it give up on all the chunks of a window, and counts once. */
+  void gaveUp(int chunk, int nextChunk) {
+    if (chunk >= firstAfterStall) {
+      firstAfterStall = nextChunk;
+      offers = Math.max(1, offers / 2);
+    }
   }
 
   private void earn(double seconds) {
-    creditS = Math.clamp(creditS + seconds, -MOST_S, MOST_S);
+    creditS = Math.min(creditS + seconds, MOST_S);
   }
 }

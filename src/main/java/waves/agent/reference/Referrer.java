@@ -201,7 +201,7 @@ public final class Referrer implements ReadableByteChannel {
       if (first.isSettled() || hurried) {
         give(first);
       } else if (output.isEmpty() && !wantsChunk() && !awaitNews()) {
-        patience.gaveUp();
+        patience.gaveUp(first.number, chunks);
         give(first);
       }
     }
