@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -22,6 +23,9 @@ final class Arrival implements EagerChannel {
   private static final int SHUT = 1;
 
   private static final int MOST_NOTE_BYTES = 4 << 20;
+
+  /** It is made before the copy, since the definition arrives while the guest is stopped. */
+  private static final ObjectReader DEFINITION = Json.MAPPER.readerFor(Definition.class);
 
   private final String vm;
   private final Libvirt libvirt;
@@ -142,7 +146,7 @@ final class Arrival implements EagerChannel {
 
   private void endRecord() throws IOException {
     if (is(StreamRecord.DEFINITION)) {
-      keeper.keep(Json.MAPPER.readValue(body.toByteArray(), Definition.class));
+      keeper.keep(DEFINITION.readValue(body.toByteArray()));
     } else if (is(StreamRecord.PERFORMED)) {
       cookie.complete(body.toByteArray());
     } else if (!is(StreamRecord.MEMORY)) {

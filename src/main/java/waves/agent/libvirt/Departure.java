@@ -111,12 +111,21 @@ final class Departure implements ReadableByteChannel {
             }
           }
         };
+    rehearse();
     long memoryBytes = libvirt.usedMemoryBytes(domain);
     copy = Outgoing.start(libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
     keeper = attachment.keep(copy, domain.name());
     copy.whenClosed(() -> keeper.end(mayBeSuspended()));
     // QEMU would go on sending, throttled perhaps, for a daemon that has died.
     var _ = libvirt.connection.ended().thenRun(copy::close);
+  }
+
+  /** Reads what its switchover will. The first time, that takes longer than a pause can spare. */
+  private void rehearse() throws IOException {
+    var definitions = new Definitions(libvirt);
+    var _ = notes.read(domain.name());
+    var _ = definitions.label(domain);
+    var _ = Json.MAPPER.writeValueAsBytes(definitions.read(domain));
   }
 
   /**

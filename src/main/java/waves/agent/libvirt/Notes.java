@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -21,6 +22,9 @@ import waves.site.Json;
 final class Notes {
   private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
   private static final Path BOOT = Path.of("/proc/sys/kernel/random/boot_id");
+
+  /** It is made ahead, since the first note may be read while its guest is stopped. */
+  private static final ObjectReader NOTE = Json.MAPPER.readerFor(Note.class);
 
   private final Path folder;
   private final String boot;
@@ -117,7 +121,7 @@ final class Notes {
 
   private static Optional<Note> read(Path file) throws IOException {
     try {
-      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(file), Note.class));
+      return Optional.of(NOTE.readValue(Files.readAllBytes(file)));
     } catch (NoSuchFileException none) {
       return Optional.empty();
     }
