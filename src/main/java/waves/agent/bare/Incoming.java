@@ -2,7 +2,10 @@ package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,16 +15,15 @@ import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.Qmp;
-import waves.net.EagerChannel;
 import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
-final class Incoming implements EagerChannel {
+final class Incoming implements WritableByteChannel {
   static final List<String> CAPABILITIES = List.of("events");
 
   final long memoryBytes;
 
-  private final DestinationSocket socket = new DestinationSocket();
+  private final SocketChannel socket = DestinationSocket.open();
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;
@@ -46,7 +48,7 @@ final class Incoming implements EagerChannel {
         Capabilities.add(qmp, List.of("late-block-activate"));
       }
       qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
-      socket.connect(path);
+      socket.connect(UnixDomainSocketAddress.of(path));
     } catch (IOException e) {
       close();
       throw e;
@@ -92,11 +94,6 @@ final class Incoming implements EagerChannel {
   @Override
   public void close() {
     SecureSocket.closeQuietly(socket);
-  }
-
-  @Override
-  public int writeNow(ByteBuffer from) {
-    return socket.writeNow(from);
   }
 
   @Override

@@ -5,20 +5,22 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.DestinationSocket;
-import waves.net.EagerChannel;
 import waves.net.SecureSocket;
 import waves.site.Json;
 
 /** The destination's side of one migration, from Prepare until Finish, and the stream it takes. */
-final class Arrival implements EagerChannel {
+final class Arrival implements WritableByteChannel {
   /** The return path's last message. Its body is 0 if all was loaded. */
   private static final int SHUT = 1;
 
@@ -30,7 +32,7 @@ final class Arrival implements EagerChannel {
   private final String vm;
   private final Libvirt libvirt;
   private final Keeper keeper;
-  private final DestinationSocket socket = new DestinationSocket();
+  private final SocketChannel socket = DestinationSocket.open();
   private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
@@ -49,7 +51,7 @@ final class Arrival implements EagerChannel {
     this.libvirt = libvirt;
     this.keeper = keeper;
     try {
-      socket.connect(path);
+      socket.connect(UnixDomainSocketAddress.of(path));
     } finally {
       Files.deleteIfExists(path);
     }
@@ -74,34 +76,6 @@ final class Arrival implements EagerChannel {
   void awaitReadiness() throws IOException {
     var _ = awaitFullState();
     var _ = libvirt.call(Procedure.LIBVIRT_VERSION, new XdrWriter());
-  }
-
-  /** It takes only memory, since any other record may wait for libvirt. */
-  @Override
-  public int writeNow(ByteBuffer from) {
-    int start = from.position();
-    while (entersMemory(from)) {
-      int bytes = socket.writeNow(from.slice(from.position(), Math.min(left, from.remaining())));
-      from.position(from.position() + bytes);
-      left -= bytes;
-      if (left > 0) {
-        break;
-      }
-      header.clear();
-    }
-    return from.position() - start;
-  }
-
-  /** Returns whether memory comes next, having taken its header if that is whole. */
-  private boolean entersMemory(ByteBuffer from) {
-    int at = from.position();
-    if (header.position() == 0
-        && from.remaining() >= header.remaining()
-        && from.get(at) == StreamRecord.MEMORY.code()
-        && from.getInt(at + 1) > 0) {
-      left = header.put(from.get()).putInt(from.getInt()).getInt(1);
-    }
-    return !header.hasRemaining() && is(StreamRecord.MEMORY);
   }
 
   @Override
@@ -138,7 +112,9 @@ final class Arrival implements EagerChannel {
       return;
     }
     try {
-      socket.write(part);
+      while (part.hasRemaining()) {
+        socket.write(part);
+      }
     } catch (IOException e) {
       throw notLoaded();
     }

@@ -1,11 +1,14 @@
 package waves.agent.qemu;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -29,14 +32,15 @@ final class SourceSocket {
   private static final int SCRATCH_BYTES = 256 << 10;
 
   private final SocketChannel socket;
-  private final Readiness readable = new Readiness();
+  private final Selector selector;
   private final ByteBuffer held = ByteBuffer.allocate(1);
   private volatile boolean released;
   private volatile boolean shut;
 
   SourceSocket(SocketChannel socket) throws IOException {
     this.socket = socket;
-    readable.watch(socket, SelectionKey.OP_READ);
+    selector = Selector.open();
+    socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
   }
 
   /** Listens at a path until the migration that is launched has connected to it. */
@@ -83,7 +87,7 @@ final class SourceSocket {
     // QEMU may hang up before the write returns, and the reader must know why.
     released = true;
     socket.write(ByteBuffer.wrap(END_OF_RETURN_PATH));
-    readable.wake();
+    selector.wakeup();
   }
 
   Path path() throws IOException {
@@ -109,7 +113,7 @@ final class SourceSocket {
         if (read < 0 && whole == released) {
           return -1;
         } else if (read == 0) {
-          readable.await();
+          awaitBytes();
         }
       }
     }
@@ -143,7 +147,7 @@ final class SourceSocket {
     ByteBuffer scratch = afterLastRead();
     try {
       while (socket.read(scratch.clear()) >= 0) {
-        readable.await();
+        awaitBytes();
       }
     } catch (IOException hungUp) {
       // That is what was waited for.
@@ -155,7 +159,7 @@ final class SourceSocket {
   /** Fails every read from now on. QEMU notices nothing. */
   void shut() {
     shut = true;
-    readable.wake();
+    selector.wakeup();
   }
 
   private synchronized ByteBuffer afterLastRead() {
@@ -165,7 +169,18 @@ final class SourceSocket {
   /** Breaks the migration, unless it is over. */
   void close() {
     shut = true;
-    readable.close();
+    SecureSocket.closeQuietly(selector);
     SecureSocket.closeQuietly(socket);
+  }
+
+  private void awaitBytes() throws IOException {
+    try {
+      selector.select(_ -> {});
+    } catch (ClosedSelectorException closed) {
+      throw new ClosedChannelException();
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("interrupted while waiting for QEMU's stream");
+    }
   }
 }

@@ -16,13 +16,12 @@ import java.util.Queue;
 import waves.agent.reference.ReferenceFormat.Kind;
 import waves.agent.reference.ReferenceFormat.Offer;
 import waves.agent.reference.ReferenceFormat.Opening;
-import waves.net.EagerChannel;
 
 /**
  * The destination's end of references: it turns the {@link ReferenceFormat} back into the
  * hypervisor's stream, and passes any other stream on as it is. It never waits for storage.
  */
-public final class Rebuilder implements EagerChannel {
+public final class Rebuilder implements WritableByteChannel {
   private static final int MOST_FIELD_BYTES = 16 << 10;
 
   private interface Step {
@@ -50,17 +49,6 @@ public final class Rebuilder implements EagerChannel {
   public Rebuilder(WritableByteChannel memory, BlockFetcher fetcher) {
     this.memory = memory;
     this.fetcher = fetcher;
-  }
-
-  /** It takes only bytes that pass straight on, and leaves their last, which a step follows. */
-  @Override
-  public int writeNow(ByteBuffer from) {
-    int bytes =
-        passingBytes > from.remaining() && memory instanceof EagerChannel eager
-            ? eager.writeNow(from)
-            : 0;
-    passingBytes -= bytes;
-    return bytes;
   }
 
   @Override

@@ -110,7 +110,6 @@ final class IncomingLane implements Pump.Client {
     }
     requireHeard(seat);
     sleepThroughFrame();
-    stream.delivery.deliverNow(stream.reassembly.dueUpTo(urgentUpTo, offset == frameEnd));
     long taken = stream.reassembly.push(urgentUpTo);
     boolean free = !channel.hasUnsent() || flush();
     // A source with a lease pings. With no frame, news waits, since it would go under no lease.

@@ -19,8 +19,8 @@ import waves.net.Identity;
 import waves.net.SecureSocket;
 
 /**
- * The destination's end of a stream. Its lanes put their frames in order, and only a thread of its
- * own waits for the hypervisor, so a slow guest holds up no other.
+ * The destination's end of a stream. Its lanes put their frames in order, and one thread writes
+ * them to the hypervisor, so a slow guest holds up no other.
  */
 public final class IncomingStream implements Closeable {
   public static final int NOTE_BYTES = 28;
@@ -31,7 +31,6 @@ public final class IncomingStream implements Closeable {
 
   final Identity source;
   final Reassembly reassembly;
-  final Delivery delivery;
   final StreamSettings settings;
   final Queue<byte[]> notes = new LinkedBlockingQueue<>(MOST_NOTES);
 
@@ -59,9 +58,7 @@ public final class IncomingStream implements Closeable {
     this.settings = settings;
     reassembly =
         new Reassembly(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
-    var batches = new Decompressor(reassembly, settings.compression(), new Codecs(codecs));
-    delivery = new Delivery(reassembly, batches, hypervisor, this::tellTaken);
-    StreamThreads.named("stream-writer").start(() -> writeHypervisor(batches));
+    StreamThreads.named("stream-writer").start(() -> writeHypervisor(codecs));
   }
 
   /**
@@ -169,9 +166,9 @@ public final class IncomingStream implements Closeable {
     lanes.values().forEach(IncomingLane::poke);
   }
 
-  private void writeHypervisor(Decompressor batches) {
-    try (batches) {
-      ended = delivery.deliverAll();
+  private void writeHypervisor(Supplier<Codec> codecs) {
+    try (var batches = new Decompressor(reassembly, settings.compression(), new Codecs(codecs))) {
+      ended = new Delivery(reassembly, batches, hypervisor, this::tellTaken).deliverAll();
       pokeLanes();
     } catch (IOException e) {
       fail(e);

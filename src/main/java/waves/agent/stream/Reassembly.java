@@ -6,7 +6,10 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a stream in order, from pieces that repeat and overlap, for its {@link Delivery}. */
+/**
+ * Puts a stream in order, from pieces that repeat and overlap, for the one thread that writes it to
+ * the hypervisor.
+ */
 final class Reassembly {
   /** The writer is not woken for less than this share of the window, unless the source asks. */
   private static final int BATCHES_A_WINDOW = 16;
@@ -97,15 +100,6 @@ final class Reassembly {
       whole = Math.max(whole, early.pollFirstEntry().getValue());
     }
     passRawRecords();
-  }
-
-  /**
-   * How far a pump should write by itself: all that is whole if it is worth waking the hypervisor
-   * for, and else 0. Less will do at a frame's end, since the next may come to another pump.
-   */
-  synchronized long dueUpTo(long urgentUpTo, boolean frameEnded) {
-    boolean due = urgentUpTo > written || whole - written >= batchBytes / (frameEnded ? 4 : 1);
-    return due && !closed ? whole : 0;
   }
 
   /**

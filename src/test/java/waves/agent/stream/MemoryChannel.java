@@ -3,15 +3,9 @@ package waves.agent.stream;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
-import waves.net.EagerChannel;
 
 /** A hypervisor's end of a stream for tests: it gives fixed bytes, and keeps what it is given. */
-final class MemoryChannel implements ByteChannel, EagerChannel {
-  final AtomicLong eagerBytes = new AtomicLong();
-
-  private final Random room = new Random(1);
+final class MemoryChannel implements ByteChannel {
   private final ByteBuffer toGive;
   private final ByteArrayOutputStream kept = new ByteArrayOutputStream();
   private volatile boolean open = true;
@@ -49,16 +43,6 @@ final class MemoryChannel implements ByteChannel, EagerChannel {
     from.get(bytes);
     kept.writeBytes(bytes);
     return bytes.length;
-  }
-
-  /** Now and then it is full, so that pumps and the writer take turns in mid-record. */
-  @Override
-  public int writeNow(ByteBuffer from) {
-    int bytes = room.nextInt(4) == 0 ? room.nextInt(from.remaining()) : from.remaining();
-    write(from.slice(from.position(), bytes));
-    from.position(from.position() + bytes);
-    eagerBytes.addAndGet(bytes);
-    return bytes;
   }
 
   @Override

@@ -270,14 +270,6 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
-  void aPumpWritesWhatTheHypervisorTakesAtOnce() {
-    outgoing.lease(Map.of(one.route("one", 0), FAST));
-    outgoing.start(source, ZstdCodec::new);
-    awaitWholeStream();
-    assertThat(destination.eagerBytes).hasPositiveValue();
-  }
-
-  @Test
   void deliversItsLastByteWhenItEndsSoonerThanExpected() {
     outgoing.expect(Long.MAX_VALUE / 2);
     outgoing.lease(Map.of(one.route("one", 0), FAST));
