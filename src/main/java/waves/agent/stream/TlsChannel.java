@@ -46,7 +46,7 @@ final class TlsChannel implements Closeable {
     void pass(int bytes) throws IOException;
   }
 
-  /** Takes one TLS record's contents, which are gone when it returns. */
+  /** Takes some TLS records' contents, which are gone when it returns. */
   @FunctionalInterface
   interface Reader {
     void take(ByteBuffer plain) throws IOException;
@@ -58,7 +58,8 @@ final class TlsChannel implements Closeable {
       int wireBytes =
           scale == 1 ? LEAST_PART_BYTES + 2 * RECORD_BYTES : 2 * Framing.USUAL_PAYLOAD_BYTES;
       return new Scratch(
-          ByteBuffer.allocateDirect(wireBytes), ByteBuffer.allocateDirect(RECORD_BYTES));
+          ByteBuffer.allocateDirect(wireBytes),
+          ByteBuffer.allocateDirect(scale == 1 ? wireBytes + RECORD_BYTES : RECORD_BYTES));
     }
 
     private static Scratch forHandshake() {
@@ -175,12 +176,12 @@ final class TlsChannel implements Closeable {
 
   /** Blocks for one record, and returns its contents. */
   ByteBuffer receive() throws IOException {
-    while (!open(unopened)) {
+    while (!open(unopened, scratch.plain.clear())) {
       ByteBuffer wire = scratch.wire.clear().put(unopened);
       int read = tcp.socket().getInputStream().read(wire.array(), wire.position(), RECORD_BYTES);
       keepUnopened(wire.position(wire.position() + requireMore(read)).flip());
     }
-    return scratch.plain;
+    return scratch.plain.flip();
   }
 
   SelectionKey register(Selector selector, Scratch shared, Object attachment) throws IOException {
@@ -200,8 +201,13 @@ final class TlsChannel implements Closeable {
     requireMore(tcp.read(wire));
     boolean full = !wire.hasRemaining();
     wire.flip();
-    while (open(wire)) {
-      reader.take(scratch.plain);
+    ByteBuffer plain = scratch.plain.clear();
+    for (boolean more = true; more; ) {
+      more = open(wire, plain);
+      if (plain.position() > 0 && (!more || plain.remaining() < RECORD_BYTES)) {
+        reader.take(plain.flip());
+        plain.clear();
+      }
     }
     keepUnopened(wire);
     return full;
@@ -275,13 +281,12 @@ final class TlsChannel implements Closeable {
     }
   }
 
-  /** Decrypts the next record into the scratch, if it is whole. */
-  private boolean open(ByteBuffer wire) throws IOException {
+  /** Decrypts the next record, if it is whole. */
+  private boolean open(ByteBuffer wire, ByteBuffer plain) throws IOException {
     if (!wire.hasRemaining()) {
       return false;
     }
-    SSLEngineResult result = engine.unwrap(wire, scratch.plain.clear());
-    scratch.plain.flip();
+    SSLEngineResult result = engine.unwrap(wire, plain);
     if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
       for (var task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
         task.run();
