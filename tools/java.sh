@@ -85,7 +85,8 @@ run_waves() {
   [[ $kind != plan ]] || names_large_site "$@" || kind=status
   case $kind in
   agent)
-    export MALLOC_ARENA_MAX=1
+    # BoringSSL allocates a buffer for each record. In a shared arena it would come from another core.
+    export MALLOC_ARENA_MAX=64
     options+=("@$agent_options" "-Djava.library.path=${jar%/*}/lib/native")
     local zstd=${jar%/*}/lib/native/libzstd-jni-${OSTYPE%%-*}-${HOSTTYPE/x86_64/amd64}.so
     [[ ! -f $zstd ]] || options+=("-DZstdNativePath=$zstd")

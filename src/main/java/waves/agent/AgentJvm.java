@@ -11,7 +11,7 @@ import java.util.Objects;
 
 /** How an agent's JVM is started, by the launcher and by the lab alike. */
 public final class AgentJvm {
-  /** For every agent's process. */
+  /** For a lab's agents, which are many and carry little. */
   public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "1");
 
   private AgentJvm() {}
