@@ -194,6 +194,10 @@ final class DiskSender implements Outflow {
       sendPass();
       stream.put(DiskRecord.END);
       meter.finished();
+      // Clearing up would keep the monitor from the last checks of the pause.
+      while (stream.isOpen()) {
+        news.acquireUninterruptibly();
+      }
     }
 
     private long look() throws IOException {

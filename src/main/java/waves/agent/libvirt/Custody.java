@@ -40,6 +40,9 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
         new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings, disks));
     Mark.COPY.write(libvirt, domain, Long.toString(attempt));
     definitions.announce(domain, attempt);
+    // An agent's first reading of each takes tens of milliseconds, which its switchover lacks.
+    var _ = notes.read(vm);
+    var _ = definitions.label(domain);
   }
 
   /**

@@ -24,6 +24,9 @@ enum Mark {
 
   private static final Pattern EMPTY = Pattern.compile("\\s*<metadata(/>|>\\s*</metadata>)");
 
+  /** A mark is read several times in a pause, where an XML parser takes milliseconds to start. */
+  private static final Pattern TAG = Pattern.compile("\\s*<[^>]*>\\s*");
+
   private final String namespace;
   private final int scope;
 
@@ -43,7 +46,7 @@ enum Mark {
     Optional<XdrReader> reply = libvirt.unless(Refused.NO_METADATA, Procedure.METADATA, which);
     return reply.isEmpty()
         ? Optional.empty()
-        : Optional.of(Xml.parse(reply.get().string()).getTextContent());
+        : Optional.of(TAG.matcher(reply.get().string()).replaceAll(""));
   }
 
   /** Null removes it. libvirt holds this back while the domain has a job. */

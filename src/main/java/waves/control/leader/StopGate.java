@@ -37,7 +37,9 @@ final class StopGate {
 
   private static final double KEPT_SLACK_SHARE = 0.5;
 
-  /** Less is kept once an attempt has failed, so that a guest that needs the time still moves. */
+  /**
+   * Less is kept with disks or after a failure, so that a guest that needs the time still moves.
+   */
   private static final double RETRY_SLACK_SHARE = 0.3;
 
   private static final double RESUME_SHARE = 0.05;

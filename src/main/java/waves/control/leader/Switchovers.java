@@ -263,7 +263,7 @@ final class Switchovers {
             Math.min(giveUpS, gate.lastChanceS(limitS, nowS)),
             RightOfWay.isLarge(unit)
                 ? limitS
-                : StopGate.withSlackS(limitS, copyS + travelS, hasFailedBefore(unit)));
+                : StopGate.withSlackS(limitS, copyS + travelS, needsLonger(unit)));
     for (Flight flight : unit) {
       flight.switchover.order(finalCopyS(flight), allowedS, nowS);
       // A large group has no time to spare.
@@ -274,10 +274,12 @@ final class Switchovers {
     return nowS + allowedS;
   }
 
-  private boolean hasFailedBefore(List<Flight> unit) {
+  /** With disks, a round ends before the guest stops, and another follows its memory. */
+  private boolean needsLonger(List<Flight> unit) {
     return unit.stream()
-        .anyMatch(
-            flight -> !ledger.fleet().get(flight.vm.name()).journey().getLastFailure().isEmpty());
+        .anyMatch(flight ->
+            flight.attempt.hasDisks()
+                || !ledger.fleet().get(flight.vm.name()).journey().getLastFailure().isEmpty());
   }
 
   private double finalCopyS(Flight flight) {
