@@ -19,9 +19,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.control.proto.CopyState;
@@ -38,6 +40,12 @@ final class DiskReceiver implements Inflow {
 
   private static final double SPARE_SHARE = 0.02;
   private static final long LOOK_EVERY_BYTES = 4 << 20;
+
+  /**
+   * QEMU drops an image's cached pages as it takes the image over. That is in the pause, after the
+   * commit, and takes over 100 ms a GiB. So they are dropped beforehand.
+   */
+  private static final long MOST_CACHED_BYTES = 32 << 20;
 
   /** One disk's copy, which lies from {@code base} to {@code end} among the positions. */
   private record Copy(
@@ -59,6 +67,7 @@ final class DiskReceiver implements Inflow {
   private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
   private final CopyState.Builder state = CopyState.newBuilder();
   private final BitSet differing = new BitSet();
+  private final AtomicLong cachedBytes = new AtomicLong();
   private int hashes;
   private long unlookedBytes = LOOK_EVERY_BYTES;
   private volatile @Nullable WritableByteChannel memory;
@@ -82,6 +91,9 @@ final class DiskReceiver implements Inflow {
         () -> {
           try (Closeable _ = () -> closeCopies(seed)) {
             openCopies(seed, labels);
+            if (attempt != DiskMoves.NO_ATTEMPT) {
+              dropCaches(seed);
+            }
             started.complete(true);
             flushUntilFailure(seed, file);
           }
@@ -118,8 +130,13 @@ final class DiskReceiver implements Inflow {
   private void flushAll(Seed first, Path file) throws IOException {
     Seed seed = first;
     while (Uninterruptibles.takeUninterruptibly(flushes).point instanceof Checkpoint point) {
+      long flushedBytes = cachedBytes.get();
       for (Copy copy : copies) {
         copy.server.flusher.flush();
+      }
+      if (flushedBytes > MOST_CACHED_BYTES) {
+        dropCaches(seed);
+        cachedBytes.addAndGet(-flushedBytes);
       }
       seed = seed.at(point).saved(file);
       tell(next -> next.setCheckpoint(point.name()));
@@ -136,6 +153,12 @@ final class DiskReceiver implements Inflow {
       for (CompletableFuture<Boolean> finished : all) {
         var _ = Workers.await(finished);
       }
+    }
+  }
+
+  private static void dropCaches(Seed seed) throws IOException {
+    for (Seed.Image image : seed.images()) {
+      ImageServer.dropCache(image);
     }
   }
 
@@ -203,6 +226,7 @@ final class DiskReceiver implements Inflow {
   private void write(long position, ByteBuffer piece) throws IOException {
     Copy copy = copyAt(position, piece.remaining());
     unlookedBytes += piece.remaining();
+    cachedBytes.addAndGet(piece.remaining());
     if (unlookedBytes > LOOK_EVERY_BYTES) {
       unlookedBytes = 0;
       requireSpace(copy.fileSystem, copy.label);

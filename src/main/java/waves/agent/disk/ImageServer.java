@@ -85,6 +85,11 @@ final class ImageServer implements Closeable {
     Folders.sync(requireNonNull(image.path().getParent()));
   }
 
+  /** Has the kernel forget the image's pages that are flushed. */
+  static void dropCache(Seed.Image image) throws IOException {
+    requireSuccess(start("dd", "if=" + image.file(), "iflag=nocache", "count=0", "status=none"));
+  }
+
   private static Process start(String... command) throws IOException {
     return new ProcessBuilder(
             Stream.concat(OwnSession.PREFIX.stream(), Stream.of(command)).toList())

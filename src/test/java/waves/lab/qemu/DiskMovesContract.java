@@ -1,6 +1,7 @@
 package waves.lab.qemu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static waves.lab.qemu.ScriptedLeader.until;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -237,6 +239,21 @@ abstract class DiskMovesContract {
     assertThat(setAside("b")).hasSize(2);
     land(ready());
     assertWhole("b");
+  }
+
+  /** QEMU would drop those pages in the pause. */
+  @Test
+  void aSeedIsOutOfThePageCacheBeforeItsGuestStops() throws IOException {
+    assumeThat(Files.getFileStore(folder).type()).isNotEqualTo("tmpfs");
+    var _ = seed();
+    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    awaitStep("b", attempt, Step.PREPARED);
+    try (FileChannel copy = FileChannel.open(image("b", "qcow2"))) {
+      assertThat(copy.map(FileChannel.MapMode.READ_ONLY, 12 * MIB, MIB).isLoaded()).isFalse();
+    } finally {
+      end(attempt, Outcome.ABORTED);
+      endTransfer();
+    }
   }
 
   @Test
