@@ -38,7 +38,7 @@ final class Workers {
             task.run();
           } catch (IOException e) {
             onFailure.accept(e);
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | LinkageError e) {
             onFailure.accept(new IOException("copying a disk failed: " + e, e));
           }
         });
