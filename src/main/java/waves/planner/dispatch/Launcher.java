@@ -152,9 +152,11 @@ final class Launcher {
   private void bookAhead(Collection<NavigableSet<QueueEntry>> lines, Current plan, double nowS) {
     for (NavigableSet<QueueEntry> line : lines) {
       if (!line.isEmpty()) {
+        HallPair halls = line.first().unit.halls();
         bookings.fill(
             line,
-            vacancies.isIdle(line.first().unit.halls()) && mayBegin > 0,
+            vacancies.isIdle(halls) && mayBegin > 0,
+            criticalPaths.of(halls).isPortBound(),
             entry -> book(entry, plan, nowS),
             nowS);
       }
