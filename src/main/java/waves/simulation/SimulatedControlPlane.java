@@ -26,6 +26,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.OfferState;
 import waves.control.proto.Outcome;
 import waves.site.Host;
+import waves.world.Fault;
 
 /**
  * A control plane with its driver on every managed host, as slow as one that was measured. It also
@@ -50,6 +51,7 @@ final class SimulatedControlPlane implements ControlPlane {
     final Booking booking;
     Phase phase = Phase.STARTING;
     long takenBy;
+    boolean committed;
     boolean abortedByOperator;
     boolean recordsAreStale;
     double offeredAtS = Double.NaN;
@@ -98,6 +100,12 @@ final class SimulatedControlPlane implements ControlPlane {
     this.halls = halls;
     scene = halls.scene;
     random = new SplittableRandom(~seed);
+    halls.watchSteps((step, attempt) -> {
+      if (step == Fault.Step.RESUME
+          && byBooking.get(attempt.getBooking()) instanceof Migration migration) {
+        migration.committed = true;
+      }
+    });
     present = scene.world.site().hosts().stream().anyMatch(Host::managed);
   }
 
@@ -198,7 +206,7 @@ final class SimulatedControlPlane implements ControlPlane {
     if (!(byBooking.get(booking.getId()) instanceof Migration migration) || !migration.isActive()) {
       return Standing.DONE;
     }
-    if (condition(booking, booking.getDestination()) == GuestState.RUNNING) {
+    if (migration.committed && condition(booking, booking.getDestination()) == GuestState.RUNNING) {
       breach(booking.getVm(), "was to be rolled back, though it runs at its destination");
     } else if (condition(booking, booking.getSource()) == GuestState.ABSENT) {
       migration.takenBy = 0;
@@ -282,7 +290,8 @@ final class SimulatedControlPlane implements ControlPlane {
         && migration.phase == Phase.OFFERED
         && migration.takenBy == attempt.getId()) {
       migration.takenBy = 0;
-      if (outcome == Outcome.LANDED) {
+      migration.committed = outcome == Outcome.LANDED;
+      if (migration.committed) {
         migration.phase = Phase.FINISHING;
         migration.recordsAreStale = mishap();
         scene.agenda.after(random.nextDouble(8, 10), () -> migration.phase = Phase.FINISHED);
