@@ -65,8 +65,8 @@ final class SimulatedControlPlane implements ControlPlane {
     }
   }
 
-  /** How long each offer waited for its first copy. */
-  final List<Double> heldS = new ArrayList<>();
+  /** By VM, how long its last offer waited for its first copy. */
+  final Map<String, Double> heldS = new HashMap<>();
 
   /** How long its offers take, as a share of the measured time. */
   double pace = 1;
@@ -274,7 +274,7 @@ final class SimulatedControlPlane implements ControlPlane {
         && migration.booking.getDestination().equals(attempt.getDestination())) {
       migration.takenBy = attempt.getId();
       if (!Double.isNaN(migration.offeredAtS)) {
-        heldS.add(scene.nowS() - migration.offeredAtS);
+        heldS.put(attempt.getVm(), scene.nowS() - migration.offeredAtS);
         migration.offeredAtS = Double.NaN;
       }
       return true;

@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -154,7 +155,8 @@ class BookingsTest {
   @Test
   void onlyTheFirstOfferKeepsTheLinksWaiting() {
     double aloneS = new Drill(Drill.hall(100)).evacuate().finish().timeS();
-    double bookedS = managed(Drill.hall(100)).evacuate().finish().timeS();
-    assertThat(bookedS - 17).isLessThan(1.05 * aloneS);
+    var drill = managed(Drill.hall(100)).evacuate();
+    assertThat(drill.finish().timeS() - 17).isLessThan(1.05 * aloneS);
+    assertThat(Collections.max(plane(drill).heldS.values())).isLessThan(60);
   }
 }

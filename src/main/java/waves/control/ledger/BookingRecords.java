@@ -80,9 +80,7 @@ public record BookingRecords(Ledger ledger, long epochMs) {
     Host host = ledger.fleet().findHost(booking.getDestination());
     if (vm == null || !vm.present()) {
       end(booking, Booking.Stage.WITHDRAWN, "its guest has stopped");
-    } else if (vm.host().name().equals(booking.getDestination()) && vm.confirmed()) {
-      // The commit may be in a part of the log that a restore has lost.
-      end(booking, Booking.Stage.LANDED, "");
+
     } else if (host == null
         || !vm.host().name().equals(booking.getSource())
         || !Admissions.isWanted(ledger, vm, host, false)) {
