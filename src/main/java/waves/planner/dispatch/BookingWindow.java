@@ -36,9 +36,6 @@ final class BookingWindow {
   private static final double HORIZON_MARGIN_S = 2;
   private static final double REVIEW_S = 0.5;
 
-  /** A link or port that carries this share of its rate has no use for another move. */
-  private static final double FULL_SHARE = 0.99;
-
   /** How many units of a line are passed over for busy ports or chatter. */
   private static final int MOST_PASSED = 500;
 
@@ -169,23 +166,12 @@ final class BookingWindow {
    * that much already is passed over, as it would be at its turn.
    *
    * @param idle whether the links have room for which no offered unit was found
-   * @param portBound whether units are launched for the sake of ports while the links are full
    * @param book books a unit if it could start, and says whether it could
    */
-  void fill(
-      NavigableSet<QueueEntry> line,
-      boolean idle,
-      boolean portBound,
-      Predicate<QueueEntry> book,
-      double nowS) {
+  void fill(NavigableSet<QueueEntry> line, boolean idle, Predicate<QueueEntry> book, double nowS) {
     double horizonS = horizonS();
     double leftBytes = horizonS * bandwidth.of(line.first().unit.halls()).usual().bytesPerS();
     var load = new Load();
-    for (Migration member : outlasting(line.first(), horizonS)) {
-      double bytes = horizonS * member.bytesPerS() / FULL_SHARE;
-      load.add(member.ports(), bytes);
-      leftBytes -= member.halls().equals(line.first().unit.halls()) && !portBound ? bytes : 0;
-    }
     int passed = 0;
     int spare = 0;
     for (QueueEntry entry = line.first();
@@ -210,16 +196,6 @@ final class BookingWindow {
         leftBytes -= counts ? bytes : 0;
       }
     }
-  }
-
-  /** The moves that will keep their rates beyond the horizon, though this unit were launched. */
-  private List<Migration> outlasting(QueueEntry next, double horizonS) {
-    return groups.all().stream()
-        .filter(group -> !next.precedence.outranks(queue.precedence(group)))
-        .flatMap(group -> group.members().stream())
-        .filter(member ->
-            sampler.emptyPages.filledShare() * member.leftBytes() > horizonS * member.bytesPerS())
-        .toList();
   }
 
   private boolean wouldOnlyWait(QueueEntry entry, Load load) {

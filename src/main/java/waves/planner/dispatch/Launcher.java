@@ -152,11 +152,9 @@ final class Launcher {
   private void bookAhead(Collection<NavigableSet<QueueEntry>> lines, Current plan, double nowS) {
     for (NavigableSet<QueueEntry> line : lines) {
       if (!line.isEmpty()) {
-        HallPair halls = line.first().unit.halls();
         bookings.fill(
             line,
-            vacancies.isIdle(halls) && mayBegin > 0,
-            criticalPaths.of(halls).isPortBound(),
+            vacancies.isIdle(line.first().unit.halls()) && mayBegin > 0,
             entry -> book(entry, plan, nowS),
             nowS);
       }
