@@ -62,8 +62,8 @@ public interface ControlPlane {
   Standing withdraw(Booking booking) throws IOException;
 
   /**
-   * Has the control plane's records say that the guest has moved. The source's driver has closed
-   * the booking by now, or else the source has been declared off.
+   * Has the control plane's records say that the guest has moved. The source's driver holds nothing
+   * of the move by now, or else the source has been declared off.
    *
    * @return done once they all agree, or the guest has been deleted
    */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,7 @@ final class SimulatedControlPlane implements ControlPlane {
   /** By source, whose offers come one after another. */
   private final Map<String, Double> lastOffersAtS = new HashMap<>();
 
+  private final Set<Long> forgotten = new HashSet<>();
   private final List<String> breaches = new ArrayList<>();
   private Set<String> closed = Set.of();
 
@@ -244,6 +246,11 @@ final class SimulatedControlPlane implements ControlPlane {
 
   /** As {@link waves.control.host.HostEffects#keepBookings}. */
   Map<Long, OfferState> keep(String host, List<Booking> bookings) {
+    for (Booking known : noted.getOrDefault(host, List.of())) {
+      if (bookings.stream().noneMatch(one -> one.getId() == known.getId())) {
+        forgotten.add(known.getId());
+      }
+    }
     noted.compute(host, (_, _) -> bookings.isEmpty() ? null : bookings);
     Map<Long, OfferState> states = new HashMap<>();
     for (Booking booking : bookings) {
@@ -253,7 +260,9 @@ final class SimulatedControlPlane implements ControlPlane {
       }
       states.put(
           booking.getId(),
-          switch (migration == null ? Phase.STARTING : migration.phase) {
+          switch (migration == null || forgotten.contains(booking.getId())
+              ? Phase.STARTING
+              : migration.phase) {
             case STARTING, REFUSED -> OfferState.NOTED;
             case OFFERED, FINISHING -> OfferState.OFFERED;
             case ROLLING_BACK -> OfferState.CLOSING;

@@ -3,6 +3,7 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,8 @@ import waves.audit.evidence.Event;
 import waves.control.proto.Booking;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.OfferState;
+import waves.control.proto.ToScheduler;
 import waves.scheduler.api.VmStatus;
 import waves.world.Fault;
 import waves.world.World;
@@ -108,12 +111,14 @@ class BookingsTest {
     assertThat(Ordeal.leftovers(drill.simulation)).isEmpty();
   }
 
-  @Test
-  void aNewLeaderKeepsAWithdrawnBookingWhileTheOldOnesRequestMayArrive() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 60})
+  void aNewLeaderKeepsAWithdrawnBookingWhileTheOldOnesRequestMayArrive(double leapS) {
     var drill = managed(Drill.hall(1));
     plane(drill).downUntilS = drill.simulation.scene.nowS() + 5;
     drill.evacuate().pass(3).fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
     cancel(drill);
+    Objects.requireNonNull(drill.pass(1).simulation.log.leader()).node.changeClock(leapS, 0);
     assertThat(booking(drill.pass(20)).getStage()).isEqualTo(Booking.Stage.WITHDRAWN);
     assertThat(drill.finish().moved()).isZero();
   }
@@ -127,6 +132,52 @@ class BookingsTest {
     assertThat(vm0(drill.pass(1)).reason()).contains("has yet to roll back");
     assertThat(drill.finish().moved()).isEqualTo(1);
     assertThat(drill.ledger().fleet().get("vm0").journey().getAttempts()).isEqualTo(1);
+  }
+
+  @Test
+  void aRestoredLogSettlesAMoveThatItsDriverHasForgotten() {
+    var drill = managed(Drill.hall(1));
+    drill.simulation.log.disks = Map.of("all", 1L);
+    int backup = drill.evacuate().untilSeen(Event.Sending.class).simulation.log.size();
+    drill.until(() -> drill.ledger().bookings().all().isEmpty()).pass(1);
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).simulation.log.restore(backup);
+    drill
+        .fault(Fault.Action.KILL, "a0", 5)
+        .fault(Fault.Action.KILL, drill.runs("vm0").getLast(), 5);
+    assertThat(Ordeal.leftovers(drill.pass(60).simulation)).isEmpty();
+  }
+
+  @Test
+  void theControlPlaneSeesAnAgentThatClaimsOffersWhichItNeverHad() {
+    Tap boasting =
+        (_, args, passOn) -> {
+          args.replaceAll(arg ->
+              arg instanceof ToScheduler sent && sent.hasBookingReport() ? allOffered(sent) : arg);
+          return passOn.get();
+        };
+    var drill =
+        new Drill(Drill.managed(Drill.hall(1)), Spoilt.agents(_ -> boasting)).evacuate().pass(5);
+    assertThat(Ordeal.leftovers(drill.simulation))
+        .anyMatch(one -> one.contains("admitted with no offer"))
+        .anyMatch(one -> one.contains("is left in the control plane"));
+  }
+
+  private static ToScheduler allOffered(ToScheduler sent) {
+    ToScheduler.Builder spoilt = sent.toBuilder();
+    spoilt
+        .getBookingReportBuilder()
+        .getBookingsBuilderList()
+        .forEach(kept -> kept.setState(OfferState.OFFERED));
+    return spoilt.build();
+  }
+
+  @Test
+  void theControlPlaneSeesTheRollbackOfACommittedMove() {
+    var drill = managed(Drill.hall(1)).evacuate();
+    drill.until(() -> drill.runs("vm0").size() > 1);
+    var _ = plane(drill).withdraw(booking(drill));
+    assertThat(Ordeal.leftovers(drill.simulation))
+        .anyMatch(one -> one.contains("was to be rolled back"));
   }
 
   @Test

@@ -139,7 +139,7 @@ final class Ordeal {
     Stream.of(Trait.PLACEMENT_RULES, Trait.WINDOWS)
         .filter(_ -> dice.nextInt(3) == 0)
         .forEach(traits::add);
-    if (kind == Kind.DISKS) {
+    if (kind == Kind.DISKS || (kind == Kind.CLOUD && seed % 5 == 0)) {
       traits.add(Trait.DISKS);
     }
     if (kind == Kind.CACHED) {

@@ -49,6 +49,12 @@ final class BookingProgress {
     isTimed = false;
   }
 
+  /** Leaves out of its waits a stretch over which the clock may only have leapt. */
+  void skip(double fromS, double toS) {
+    waitsSinceS = Math.min(toS, waitsSinceS + toS - fromS);
+    strayAskUntilS += strayAskUntilS > fromS ? toS - fromS : 0;
+  }
+
   void hear(BookingReport.Kept report, String failure) {
     kept = report;
     sourceFailure = failure;
@@ -81,7 +87,12 @@ final class BookingProgress {
     } else if (now.getStage() == Booking.Stage.WITHDRAWN) {
       return plane -> plane.withdraw(now);
     }
-    return sourceIsOff || state() == OfferState.CLOSED ? plane -> plane.record(now) : null;
+    return isLetGo(sourceIsOff) ? plane -> plane.record(now) : null;
+  }
+
+  /** Whether the driver holds nothing of the move. It may have forgotten that it closed it. */
+  private boolean isLetGo(boolean sourceIsOff) {
+    return sourceIsOff || state() == OfferState.NOTED || state() == OfferState.CLOSED;
   }
 
   /** Takes the answer to a call that was made at that stage and time. */
@@ -100,8 +111,10 @@ final class BookingProgress {
 
   /** Whether nothing of it is left in the control plane or its driver, and nothing can appear. */
   boolean isSettled(boolean sourceIsOff) {
-    boolean letGo = sourceIsOff || state() == OfferState.NOTED || state() == OfferState.CLOSED;
-    return !Bookings.isOpen(booking) && !call.isUnderWay() && (!mayBeAsked || (agreed && letGo));
+
+    return !Bookings.isOpen(booking)
+        && !call.isUnderWay()
+        && (!mayBeAsked || (agreed && isLetGo(sourceIsOff)));
   }
 
   /** What its VM waits for, as a clause. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
 import waves.control.SchedulerEffects;
+import waves.control.Timing;
 import waves.control.ledger.BookingRecords;
 import waves.control.ledger.Bookings;
 import waves.control.ledger.Fleet;
@@ -67,6 +68,7 @@ final class BookingTracker implements Offers {
   private long version;
   private double delayS = FIRST_DELAY_S;
   private double resendAtS = Session.LONG_AGO;
+  private double tickedAtS;
   private boolean submitted;
   private @Nullable SiteIndex files;
   private boolean hasManagedHosts;
@@ -85,6 +87,7 @@ final class BookingTracker implements Offers {
     refusals = registry.impediments.bookings;
     calls = new ControlPlaneCalls(effects, prover);
     closed = new ClosedHosts(ledger, calls);
+    tickedAtS = nowS;
     version = ledger.bookings().version();
     ledger
         .bookings()
@@ -192,6 +195,10 @@ final class BookingTracker implements Offers {
   }
 
   void tick(double nowS) {
+    if (nowS - tickedAtS > 2 * Timing.TICK_S) {
+      byId.values().forEach(one -> one.skip(tickedAtS, nowS));
+    }
+    tickedAtS = nowS;
     calls.tick(nowS);
     if (effects.hasControlPlane() && ledger.hasInventory()) {
       closed.tick(nowS);
@@ -217,7 +224,9 @@ final class BookingTracker implements Offers {
   private void advance(BookingProgress one, BookingChanges.Builder changes, double nowS) {
     Booking booking = one.booking;
     boolean sourceIsOff = ledger.agent(booking.getSource()).getOff();
-    if (one.stands() && !one.wasOffered && nowS - one.waitsSinceS > LONGEST_WAIT_S) {
+    if (one.isOffered()) {
+      one.waitsSinceS = nowS;
+    } else if (one.stands() && nowS - one.waitsSinceS > LONGEST_WAIT_S) {
       refuse(
           one, Standing.guestRefused("it made no offer in %.0f s".formatted(LONGEST_WAIT_S)), nowS);
     }
@@ -229,8 +238,8 @@ final class BookingTracker implements Offers {
       }
     } else if (one.call.isDue(nowS)
         && !calls.isFull()
-        && !(Bookings.isOpen(booking) && closed.mayBeClosed(booking.getDestination()))
-        && one.nextCall(sourceIsOff) instanceof ControlPlane.Call call) {
+        && one.nextCall(sourceIsOff) instanceof ControlPlane.Call call
+        && (!Bookings.isOpen(booking) || mayAskFor(booking))) {
       byId.putLast(booking.getId(), one);
       calls.make(
           one.call,
@@ -243,6 +252,11 @@ final class BookingTracker implements Offers {
           },
           nowS);
     }
+  }
+
+  private boolean mayAskFor(Booking booking) {
+    return !closed.mayBeClosed(booking.getDestination())
+        && !BookingRecords.isInUse(ledger, booking);
   }
 
   private void submit(BookingChanges.Builder changes) {
