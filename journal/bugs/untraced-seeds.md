@@ -251,13 +251,9 @@ Seeds below 1,010,000 are of a489fa1d, and the others of 1d9d1c8a. Of 5,000 nigh
 | disks 1000415 | A group was unblocked 13 s before the simulator gave the night up. | Such a night goes on for ten more minutes, once. | the seed, on its own commit |
 | drains 1000594 | A tenant deleted a guest 20 ms before the reader of events was compared with the hall. | The comparison waits a second after churn. | likewise |
 | drains 1010384 | Churn created a guest on a host with no power. The excuse of afa5dce5 had hidden that. | Another host takes it. | `ScriptedNightsTest.noVmIsCreated…` |
+| disks 1010409 | A group's hall had no host left for three members, and the fourth's seed kept it from the other target. The first guess, that seeds of late VMs held the room, was wrong. | Such a seed is placed again with its group. | `SeedingTest.aSeedDoesNotTie…` |
+| disks 1010479 | Nearly all that a member had left was of its disk, and was taken to compress as its memory did. The dispatcher held it ready, and the leader found its final copy too long. | After round one, disks count as raw. Throttling a ready group after five strikes also passed the seed, but would slow guests that wait for other reasons. | `ReportsTest` |
+| drains 1010174 | The audit kept a place at the destination for a guest that died in mid-copy, and never ran there. | Only where it ran. | `PlacesTest.butOnlyWhere…` |
+| drains 1010571 | Files dropped the last host that a drain waited for, which ends it. The audit took the same command for a repeat. | It may be a new drain. | `DrainsAuditTest.theSameCommand…` |
 
-These are open.
-
-| seed | what happens |
-| --- | --- |
-| drains 1010174 | The audit is wrong. Both copies of a guest die in mid-copy, and `Places` keeps its room at the destination too, where it never ran. |
-| drains 1010571 | The audit is wrong. Files drop the last host that a drain waits for, which ends it. `DrainHistory` takes the same command for a repeat, and not for a new drain. |
-| disks 1010409 | A group finds no room, while the seeds of three VMs whose windows have passed keep theirs. That this is the cause is inferred. |
-| disks 1010032 | A group is split for 177 s. It looks like 1010441, and was not traced. |
-| disks 1010479 | A group of seven nearly fills its rack with its writes. Every member gets under its stop threshold, and no stop is ordered. Not traced further. |
+In disks 1010032 a group is split for 177 s. It looks like 1010441, and was not traced.

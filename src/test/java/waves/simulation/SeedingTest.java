@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.HostDisks;
+import waves.site.Link;
 import waves.site.Site;
 import waves.site.Store;
 import waves.site.Units;
@@ -133,6 +135,31 @@ final class SeedingTest {
             .evacuate();
 
     assertThat(drill.pass(60).runs("vm0")).containsExactly("b0", "a1");
+  }
+
+  @Test
+  void aSeedDoesNotTieItsGroupToAHallThatHasNoRoomForTheRest() {
+    Site two = Drill.hall(2, vm -> withLocalDisk(Drill.inGroup(vm).withMemory(40L << 30))).site();
+    List<Host> hosts = new ArrayList<>(two.hosts());
+    List.of("c0", "c1").forEach(name -> hosts.add(new Host(name, "c", name, 64L << 30, 16, 1e9)));
+    Site site =
+        two.withHosts(hosts)
+            .withLinks(List.of(two.links().getFirst(), new Link("other", "a", "c", 5e9, 0)))
+            .withEvacuation(new Evacuation("a", List.of("b", "c"), 3600.0, null));
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(cordon("c0", true));
+    Transfer first = transfers(drill.evacuate().pass(5)).all().iterator().next();
+    drill.ask(cordon("c0", false));
+    Stream.of("b0", "b1", "b2")
+        .filter(host -> !host.equals(first.getDestination()))
+        .forEach(host -> drill.ask(cordon(host, true)));
+
+    assertThat(drill.pass(400).runs("vm0").getLast()).startsWith("c");
+  }
+
+  private static Command.Builder cordon(String host, boolean on) {
+    return Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host).setCordoned(on));
   }
 
   private static DiskStatus disks(Drill drill) {

@@ -56,6 +56,15 @@ final class Reports {
     round = report.getProgress().getRound();
     remainingBytes = report.getProgress().getRemainingBytes();
     compression = compression(report.getCompressibility());
+    double diskBytes = report.getProgress().getDiskRemainingBytes();
+    if (compression != null && round > 1 && diskBytes > 0) {
+      // The figure is of memory alone, and what is left of disks may not compress at all.
+      double ofDisks = diskBytes / Math.max(diskBytes, remainingBytes);
+      compression =
+          new Compression(
+              compression.packed() + ofDisks * (1 - compression.packed()),
+              compression.coreBytesPerS());
+    }
     measuredAtS = nowS - report.getProgressAgeS();
   }
 

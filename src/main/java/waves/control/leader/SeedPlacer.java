@@ -131,12 +131,25 @@ final class SeedPlacer {
         vm != null
             && ledger.diskRules().move(vm) instanceof DiskMove move
             && move.obstacle() == null
-            && (seed == null || isOutOfPatience(seed, vm, epochMs, nowS));
+            && (seed == null
+                || isOutOfPatience(seed, vm, epochMs, nowS)
+                || tiesGroupToFullHall(seed, vm));
     if (needsPlace) {
       unplaced.add(name);
     } else if (unplaced.remove(name)) {
       placed.remove(name);
     }
+  }
+
+  /** A seed fixes its group's hall, so it gives way where a mate finds no host in that one. */
+  private boolean tiesGroupToFullHall(Seed seed, VmState vm) {
+    if (vm.group().isEmpty() || !(vm.goal() instanceof Goal goal) || goal.halls().size() == 1) {
+      return false;
+    }
+    return ledger.fleet().members(vm.group()).stream().anyMatch(homeless::containsKey)
+        || (ledger.fleet().findHost(placed.getOrDefault(vm.name(), "")) instanceof Host next
+            && ledger.fleet().findHost(seed.transfer.getDestination()) instanceof Host present
+            && !next.hall().equals(present.hall()));
   }
 
   private void end(Seed seed, String reason) {
