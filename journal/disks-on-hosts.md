@@ -60,6 +60,31 @@ not ready within its share of the 300 ms pause limit, and the second cost 3.7 s 
 giving an attempt with disks the longer share at once, and making the last round's exports before the stop, which would take its monitor
 commands from nine to three. An unseeded move also idles for 1.5 s between its seed and its attempt.
 
+## Where a switchover's time goes
+
+Each call to libvirt was timed, on three cores of a machine whose load average was 35 to 60. Each figure is from one trace.
+
+| found | change | before, after |
+| --- | --- | --- |
+| An agent's first reading of its note came just before the stop | It is read as the copy begins | 65, 7 ms |
+| Removing the exports competed with the source's last checks | It waits until the stream is closed | 19, 12 to 18 ms for those checks |
+| Finish grew with the data just seeded, since QEMU drops an image's cached pages as it takes it over. Pauses were 321 and 332 ms | The destination drops them beforehand | 153, 22 ms |
+| Each reading of a mark started an XML parser | A pattern reads it | about 3 ms each, within the noise afterwards |
+| About 35 ms of the time to be ready pass before the guest stops | An attempt with disks gets the longer share at once | not timed by itself |
+
+| seconds, with attempts, in turn at a load average of 45 to 63 | | | |
+| --- | --- | --- | --- |
+| `virsh` | 26.7 | 26.7 | 26.6 |
+| unseeded | 32.4 (2) | 35.2 (2) | 28.6 (1) |
+| seeded | 6.5 (1) | 18.7 (3) | 8.7 (2) |
+
+**Both aims are still missed, and these times show no gain.** Four of six first attempts failed, and the two whose logs were read had overrun.
+One traced seeded run, at a load of 37, took 4.8 s. The pauses that ended in a move were 212 to 237 ms, and `virsh`'s 126 to 197.
+
+With one attempt, an unseeded move leaves the link idle for about 3 s: the command takes 0.9, the seed's start 0.7, and the destination's QEMU 1.4.
+To hide that last part, the seed would have to go on while an attempt is prepared. The last round's nine monitor commands still take 40 ms.
+From the commit to the resume takes about 100 ms, of which Finish and the resume are 25. The rest is the agent's own looks and notes.
+
 ## Left
 
 - A destination's agent that dies in an attempt cannot know whether somebody booted the copy meanwhile, so the whole disk is checked by hashes.
