@@ -21,6 +21,7 @@ final class Census {
   private static final double AFTER_MOVE_S = 0.2;
 
   private static final double RESEND_S = 0.5;
+  private static final double LONGEST_RESEND_S = 4;
 
   private final long incarnation;
   private final HostEffects effects;
@@ -41,6 +42,7 @@ final class Census {
   private Listing latest = Listing.getDefaultInstance();
   private long acknowledged;
   private double sendAtS;
+  private int unanswered;
 
   Census(long incarnation, HostEffects effects, ResumePrograms programs, double nowS) {
     this.programs = programs;
@@ -90,6 +92,8 @@ final class Census {
 
   void granted(Grant grant, double nowS) {
     acknowledged = grant.getListingSeq();
+    sendAtS = Math.min(sendAtS, nowS + RESEND_S);
+    unanswered = 0;
     if (grant.getRelist() != 0 && grant.getRelist() != relist) {
       relist = grant.getRelist();
       // A read waits for it.
@@ -157,7 +161,8 @@ final class Census {
     if (acknowledged >= latest.getSeq() || nowS < sendAtS) {
       return null;
     }
-    sendAtS = nowS + RESEND_S;
+    // A leader that is slow to answer has too many listings already.
+    sendAtS = nowS + Math.min(LONGEST_RESEND_S, RESEND_S * Math.max(1, unanswered++));
     return latest;
   }
 

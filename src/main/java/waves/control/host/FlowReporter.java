@@ -24,6 +24,7 @@ final class FlowReporter {
   private double sentAtS = Double.NEGATIVE_INFINITY;
   private long term;
   private long relist;
+  private boolean unwanted;
 
   void sampled(List<FlowSamples> batch, double spanS, long badDatagrams, double nowS) {
     table.add(batch, spanS);
@@ -44,9 +45,12 @@ final class FlowReporter {
 
   /** A leader that holds no listing has lost the connection, and perhaps a summary with it. */
   void granted(Grant grant, double nowS) {
-    boolean surveyed = grant.getRelist() != 0 && grant.getRelist() != relist;
+    boolean surveyed = !grant.getNoFlows() && grant.getRelist() != 0 && grant.getRelist() != relist;
+    boolean wantedAgain = unwanted && !grant.getNoFlows();
+    unwanted = grant.getNoFlows();
     if (sinceS != Side.NEVER
-        && (surveyed || grant.getTerm() > term || grant.getListingSeq() == 0)) {
+        && !unwanted
+        && (surveyed || wantedAgain || grant.getTerm() > term || grant.getListingSeq() == 0)) {
       dueAtS = Math.min(dueAtS, Math.max(nowS, sentAtS + LEAST_GAP_S));
       sinceS = surveyed ? nowS : sinceS;
     }
@@ -61,7 +65,7 @@ final class FlowReporter {
     }
     sentAtS = nowS;
     dueAtS = nowS + Math.clamp(nowS - sinceS, LEAST_GAP_S, LONGEST_GAP_S);
-    return table.summarize();
+    return unwanted ? null : table.summarize();
   }
 
   double wakeAtS() {

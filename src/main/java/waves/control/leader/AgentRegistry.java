@@ -38,8 +38,12 @@ final class AgentRegistry {
   /** A command or a failover calls for every host to be checked, which must not hold up leases. */
   private static final int MOST_CHECKS_A_TICK = 200;
 
+  /** More listings at once would wait so long that their agents sent them all again. */
+  private static final int MOST_ASKED = 1_000;
+
   final ImpedimentTracker impediments;
   final Sightings sightings;
+  final CrossedHalls crossed;
   final DiskDependents dependents;
   final FlowSummaries flows = new FlowSummaries();
   private final Ledger ledger;
@@ -47,7 +51,8 @@ final class AgentRegistry {
   private final SchedulerEffects effects;
   private final Set<Session> toGrant;
   private final Map<String, Session> sessions = new LinkedHashMap<>();
-  private final Set<Session> unlisted = new LinkedHashSet<>();
+  private final SequencedSet<Session> unlisted = new LinkedHashSet<>();
+  private final Set<Session> asked = new LinkedHashSet<>();
   private final SequencedSet<Session> toCheck = new LinkedHashSet<>();
 
   /** Those whose last listings that were checked were not just their VMs, all running. */
@@ -62,6 +67,7 @@ final class AgentRegistry {
   private Set<String> changedForRacks = new HashSet<>();
   private long lastRequest;
   private double announceAtS = Session.LONG_AGO;
+  private Set<String> watchedHalls = Set.of();
 
   /** Those that any agent has listed to this leader. */
   final Set<Integer> streamFormats = new HashSet<>();
@@ -84,6 +90,7 @@ final class AgentRegistry {
     this.toGrant = toGrant;
     dependents = new DiskDependents(ledger);
     sightings = new Sightings(ledger);
+    crossed = new CrossedHalls(ledger);
     impediments = new ImpedimentTracker(ledger, this::reachable);
   }
 
@@ -193,7 +200,9 @@ final class AgentRegistry {
     // A restored log may not know of an agent that has joined, and that must hear of the new era.
     if (session.connected && (session.incarnation > 0 || ledger.era().getNumber() > 0)) {
       unlisted.add(session);
-      toGrant.add(session);
+      if (unlisted.size() <= MOST_ASKED) {
+        toGrant.add(session);
+      }
     }
   }
 
@@ -345,10 +354,13 @@ final class AgentRegistry {
       unheard.forEach(this::changed);
       unheard.clear();
     }
-    if (nowS >= announceAtS) {
-      announceAtS = nowS + ANNOUNCE_EVERY_S;
-      toGrant.addAll(unlisted);
+    if (!watchedHalls.equals(crossed.halls())) {
+      watchedHalls = crossed.halls();
+      sessions.values().stream()
+          .filter(one -> one.noFlows && crossed.wantsFlowsOf(one.host))
+          .forEach(this::announceTo);
     }
+    announce(nowS);
     if (ledger.hasInventory()) {
       impediments.tick(nowS);
       if (!isCallingRoll() && impediments.misfits.takeTurn(nowS)) {
@@ -357,6 +369,24 @@ final class AgentRegistry {
       flows.review(ledger.fleet().site(), nowS);
       for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
         reconcile(toCheck.removeFirst());
+      }
+    }
+  }
+
+  /** Asks for the listings that are missing, a share of the hosts at a time. */
+  private void announce(double nowS) {
+    asked.retainAll(unlisted);
+    if (nowS >= announceAtS) {
+      announceAtS = nowS + ANNOUNCE_EVERY_S;
+      asked.forEach(unlisted::addLast);
+      asked.clear();
+    } else if (unlisted.size() <= MOST_ASKED) {
+      return;
+    }
+    for (var next = unlisted.iterator(); next.hasNext() && asked.size() < MOST_ASKED; ) {
+      Session session = next.next();
+      if (asked.add(session)) {
+        toGrant.add(session);
       }
     }
   }

@@ -54,6 +54,7 @@ final class Granter {
             .setIncarnation(session.incarnation)
             .setProgress(progress(ledger, session.host))
             .setRelist(session.asked)
+            .setNoFlows(session.noFlows)
             .setListingSeq(session.listing == null ? 0 : session.listing.getSeq());
     if (nowS >= leases.opensAtS() && session.proved.arrivedAtS() > Session.LONG_AGO) {
       grant

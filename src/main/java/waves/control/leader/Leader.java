@@ -515,6 +515,7 @@ public final class Leader {
     while (!toGrant.isEmpty()) {
       Session session = toGrant.removeFirst();
       if (session.connected) {
+        session.noFlows = !registry.crossed.wantsFlowsOf(session.host);
         granter.grant(session, nowS);
       }
     }

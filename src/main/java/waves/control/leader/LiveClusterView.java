@@ -1,14 +1,10 @@
 package waves.control.leader;
 
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +21,6 @@ import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
 import waves.control.ledger.WayBack;
 import waves.control.proto.CountedLoad;
-import waves.control.proto.HostDrain;
 import waves.control.proto.LinkUsage;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
@@ -56,8 +51,7 @@ final class LiveClusterView implements ClusterView {
   private final SchedulerEffects effects;
   private final Supervisor planner;
   private final Runnable onBackgroundDone;
-  private Set<String> crossedHalls = Set.of();
-  private long hallsRevision = -1;
+
   private VmTable watched = new VmTable();
   private VmTable handedOut = new VmTable();
 
@@ -326,27 +320,8 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public @Nullable SampledTraffic sampledTraffic() {
-    if (hallsRevision != ledger.rulesRevision()) {
-      hallsRevision = ledger.rulesRevision();
-      crossedHalls = crossedHalls();
-    }
-    return registry.flows.estimate(inventory(), crossedHalls);
-  }
 
-  /** The halls that VMs are to leave or enter. Traffic within any other is no link's chatter. */
-  private Set<String> crossedHalls() {
-    Set<String> halls = new HashSet<>(inventory().evacuation().targets());
-    halls.add(inventory().evacuation().from());
-    for (HostDrain drain : ledger.fleet().hostDrains().all()) {
-      if (drain.getAsked().getToHallsCount() > 0) {
-        halls.addAll(drain.getAsked().getToHallsList());
-        Streams.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
-            .map(ledger.fleet()::findHost)
-            .filter(Objects::nonNull)
-            .forEach(host -> halls.add(host.hall()));
-      }
-    }
-    return halls;
+    return registry.flows.estimate(inventory(), registry.crossed.halls());
   }
 
   @Override

@@ -46,6 +46,10 @@ final class Session {
   boolean asking;
 
   boolean reconciling;
+
+  /** Its last grant said to send no flows. */
+  boolean noFlows;
+
   long incarnation;
   @Nullable Listing listing;
 
