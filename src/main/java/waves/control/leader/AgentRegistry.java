@@ -38,6 +38,8 @@ final class AgentRegistry {
   /** A command or a failover calls for every host to be checked, which must not hold up leases. */
   private static final int MOST_CHECKS_A_TICK = 200;
 
+  private static final int MOST_GUESTS_A_TICK = 8_000;
+
   /** More listings at once would wait so long that their agents sent them all again. */
   private static final int MOST_ASKED = 1_000;
 
@@ -54,6 +56,9 @@ final class AgentRegistry {
   private final SequencedSet<Session> unlisted = new LinkedHashSet<>();
   private final Set<Session> asked = new LinkedHashSet<>();
   private final SequencedSet<Session> toCheck = new LinkedHashSet<>();
+
+  /** Those that are checked only because all hosts are, after any with news. */
+  private final SequencedSet<Session> toSweep = new LinkedHashSet<>();
 
   /** Those whose last listings that were checked were not just their VMs, all running. */
   private final Set<Session> unsettled = new LinkedHashSet<>();
@@ -285,7 +290,7 @@ final class AgentRegistry {
       flows.listed(host, listing);
       dependents.listed(host, listing);
       changed(host);
-      toCheck.add(session);
+      (session.relist == 0 && known != null ? toCheck : toSweep).add(session);
     }
     if (session.isThroughWith(session.asked)) {
       unlisted.remove(session);
@@ -340,7 +345,7 @@ final class AgentRegistry {
   }
 
   void checkAll() {
-    toCheck.addAll(sessions.values());
+    toSweep.addAll(sessions.values());
   }
 
   /** Checks the hosts whose listings a change elsewhere could make news. */
@@ -367,8 +372,16 @@ final class AgentRegistry {
         effects.checkFit();
       }
       flows.review(ledger.fleet().site(), nowS);
-      for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
-        reconcile(toCheck.removeFirst());
+      int guests = 0;
+      for (int hosts = 0;
+          hosts < MOST_CHECKS_A_TICK
+              && guests < MOST_GUESTS_A_TICK
+              && toCheck.size() + toSweep.size() > 0;
+          hosts++) {
+        Session next = (toCheck.isEmpty() ? toSweep : toCheck).removeFirst();
+        toSweep.remove(next);
+        guests += next.listing == null ? 0 : next.listing.getGuestsCount();
+        reconcile(next);
       }
     }
   }

@@ -1,7 +1,5 @@
 package waves.planner.dispatch;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
@@ -17,7 +15,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
-import waves.planner.Blocked;
 import waves.planner.ClusterView;
 import waves.planner.Destinations;
 import waves.planner.Indexing;
@@ -106,8 +103,8 @@ final class SidePlans {
   }
 
   /**
-   * The units of a plan that has just been made. Windows and obstacles are the main plan's to
-   * judge.
+   * The units of a plan that has just been made. Windows, and VMs that it gives no host, are the
+   * main plan's to judge.
    */
   List<Planned> takeArrived() {
     if (!(arrived instanceof Part part)) {
@@ -115,23 +112,22 @@ final class SidePlans {
     }
     arrived = null;
     running = false;
-    Set<String> blocked = part.plan.blocked().stream().map(Blocked::vm).collect(toSet());
+
     List<Planned> units =
         part.plan.units().stream()
-            .filter(unit ->
-                unit.window().equals(SwitchWindow.ALWAYS)
-                    && !blocked.contains(unit.vms().getFirst().name()))
+            .filter(unit -> unit.window().equals(SwitchWindow.ALWAYS))
             .map(unit -> new Planned(unit, part))
             .toList();
-    overflowed |= !blocked.isEmpty() || units.size() < part.plan.units().size();
+    overflowed |=
+        units.stream().mapToInt(one -> one.unit.vms().size()).sum()
+            < part.plan.backlog().goals().size();
     part.plan.backlog().goals().keySet().forEach(planned::remove);
     units.forEach(one -> one.unit.vms().forEach(vm -> planned.put(vm.name(), one)));
     return units;
   }
 
   /**
-   * The VMs that a main plan need not know of: they move within their halls, and nothing has held
-   * them up.
+   * The VMs that a main plan need not know of: they move within their halls, and have found room.
    */
   Set<String> local(MoveQueue queue) {
     dropDone();
@@ -141,7 +137,7 @@ final class SidePlans {
                 one ->
                     one.getValue().unit.halls().isLocal()
                         && queue.of(one.getKey()) instanceof QueueEntry entry
-                        && entry.waitingFor.isEmpty())
+                        && Double.isNaN(entry.homelessSinceS))
             .keySet());
   }
 

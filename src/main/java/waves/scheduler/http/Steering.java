@@ -27,6 +27,9 @@ import waves.site.BadInput;
 
 /** Takes an operator's commands. Only the log answers one, so a repeat gets the same answer. */
 final class Steering {
+  /** An inventory is taken in at least this fast. */
+  private static final int VMS_A_MILLISECOND = 10;
+
   private final Quota plans = new Quota(1, "check that a hall fits");
   private final Backend backend;
   private final Leading leader;
@@ -79,7 +82,11 @@ final class Steering {
     } else if (command.hasRevoke()) {
       veto = revokesMember(command.getRevoke());
     }
-    Reply reply = Waits.await(backend.command(logged.build(), intake, veto), Waits.COMMIT);
+    Reply reply =
+        Waits.await(
+            backend.command(logged.build(), intake, veto),
+            Waits.COMMIT.plusMillis(
+                intake == null ? 0 : intake.site().vms().size() / VMS_A_MILLISECOND));
     if (reply.getResult() == Reply.Result.NOT_LEADER) {
       throw new Refusal.NotLeader();
     }
