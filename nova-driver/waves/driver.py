@@ -9,6 +9,7 @@ from oslo_log import log
 
 from . import disks
 from .offer import Offer, announce
+from .ports import plug_until_active
 from .records import Records, fail_unoffered, save
 
 LOG = log.getLogger(__name__)
@@ -79,6 +80,7 @@ class WavesDriver(driver.LibvirtDriver):
         disks.share(instance.uuid)
         disks.make_readable(instance)
         super().post_live_migration_at_destination(context, instance, *args, **kwargs)
+        utils.spawn(plug_until_active, self._manager, instance)
 
     def _follow(self, offer: Offer, migration: dict[str, Any], context: Any) -> None:
         def to_its_end() -> None:
