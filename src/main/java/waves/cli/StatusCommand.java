@@ -37,7 +37,7 @@ final class StatusCommand extends ClientCommand {
       if (vm != null || watch || list != null) {
         throw new BadInput("--cold goes with no VM, --watch or --list.");
       }
-      List<VmStatus> vms = client.vms().stream().filter(one -> one.coldMove() != null).toList();
+      List<VmStatus> vms = client.coldMoves();
       print(vms, out -> vms.forEach(one -> out.println(VmText.coldMove(one))));
       return Exit.OK;
     }

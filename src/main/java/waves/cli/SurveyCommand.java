@@ -1,5 +1,7 @@
 package waves.cli;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -181,7 +183,16 @@ final class SurveyCommand extends SteeringCommand {
     // The leader now knows what the destinations lack, and the plan must too.
     Measurements latest =
         cpus.misfits().isEmpty() && measured.refused().isEmpty() ? measured : client.measurements();
-    var known = new Ahead<>(() -> new Known(client.status(), client.vms(), latest));
+    var known =
+        new Ahead<>(() ->
+            new Known(
+                client.status(),
+                ImmutableList.copyOf(
+                    Iterables.concat(
+                        client.vms(VmStatus.State.GONE),
+                        client.vms(VmStatus.State.UNKNOWN),
+                        client.coldMoves())),
+                latest));
     LedgerCopy ledger = client.ledger();
     var planning = new Ahead<>(() -> new WhatIf(ledger, latest, sampled, 0).ofHall(files));
     Paths paths = trying.get();
@@ -293,6 +304,7 @@ final class SurveyCommand extends SteeringCommand {
     }
   }
 
+  /** {@code vms} are those that do not run, or cannot move live. */
   private record Known(Status status, List<VmStatus> vms, Measurements measurements) {}
 
   private static List<String> problems(Site files, List<HostStatus> all, Known known) {

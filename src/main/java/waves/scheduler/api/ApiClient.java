@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Inventories;
@@ -106,6 +107,13 @@ public final class ApiClient implements AutoCloseable {
 
   public List<VmStatus> vms(VmStatus.State state) throws IOException {
     return List.of(get("/v1/vms?state=" + state, VmStatus[].class));
+  }
+
+  /** Those that cannot move live. An earlier release sends every VM. */
+  public List<VmStatus> coldMoves() throws IOException {
+    return Stream.of(get("/v1/vms?cold=true", VmStatus[].class))
+        .filter(vm -> vm.coldMove() != null)
+        .toList();
   }
 
   public List<HostStatus> hosts() throws IOException {

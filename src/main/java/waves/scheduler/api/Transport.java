@@ -50,6 +50,7 @@ public final class Transport implements AutoCloseable {
   private static final long BETWEEN_ROUNDS_MS = 100;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration WORK_A_MIB = Duration.ofMillis(800);
 
   /** Those of the cluster file, and then any leader that a redirect has named. */
   private final CopyOnWriteArrayList<Target> schedulers = new CopyOnWriteArrayList<>();
@@ -91,7 +92,16 @@ public final class Transport implements AutoCloseable {
     Map<Integer, CompletableFuture<?>> open = new HashMap<>();
     Map<String, String> troubles = new TreeMap<>();
     Set<Integer> failed = new HashSet<>();
-    long giveUpAt = System.nanoTime() + patience.toNanos();
+    // A region's inventory takes its leader many seconds, and is not sent to the others meanwhile.
+    long mib =
+        request
+            .apply(HttpRequest.newBuilder(URI.create("https://any")))
+            .build()
+            .bodyPublisher()
+            .map(body -> body.contentLength() >> 20)
+            .orElse(0L);
+    Duration longer = WORK_A_MIB.multipliedBy(mib);
+    long giveUpAt = System.nanoTime() + patience.plus(longer).toNanos();
     int next = lastLeader;
     String notInForce = null;
     try {
@@ -99,12 +109,12 @@ public final class Transport implements AutoCloseable {
         int to = next;
         next = (next + 1) % schedulers.size();
         if (!open.containsKey(to)) {
-          var call = send(schedulers.get(to), path, request, REQUEST_TIMEOUT);
+          var call = send(schedulers.get(to), path, request, REQUEST_TIMEOUT.plus(longer));
           call.whenComplete((response, error) -> answers.add(new Answer(to, response, error)));
           open.put(to, call);
           troubles.putIfAbsent(schedulers.get(to).id(), "no answer");
         }
-        Answer answer = answers.poll(HEDGE_MS, TimeUnit.MILLISECONDS);
+        Answer answer = answers.poll(HEDGE_MS + longer.toMillis() / 4, TimeUnit.MILLISECONDS);
         if (answer == null) {
           continue;
         }

@@ -29,7 +29,12 @@ final class Lookups {
 
   List<VmStatus> vms(Context context) {
     String wanted = context.queryParam("state");
-    if (wanted == null) {
+    if (Boolean.parseBoolean(context.queryParam("cold"))) {
+      if (wanted != null) {
+        throw new BadInput("Ask for a state or for cold, but not for both.");
+      }
+      return leader.snapshot().coldMoves();
+    } else if (wanted == null) {
       return leader.snapshot().vms();
     }
     for (VmStatus.State state : VmStatus.State.values()) {

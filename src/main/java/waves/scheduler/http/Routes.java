@@ -85,11 +85,12 @@ final class Routes {
         read("/v1/vm", "One VM, and what it waits for.", reads, VmStatus.class, lookups::vm, name),
         read(
             "/v1/vms",
-            "Every VM, or those in one state.",
+            "Every VM, those in one state, or those that cannot move live.",
             listings,
             VmStatus[].class,
             lookups::vms,
-            state),
+            state,
+            new Parameter("cold", boolean.class, false)),
         read(
             "/v1/hosts",
             "Every host, and whether it is empty.",

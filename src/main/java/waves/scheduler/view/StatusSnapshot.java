@@ -159,6 +159,11 @@ public final class StatusSnapshot {
     return facts.vms().stream().filter(vm -> rows.state(vm) == state).map(rows::row).toList();
   }
 
+  public List<VmStatus> coldMoves() {
+    VmRows rows = facts.rows();
+    return facts.vms().stream().filter(vm -> rows.coldMove(vm) != null).map(rows::row).toList();
+  }
+
   public List<Action> actions() {
     return facts.actions().stream().map(ApiRecords::action).toList();
   }

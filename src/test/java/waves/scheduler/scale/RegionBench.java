@@ -259,7 +259,7 @@ public final class RegionBench {
                         () ->
                             ScaleBench.get(
                                 raw,
-                                "/v1/vms/"
+                                "/v1/vm?name="
                                     + site.vms().get(random.nextInt(site.vms().size())).name()),
                         0.1,
                         0.05));
