@@ -63,12 +63,12 @@ public final class CloudFollower {
     this.log = log;
   }
 
-  /** Polls on a thread of its own, until the result is closed. */
-  AutoCloseable start() {
+  /** Polls and looks for warnings, each on its own thread, until the result is closed. */
+  AutoCloseable start(Runnable warn) {
     var thread =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("cloud").daemon().factory());
+        Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("cloud").daemon().factory());
     var _ = thread.scheduleWithFixedDelay(this::poll, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    var _ = thread.scheduleWithFixedDelay(warn, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     return thread::shutdownNow;
   }
 

@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,10 @@ record CloudLog(Loop loop, SchedulerCore core, StatusCache status, BooleanSuppli
     var logged = new CompletableFuture<Boolean>();
     loop.post(() -> core.cloudChanged(changes, logged::complete));
     return logged.join();
+  }
+
+  void warn(List<String> warnings) {
+    loop.post(() -> status.cloudWarnings(warnings));
   }
 
   @Override

@@ -98,7 +98,8 @@ public final class Scheduler implements AutoCloseable {
         .counters()
         .forEach(source -> parts.push(new CounterPoller(source, driver::leads, driver::counted)));
     if (config.controlPlane() instanceof Cloud cloud) {
-      parts.push(new CloudFollower(cloud.inventory(), driver.cloudLog()).start());
+      CloudLog log = driver.cloudLog();
+      parts.push(new CloudFollower(cloud.inventory(), log).start(() -> log.warn(cloud.warnings())));
     }
     parts.push(
         new ApiServer(replica.cluster(), replica.credentials(), config.api(), driver, meters));

@@ -34,6 +34,7 @@ public final class Nova implements Cloud {
   private final CloudClient cloud;
   private final Ticker ticker;
   private final ComputeServices services;
+  private final PortWatch ports;
   private final LoadingCache<Long, Progress> progress;
 
   /** The records that were found to be open with nobody at work on them. */
@@ -42,6 +43,7 @@ public final class Nova implements Cloud {
   public Nova(CloudClient cloud, Ticker ticker) {
     this.cloud = cloud;
     this.ticker = ticker;
+    ports = new PortWatch(cloud, ticker);
     services = new ComputeServices(cloud, ticker);
     progress =
         CacheBuilder.newBuilder()
@@ -52,6 +54,11 @@ public final class Nova implements Cloud {
   @Override
   public CloudFollower.Source inventory() {
     return new CloudInventory(cloud, ticker);
+  }
+
+  @Override
+  public List<String> warnings() {
+    return ports.warnings();
   }
 
   @Override
@@ -90,6 +97,7 @@ public final class Nova implements Cloud {
 
   @Override
   public Standing record(Booking booking) throws IOException {
+    ports.landed(booking, progress.getUnchecked(booking.getId()).ports);
     var move = new Move(booking);
     return move.server() instanceof Server server
         ? move.record(server)
@@ -193,7 +201,7 @@ public final class Nova implements Cloud {
 
     /** Nova takes a request only for a server with no task, so a repeat begins no second move. */
     private Standing request() throws IOException {
-      seen.ports = reconciler.ports();
+      seen.ports = reconciler.activePorts();
       seen.askedAfter = newest.id();
       var order = Map.of("host", booking.getDestination(), "block_migration", "auto");
       try {

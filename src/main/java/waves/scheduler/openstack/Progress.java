@@ -30,6 +30,7 @@ final class Progress {
   /** The migrations and ports that Nova will no longer name if the server is deleted. */
   final Set<String> migrations = new HashSet<>();
 
+  /** Those that were active before the move. */
   List<String> ports = List.of();
 
   boolean pastConductor;

@@ -64,9 +64,15 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
     }
   }
 
-  List<String> ports() throws IOException {
+  List<String> activePorts() throws IOException {
+    return ports("&status=ACTIVE");
+  }
+
+  private List<String> ports(String filter) throws IOException {
     return cloud
-        .get(NEUTRON, "/v2.0/ports?fields=id&device_id=" + CloudClient.escape(booking.getUuid()))
+        .get(
+            NEUTRON,
+            "/v2.0/ports?fields=id&device_id=" + CloudClient.escape(booking.getUuid()) + filter)
         .path("ports")
         .findValuesAsText("id");
   }
@@ -79,7 +85,7 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
       return leftovers();
     }
     var repairs = new Repairs();
-    for (String port : ports()) {
+    for (String port : ports("")) {
       Map<String, Boolean> bindings = bindings(port);
       activate(port, server.host(), bindings, repairs);
       others(server.host())
@@ -92,7 +98,7 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
 
   Repairs activations(String host) throws IOException {
     var repairs = new Repairs();
-    for (String port : ports()) {
+    for (String port : ports("")) {
       activate(port, host, bindings(port), repairs);
     }
     return repairs;

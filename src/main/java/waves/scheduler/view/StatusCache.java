@@ -26,6 +26,7 @@ public final class StatusCache {
   private @Nullable Dispatcher takenOf;
   private long takenAtRevision;
   private double takenAtS;
+  private List<String> cloudWarnings = List.of();
   private List<String> cloudTrouble = List.of();
 
   public StatusCache(String id) {
@@ -36,6 +37,10 @@ public final class StatusCache {
     if (!reading.inward()) {
       readings.put(reading.link(), new LatestReading(reading, nowS));
     }
+  }
+
+  public void cloudWarnings(List<String> warnings) {
+    cloudWarnings = warnings;
   }
 
   /** Takes why the cloud cannot be followed, or nothing once it can. */
@@ -67,7 +72,9 @@ public final class StatusCache {
       outlook =
           LeaderFacts.outlook(
               dispatcher,
-              Stream.concat(cloudTrouble.stream(), view.warnings().stream()).toList(),
+              Stream.of(cloudTrouble, cloudWarnings, view.warnings())
+                  .flatMap(List::stream)
+                  .toList(),
               view.nowS());
       waits = dispatcher.waits(view.nowS());
       takenOf = dispatcher;

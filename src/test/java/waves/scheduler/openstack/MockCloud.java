@@ -65,6 +65,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
 
   volatile String token = "token-1";
   volatile String lastAction = "live-migration";
+  volatile String portStatus = "ACTIVE";
   volatile boolean losesAnswers;
   private final AtomicLong seconds = new AtomicLong();
   private final HttpServer http;
@@ -275,7 +276,8 @@ final class MockCloud extends Ticker implements AutoCloseable {
         yield Map.of();
       }
       case "GET ports" -> json("{'ports':[{'id':'port'}]}");
-      case "GET ports/*" -> json("{'port':{'device_id':''}}");
+      case "GET ports/*" ->
+          json("{'port':{'device_id':'s','admin_state_up':true,'status':'%s'}}", portStatus);
       case "GET ports/*/bindings" ->
           servers.isEmpty()
               ? (Object) 400

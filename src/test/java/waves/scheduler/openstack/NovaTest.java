@@ -160,6 +160,23 @@ class NovaTest {
   }
 
   @Test
+  void tellsOfAPortThatStaysDownWithoutHoldingItsBooking() throws IOException {
+    nova.ask(booking);
+    conduct("completed", "b");
+    mock.place("s", "b");
+    mock.task("s", null);
+    mock.portStatus = "DOWN";
+    assertThat(during(20, plane -> plane.record(booking))).isEqualTo(Standing.DONE);
+    assertThat(nova.warnings()).isEmpty();
+    mock.pass(30);
+    assertThat(nova.warnings()).singleElement().asString().contains("instance-s", "is DOWN");
+
+    mock.portStatus = "ACTIVE";
+    mock.pass(30);
+    assertThat(nova.warnings()).isEmpty();
+  }
+
+  @Test
   void keepsAnErrorThatATenantsActionCaused() throws IOException {
     conduct("error", "b");
     mock.change("s").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
