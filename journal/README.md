@@ -14,7 +14,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 | What does each rule gain? | [the planner's](planner-rules.md), [the dispatcher's](dispatch-rules.md), [the baseline](baseline.md) |
 | How do bytes move? | [streams](streams.md), [long frames](long-frames.md), [compression](compression-stage.md), [admission](admission-window.md) |
 | How do disks move? | [on the hosts](disks-on-hosts.md), [seeding](seeding.md), [the same volume](same-volume.md) |
-| How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [Nova](nova-driver.md) |
+| How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [Nova](nova-driver.md), [bookings](bookings.md) |
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md) |
 | How far does it scale? | [ten times the hall](ten-times.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
 | How is it checked? | [the simulator](simulator.md), [the lab](lab.md), [the audit](audit.md), [its excuses](excuses.md), [the outside check](outside-check.md) |
