@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import waves.control.ledger.Admissions;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
@@ -74,7 +75,9 @@ final class SeedBacklog {
           && ledger.fleet().isSplit(member.group())) {
         Set<String> closed =
             ledger.fleet().site().hosts().stream()
-                .filter(host -> !Inbound.mayEnter(ledger, member, host))
+                .filter(host ->
+                    !Inbound.mayEnter(ledger, member, host)
+                        || Admissions.broken(ledger, member, host) != null)
                 .map(Host::name)
                 .collect(ImmutableSet.toImmutableSet());
         if (member.goal() instanceof Goal goal
@@ -82,7 +85,8 @@ final class SeedBacklog {
             && !closed.isEmpty()) {
           refusals.merge(
               vm,
-              new Impediments.Refusal("a guest that has been there all along", closed),
+              new Impediments.Refusal(
+                  "its own rules, and a guest that has been there all along", closed),
               Impediments.Refusal::and);
         }
       }

@@ -129,7 +129,7 @@ public final class Admissions {
    * The constraint that keeps the VM off the host, if any does. None keeps a member of a split
    * group from the host that it has just left.
    */
-  static @Nullable Constraint broken(Ledger ledger, VmState tracked, Host host) {
+  public static @Nullable Constraint broken(Ledger ledger, VmState tracked, Host host) {
     return broken(ledger, tracked, host, mate -> places(ledger, mate));
   }
 
