@@ -66,3 +66,6 @@ A lone VM still waited for 1,154 s there, which was not traced.
 - After a restore, a landed booking waited for ever for a driver that had closed it and forgotten it.
 - The first check of rollbacks failed 12 seeds wrongly. It took a guest that its tenant had booted anew at the
   destination for a committed one.
+- Of 450 seeds at 5f1d146e, two failed, both with disks and with no booking left. In seed 50 a group that turned back had a
+  disk planned onto a host without its labels, and stayed split. `SeedOfRetreatTest` has that. **Seed 165 is open:** two VMs
+  of a drain find no room, while groups that are only partly seeded keep theirs. That this is the cause is inferred.
