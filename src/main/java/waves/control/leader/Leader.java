@@ -63,9 +63,6 @@ public final class Leader {
   private static final double STEER_GAP_PER_MOVE_S = 0.000_4;
   private static final double LONGEST_STEER_GAP_S = 0.04;
 
-  /** A rate that comes free waits for the next batch, so longer moves can bear longer gaps. */
-  private static final double SHORT_MOVE_S = 8;
-
   /** A command that is longer, or touches a whole hall, would hold up a commit behind it. */
   private static final int MOST_LIGHT_BYTES = 4_096;
 
@@ -496,7 +493,9 @@ public final class Leader {
     steerDue |= tick;
     boolean steeringWaits = steerDue && mustWait(steers, nowS);
     if (steerDue && !steeringWaits && (tick || nowS >= nextSteerAtS)) {
-      nextSteerAtS = nowS + Math.max(STEER_GAPS * gapS, steerBatchS());
+      double batchS =
+          STEER_GAP_PER_MOVE_S * (flights.undecided().size() - MOST_MOVES_STEERED_AT_ONCE);
+      nextSteerAtS = nowS + Math.max(STEER_GAPS * gapS, Math.min(batchS, LONGEST_STEER_GAP_S));
       steerDue = false;
       steers.run(() -> steer(tick, nowS), nowS);
     }
@@ -523,21 +522,6 @@ public final class Leader {
     wakeBy(
         Math.min(
             Math.min(tickAtS, dueAtS), steerDue && !steeringWaits ? nextSteerAtS : Flight.NEVER));
-  }
-
-  private double steerBatchS() {
-    Collection<Flight> moves = flights.undecided();
-    if (moves.size() <= MOST_MOVES_STEERED_AT_ONCE) {
-      return 0;
-    }
-    double bytes = 0;
-    for (Flight move : moves) {
-      bytes += (double) move.vm.memoryBytes();
-    }
-    double moveS = bytes / moves.size() / ledger.fleet().site().limits().streamBytesPerS();
-    double batchS = STEER_GAP_PER_MOVE_S * (moves.size() - MOST_MOVES_STEERED_AT_ONCE);
-    return Math.min(
-        Timing.TICK_S, Math.min(batchS, LONGEST_STEER_GAP_S) * Math.max(1, moveS / SHORT_MOVE_S));
   }
 
   private void tick(double nowS) {
