@@ -253,6 +253,7 @@ Seeds below 1,010,000 are of a489fa1d, and the others of 1d9d1c8a. Of 5,000 nigh
 | drains 1010384 | Churn created a guest on a host with no power. The excuse of afa5dce5 had hidden that. | Another host takes it. | `ScriptedNightsTest.noVmIsCreated…` |
 | disks 1010409 | A group's hall had no host left for three members, and the fourth's seed kept it from the other target. The first guess, that seeds of late VMs held the room, was wrong. | Such a seed is placed again with its group. | `SeedingTest.aSeedDoesNotTie…` |
 | disks 1010479 | Nearly all that a member had left was of its disk, and was taken to compress as its memory did. The dispatcher held it ready, and the leader found its final copy too long. | After round one, disks count as raw. Throttling a ready group after five strikes also passed the seed, but would slow guests that wait for other reasons. | `ReportsTest` |
+| disks 1020126 of 2135ab92 | Here that guess was right: the seeds of two VMs whose windows had passed held the room that a group needed. | They are ended, but only while some VM finds no place, since a later window would need them again. | `SeedingTest.theSeedOfAVmWhose…` |
 | drains 1010174 | The audit kept a place at the destination for a guest that died in mid-copy, and never ran there. | Only where it ran. | `PlacesTest.butOnlyWhere…` |
 | drains 1010571 | Files dropped the last host that a drain waited for, which ends it. The audit took the same command for a repeat. | It may be a new drain. | `DrainsAuditTest.theSameCommand…` |
 

@@ -27,6 +27,7 @@ import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.DeleteSetAside;
+import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
@@ -44,6 +45,7 @@ import waves.site.Flow;
 import waves.site.Host;
 import waves.site.HostDisks;
 import waves.site.Link;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Store;
 import waves.site.Units;
@@ -156,6 +158,31 @@ final class SeedingTest {
         .forEach(host -> drill.ask(cordon(host, true)));
 
     assertThat(drill.pass(400).runs("vm0").getLast()).startsWith("c");
+  }
+
+  @Test
+  void theSeedOfAVmWhoseWindowHasPassedGivesUpItsRoom() {
+    Site site =
+        Drill.hall(
+                2,
+                vm ->
+                    withLocalDisk(vm.withMemory(40L << 30))
+                        .withRules(
+                            vm.rules()
+                                .withWindow(
+                                    null, vm.name().equals("vm0") ? Moment.after(200) : null)))
+            .site();
+    site =
+        site.withHosts(
+            site.hosts().stream().filter(host -> !host.name().matches("b[12]")).toList());
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addHosts("a0")));
+    drill.pass(5).ask(Command.newBuilder().setSetPaused(true));
+    drill.pass(250).ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+    drill.ask(Command.newBuilder().setSetPaused(false));
+
+    assertThat(drill.pass(600).runs("vm1")).containsExactly("a1", "b0");
   }
 
   private static Command.Builder cordon(String host, boolean on) {

@@ -126,11 +126,14 @@ final class SeedPlacer {
     Seed seed = seeds.of(name);
     if (seed != null && whyUseless(seed.transfer, vm) instanceof String reason) {
       end(seed, reason);
+    } else if (seed != null && vm != null && !homeless.isEmpty() && hasMissedWindow(vm, epochMs)) {
+      end(seed, "its VM's window has passed, and others lack room");
     }
     boolean needsPlace =
         vm != null
             && ledger.diskRules().move(vm) instanceof DiskMove move
             && move.obstacle() == null
+            && !hasMissedWindow(vm, epochMs)
             && (seed == null
                 || isOutOfPatience(seed, vm, epochMs, nowS)
                 || tiesGroupToFullHall(seed, vm));
@@ -139,6 +142,10 @@ final class SeedPlacer {
     } else if (unplaced.remove(name)) {
       placed.remove(name);
     }
+  }
+
+  private boolean hasMissedWindow(VmState vm, long epochMs) {
+    return vm.goal() != null && Admissions.window(ledger, vm.vm(), false).closesInS(epochMs) < 0;
   }
 
   /** A seed fixes its group's hall, so it gives way where a mate finds no host in that one. */
