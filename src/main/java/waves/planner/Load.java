@@ -1,28 +1,49 @@
 package waves.planner;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A sum for each of one list of {@link Resources}: of rates in use, or of work yet to be done. */
 public final class Load {
+  private static final int MOST_HASHED = 1024;
+
   /** By index. One group's load is as small as the group, however large the hall. */
   private final Int2DoubleOpenHashMap sums = new Int2DoubleOpenHashMap();
+
+  /** The same for a load of many resources, in which a look-up would miss the cache twice. */
+  private double @Nullable [] table;
 
   /** Adds a move's amount, which may be negative, to each resource at that resource's cost. */
   public void add(Needs needs, double amount) {
     for (int i = 0; i < needs.size(); i++) {
-      sums.addTo(needs.resource(i).index(), amount * needs.cost(i));
+      add(needs.resource(i).index(), amount * needs.cost(i));
     }
   }
 
   /** Adds the amount as it is to each of a move's resources. */
   public void addEach(Needs needs, double amount) {
     for (int i = 0; i < needs.size() && amount != 0; i++) {
-      sums.addTo(needs.resource(i).index(), amount);
+      add(needs.resource(i).index(), amount);
+    }
+  }
+
+  private void add(int index, double amount) {
+    if (table != null) {
+      table = DoubleArrays.grow(table, index + 1);
+      table[index] += amount;
+      return;
+    }
+    sums.addTo(index, amount);
+    if (sums.size() > MOST_HASHED) {
+      table = new double[0];
+      sums.int2DoubleEntrySet().forEach(sum -> add(sum.getIntKey(), sum.getDoubleValue()));
     }
   }
 
   public double of(Resource resource) {
-    return sums.get(resource.index());
+    int index = resource.index();
+    return table == null ? sums.get(index) : index < table.length ? table[index] : 0;
   }
 
   /** How long the resource needs for its work, at its full capacity. */
@@ -52,5 +73,6 @@ public final class Load {
 
   public void clear() {
     sums.clear();
+    table = null;
   }
 }

@@ -19,7 +19,9 @@ import waves.control.proto.Entry;
 import waves.control.proto.Snapshot;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.planner.Backlog;
 import waves.planner.LinkReading;
+import waves.site.Site;
 
 /** A scheduler: the production core, with its effects and its disk. */
 final class Replica implements SchedulerEffects, Node.Program {
@@ -48,6 +50,7 @@ final class Replica implements SchedulerEffects, Node.Program {
   private final Log log;
   private final Tuning tuning;
   private final int vms;
+  private final long plannedVms;
   private final List<Saved> snapshots = new ArrayList<>();
   private @Nullable SchedulerCore core;
 
@@ -56,7 +59,15 @@ final class Replica implements SchedulerEffects, Node.Program {
     this.log = log;
     this.tuning = tuning;
     vms = halls.scene.world.site().vms().size();
+    plannedVms = plannedVms(halls.scene.world.site());
     node = new Node(name, hall, halls.scene, this);
+  }
+
+  /** A plan leaves out the halls that its moves do not concern. */
+  private static long plannedVms(Site site) {
+    return site.hasEvacuation()
+        ? Backlog.of(site, Scene.EPOCH_MS).narrowed().site().vms().size()
+        : site.vms().size();
   }
 
   /** The core, while its process lives. */
@@ -203,7 +214,8 @@ final class Replica implements SchedulerEffects, Node.Program {
   @Override
   public <T> void background(Supplier<T> work, Consumer<T> then) {
     node.after(
-        Delays.BACKGROUND_S + Delays.BACKGROUND_S_PER_VM * vms, () -> then.accept(work.get()));
+        Delays.BACKGROUND_S + Delays.BACKGROUND_S_PER_VM * plannedVms,
+        () -> then.accept(work.get()));
   }
 
   /** Only an agent's open port answers, as where a firewall drops the kernel's resets. */

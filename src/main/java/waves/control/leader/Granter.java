@@ -88,7 +88,7 @@ final class Granter {
   }
 
   static long progress(Ledger ledger, String host) {
-    return 2 * ledger.agent(host).getSettled() + ledger.attempts().awaiting(host).size();
+    return 2 * ledger.agent(host).getSettled() + ledger.attempts().countAwaiting(host);
   }
 
   private void stateClocks(Session session, Grant.Builder grant, double nowS) {

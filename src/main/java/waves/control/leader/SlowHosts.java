@@ -87,7 +87,7 @@ final class SlowHosts {
             new HostRate(
                 host.migrationBytesPerS(),
                 (double) flight.lease.gauges.getFirst().limitBytesPerS,
-                () -> leased.getOrDefault(name, 0.0)));
+                () -> leasedBytesPerS(name)));
   }
 
   private Stream<Flight> flightsOf(String host) {
@@ -104,11 +104,6 @@ final class SlowHosts {
     Set<String> excused = someShort ? waitingForMargin() : Set.of();
     boolean standsOut = someShort && !isShortfallCommon();
     leased.clear();
-    for (Flight flight : flights) {
-      double bytesPerS = flight.leasedBytesPerS();
-      leased.merge(flight.sender.host, bytesPerS, Double::sum);
-      leased.merge(flight.receiver.host, bytesPerS, Double::sum);
-    }
     boolean changed = false;
     for (var each = hosts.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<String, HostRate> host = each.next();
@@ -128,6 +123,17 @@ final class SlowHosts {
     if (changed) {
       publish();
     }
+  }
+
+  /** The sums are made once for a review, when they are first needed. */
+  private double leasedBytesPerS(String host) {
+    if (leased.isEmpty()) {
+      for (Flight flight : flights) {
+        leased.merge(flight.sender.host, flight.leasedBytesPerS(), Double::sum);
+        leased.merge(flight.receiver.host, flight.leasedBytesPerS(), Double::sum);
+      }
+    }
+    return leased.getOrDefault(host, 0.0);
   }
 
   private void publish() {

@@ -22,6 +22,7 @@ import waves.planner.Encoding;
 import waves.planner.Move.Stage;
 import waves.planner.PauseBudget;
 import waves.planner.WireRate;
+import waves.site.HallPair;
 import waves.site.Site;
 import waves.site.SwitchWindow;
 
@@ -99,9 +100,14 @@ final class Switchovers {
    * @return the next time at which a switchover under way runs out
    */
   double decide(Collection<Flight> undecided, double nowS) {
-
+    HallPair halls = null;
+    double roundTripS = 0;
     for (Flight flight : undecided) {
-      abortIfBroken(flight, leases.accounts().roundTripS(flight.halls()), nowS);
+      if (!flight.halls().equals(halls)) {
+        halls = flight.halls();
+        roundTripS = leases.accounts().roundTripS(halls);
+      }
+      abortIfBroken(flight, roundTripS, nowS);
     }
     return eachUnit(undecided, Flight::isSwitching, this::decideUnit, nowS);
   }

@@ -59,6 +59,10 @@ public final class Attempts {
     return lookUp(byHost, host);
   }
 
+  public int countAwaiting(String host) {
+    return byHost.get(host).size();
+  }
+
   /** Whether the VM has been committed to a host, and is not yet known to run there. */
   boolean mayRevert(String vm) {
     return ofVm(vm).stream().anyMatch(attempt -> attempt.getOutcome() == Outcome.COMMITTED);

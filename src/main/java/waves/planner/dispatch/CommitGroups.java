@@ -200,7 +200,7 @@ final class CommitGroups {
     }
     String checked = "";
     for (Migration member : group.members()) {
-      Vm vm = cluster.vm(member.vm().name());
+      Vm vm = member.move() instanceof Move move ? move.vm() : cluster.vm(member.vm().name());
       if (vm == null || vm.affinityGroup().isEmpty() || vm.affinityGroup().equals(checked)) {
         continue;
       }
