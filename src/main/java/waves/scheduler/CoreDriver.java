@@ -134,7 +134,8 @@ final class CoreDriver implements Backend, AutoCloseable {
       throw e;
     }
     feed.logIsInHand();
-    warmReads = new WarmReads(this::drySnapshot);
+    DryRun dryRun = statusCache.dryRun();
+    warmReads = new WarmReads(() -> leads() ? Optional.empty() : drySnapshot(dryRun));
     gauge(
         meters,
         "leader",

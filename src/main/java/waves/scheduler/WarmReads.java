@@ -4,8 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Function;
-import waves.scheduler.view.DryRun;
+import java.util.function.Supplier;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Json;
 
@@ -21,7 +20,7 @@ final class WarmReads implements AutoCloseable {
   private final Thread thread;
 
   /** {@code onLoop} has a dry run take its snapshot of the ledger. */
-  WarmReads(Function<DryRun, Optional<StatusSnapshot>> onLoop) {
+  WarmReads(Supplier<Optional<StatusSnapshot>> onLoop) {
     thread = Thread.ofVirtual().name("warm-reads").start(() -> run(onLoop));
   }
 
@@ -30,11 +29,11 @@ final class WarmReads implements AutoCloseable {
     thread.interrupt();
   }
 
-  private static void run(Function<DryRun, Optional<StatusSnapshot>> onLoop) {
-    var dryRun = new DryRun();
+  private static void run(Supplier<Optional<StatusSnapshot>> onLoop) {
+
     try {
       for (int done = 0; done < READS; ) {
-        Optional<StatusSnapshot> snapshot = onLoop.apply(dryRun);
+        Optional<StatusSnapshot> snapshot = onLoop.get();
         if (snapshot.isPresent()) {
           Json.MAPPER.writeValue(OutputStream.nullOutputStream(), snapshot.get().status());
           done++;

@@ -207,6 +207,8 @@ final class AgentRegistry {
       unlisted.add(session);
       if (unlisted.size() <= MOST_ASKED) {
         toGrant.add(session);
+      } else if (crossed.wantsFlowsOf(session.host)) {
+        unlisted.addFirst(session);
       }
     }
   }

@@ -93,7 +93,7 @@ final class LiveClusterView implements ClusterView {
 
   @Override
   public Supplier<Backlog> backlogOf(List<String> vms) {
-    return asMeasured(Backlogs.near(ledger, vms, registry::reachable, epochMs()));
+    return asMeasured(Backlogs.near(ledger, vms, registry::isConnected, epochMs()));
   }
 
   private Supplier<Backlog> asMeasured(Supplier<Backlog> work) {

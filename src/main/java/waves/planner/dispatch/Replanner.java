@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -296,7 +297,8 @@ final class Replanner {
       return cluster.backlogOf(List.of());
     }
     Supplier<Backlog> whole = chatter.corrected(cluster.backlog());
-    return () -> whole.get().without(local).narrowed();
+    Set<String> others = Sets.union(local, sidePlans.awaited());
+    return () -> whole.get().without(others).narrowed();
   }
 
   private static Current prepare(Plan plan, boolean revised) {

@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
@@ -53,6 +54,10 @@ final class SidePlans {
 
   private @Nullable Part arrived;
   private boolean running;
+
+  /** The VMs of the plan that is being made, if it has all that its drain lacked. */
+  private Set<String> planning = Set.of();
+
   private boolean overflowed;
 
   SidePlans(ClusterView cluster, Sampler sampler) {
@@ -86,6 +91,7 @@ final class SidePlans {
             Comparator.comparingInt(name -> cluster.controls().termsOf(name).priority()));
     Set<String> asked = unplanned.removeAll(drain);
     overflowed |= asked.size() > MOST_VMS;
+    planning = asked.size() > MOST_VMS ? Set.of() : asked;
     Supplier<Backlog> near = cluster.backlogOf(asked.stream().limit(MOST_VMS).toList());
     var writes = sampler.measured(Iterables.limit(asked, MOST_VMS));
     Map<Hop, LinkState> links = states.get();
@@ -111,6 +117,7 @@ final class SidePlans {
       return List.of();
     }
     arrived = null;
+    planning = Set.of();
     running = false;
 
     List<Planned> units =
@@ -139,6 +146,11 @@ final class SidePlans {
                         && queue.of(one.getKey()) instanceof QueueEntry entry
                         && Double.isNaN(entry.homelessSinceS))
             .keySet());
+  }
+
+  /** The VMs whose side plans are still to come. Those say whether they need the main plan. */
+  Set<String> awaited() {
+    return ImmutableSet.copyOf(Iterables.concat(planning, unplanned.values()));
   }
 
   int vms() {

@@ -12,9 +12,14 @@ public final class DryRun {
   /** In a smaller hall a read is quick however cold its code. */
   private static final int LEAST_VMS = 15_000;
 
-  private final VmIndex index = new VmIndex();
+  private final VmIndex index;
   private LeaderFacts leaderFacts = LeaderFacts.NONE;
   private @Nullable SiteIndex factsOf;
+
+  /** It fills the index that this replica will read from if it comes to lead. */
+  DryRun(VmIndex index) {
+    this.index = index;
+  }
 
   /** On the decision loop. Empty unless a large hall has moves under way. */
   public Optional<StatusSnapshot> snapshot(Ledger ledger, long epochMs) {

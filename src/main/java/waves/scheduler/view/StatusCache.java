@@ -48,6 +48,10 @@ public final class StatusCache {
     cloudTrouble = why.isEmpty() ? List.of() : List.of(Status.CLOUD_TROUBLE + why);
   }
 
+  public DryRun dryRun() {
+    return new DryRun(index);
+  }
+
   public StatusReader reader(LeaderView view, long epochMs) {
     return new StatusReader(id, LiveState.of(view), leaderFacts(view), index, readings, epochMs);
   }

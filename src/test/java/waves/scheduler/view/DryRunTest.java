@@ -19,7 +19,7 @@ import waves.world.generate.Recipe;
 
 class DryRunTest {
   private final Ledger ledger = new Ledger();
-  private final DryRun dryRun = new DryRun();
+  private final DryRun dryRun = new DryRun(new VmIndex());
 
   @Test
   void readsALargeHallWithNoLeaderOnceAMoveIsUnderWay() {
