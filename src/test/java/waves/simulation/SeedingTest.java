@@ -177,7 +177,7 @@ final class SeedingTest {
             site.hosts().stream().filter(host -> !host.name().matches("b[12]")).toList());
     var drill = new Drill(World.asGuessed(site));
     drill.survey(site);
-    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addHosts("a0")));
+    drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addHosts("a0")));
     drill.pass(5).ask(Command.newBuilder().setSetPaused(true));
     drill.pass(250).ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
     drill.ask(Command.newBuilder().setSetPaused(false));
