@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
+import waves.control.ledger.Attempts;
 import waves.control.ledger.Belonging;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
@@ -20,7 +21,6 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Belongs;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
-import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Listing;
@@ -60,7 +60,9 @@ final class AgentRegistry {
   /** Those that are checked only because all hosts are, after any with news. */
   private final SequencedSet<Session> toSweep = new LinkedHashSet<>();
 
-  /** Those whose last listings that were checked were not just their VMs, all running. */
+  /**
+   * Those whose last listings that were checked had a guest that is not theirs, nor moving there.
+   */
   private final Set<Session> unsettled = new LinkedHashSet<>();
 
   private final double electedAtS;
@@ -412,10 +414,11 @@ final class AgentRegistry {
       return;
     }
     Set<String> residents = ledger.fleet().residents(session.host);
-    if (listing.getGuestsCount() == residents.size()
-        && listing.getGuestsList().stream()
-            .allMatch(guest ->
-                guest.getState() == GuestState.RUNNING && residents.contains(guest.getVm()))) {
+    if (listing.getGuestsList().stream()
+        .allMatch(guest ->
+            residents.contains(guest.getVm())
+                || ledger.attempts().ofVm(guest.getVm()).stream()
+                    .anyMatch(move -> Attempts.awaits(move, session.host)))) {
       unsettled.remove(session);
     } else {
       unsettled.add(session);

@@ -299,7 +299,7 @@ final class Launcher {
             .filter(group ->
                 !group.convergence().isParked()
                     && group.halls().isLocal() == entry.unit.halls().isLocal()
-                    && groups.terms(group).priority() >= entry.precedence.priority())
+                    && group.priority() >= entry.precedence.priority())
             .count();
     return alike < Math.min(window, groups.underWay());
   }

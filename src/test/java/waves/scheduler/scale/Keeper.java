@@ -26,6 +26,7 @@ import waves.site.Link;
  */
 final class Keeper {
   private static final double TENANTS_SHARE = 0.05;
+  private static final double MIGRATION_SHARE = 0.7;
 
   private final String id;
   private final Ground ground;
@@ -54,14 +55,22 @@ final class Keeper {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> process.destroyForcibly()));
   }
 
-  /** Counters that stood still would be taken for a dead exporter's, and halve every budget. */
+  /** It counts a full budget of migration. Counters that miss the moves' bytes halve the room. */
   private static byte[] page(List<Link> links, double afterS) {
     var page = new StringBuilder();
     for (Link link : links) {
       String label = "{link=\"" + link.name() + "\"} ";
       page.append(SPEED + label + link.bytesPerS() * 8 + "\n");
-      page.append(OCTETS + label + Math.round(TENANTS_SHARE * link.bytesPerS() * afterS) + "\n");
-      page.append(MIGRATION_OCTETS + label + "0\n");
+      page.append(
+          OCTETS
+              + label
+              + Math.round((TENANTS_SHARE + MIGRATION_SHARE) * link.bytesPerS() * afterS)
+              + "\n");
+      page.append(
+          MIGRATION_OCTETS
+              + label
+              + Math.round(MIGRATION_SHARE * link.bytesPerS() * afterS)
+              + "\n");
     }
     return page.toString().getBytes(UTF_8);
   }

@@ -294,8 +294,9 @@ public final class RegionBench {
     var byKind =
         Multimaps.index(occupied, host -> site.evacuation().targets().contains(host.hall()));
     List<Double> tookS = new ArrayList<>();
-    while (tookS.stream().mapToDouble(one -> one + 0.2).sum() < PHASE_S && sleep(0.2)) {
-      List<HostStatus> kind = byKind.get(tookS.size() % 2 == 0);
+    long endNanos = System.nanoTime() + Math.round(PHASE_S * 1e9);
+    for (int turn = 0; System.nanoTime() < endNanos && sleep(0.1); turn++) {
+      List<HostStatus> kind = byKind.get(turn % 2 == 0);
       String host = kind.get(random.nextInt(kind.size())).host();
       if (crowds.firstByteNanos(host) == null) {
         long askedNanos = System.nanoTime();
