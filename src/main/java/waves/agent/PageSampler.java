@@ -52,8 +52,8 @@ final class PageSampler {
   private void inTurn(Monitoring monitoring, String vm) throws IOException {
     turns.acquireUninterruptibly();
     try {
-      byte[] pages = monitoring.samplePages(vm, stage.sampleBytes());
-      if (pages.length > 0) {
+      Monitoring.Pages pages = monitoring.samplePages(vm, stage.sampleBytes());
+      if (!pages.filled().isEmpty()) {
         Compressibility figures = measure(monitoring, vm, pages);
         machinery
             .loop()
@@ -68,10 +68,10 @@ final class PageSampler {
     }
   }
 
-  private Compressibility measure(Monitoring monitoring, String vm, byte[] pages)
+  private Compressibility measure(Monitoring monitoring, String vm, Monitoring.Pages pages)
       throws IOException {
     Supplier<Codec> codecs = Codecs.of(machinery.hypervisor(), vm);
-    CompressionStage.Sample all = stage.sample(pages, codecs);
+    CompressionStage.Sample all = stage.sample(pages.filled().toByteArray(), codecs);
     Compressibility.Builder figures =
         Compressibility.newBuilder().setPacked(all.packed()).setCoreBytesPerS(all.coreBytesPerS());
     if (machinery.hypervisor().capability(References.class).orElse(null)

@@ -84,7 +84,7 @@ final class PlanText {
     }
     if (plan.referredShare() > 0) {
       out.printf(
-          "  on disk   %.0f%% of memory crosses as references, as measured or stated%n",
+          "  on disk   %.0f%% of the memory in use crosses as references, as measured or stated%n",
           100 * plan.referredShare());
     }
     if (plan.indexS() instanceof Double indexS && indexS > 0) {

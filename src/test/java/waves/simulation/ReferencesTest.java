@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.proto.Command;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.SeedForecast;
@@ -141,6 +142,26 @@ final class ReferencesTest {
         .singleElement()
         .satisfies(index -> assertThat(index.failure()).contains("a0 does not answer"));
     assertThat(indexes(drill.pass(200)).indexed()).isEqualTo(2);
+  }
+
+  @Test
+  void aLostIndexIsNotCountedOnByASurveyAndIsMadeAgain() {
+    World world = hall(2, 0);
+    Drill drill = prepared(world, 40);
+    drill.simulation.halls.indexed.clear();
+    drill.simulation.prepare(40, _ -> {});
+    assertThat(drill.simulation.halls.indexed).hasSize(2);
+    drill.simulation.operator.ask(Command.newBuilder().setSetPreparing(false), _ -> {});
+    drill.pass(2).simulation.halls.indexed.clear();
+    assertThat(drill.survey(world.site()).referredShare()).isZero();
+  }
+
+  @Test
+  void askingAgainEndsTheRestAfterAFailure() {
+    Drill drill = prepared(hall(2, 0), 3).fault(Fault.Action.KILL, "a0", 400).pass(420);
+    assertThat(indexes(drill).failed()).isEqualTo(1);
+    drill.simulation.prepare(40, _ -> {});
+    assertThat(indexes(drill).indexed()).isEqualTo(2);
   }
 
   private static Assessment plan(World world, double preparedS) {

@@ -24,6 +24,7 @@ import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
+import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
@@ -210,7 +211,7 @@ final class QemuGuest implements DrivenGuest {
 
   /** QEMU can only write them to a file, so the folder should be in memory. */
   @Override
-  public byte[] samplePages(int mostBytes) throws IOException {
+  public Monitoring.Pages samplePages(int mostBytes) throws IOException {
     Qmp qmp = requireRunning();
     Path file = folder.file(vm, "pages-" + UUID.randomUUID());
     PageSample.Memory memory =

@@ -12,7 +12,7 @@ public interface DrivenGuest {
 
   long sample(double windowS) throws IOException;
 
-  byte[] samplePages(int mostBytes) throws IOException;
+  Monitoring.Pages samplePages(int mostBytes) throws IOException;
 
   ReadableByteChannel send(long attempt) throws IOException;
 

@@ -35,7 +35,7 @@ public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, Ch
   }
 
   @Override
-  public final byte[] samplePages(String vm, int mostBytes) throws IOException {
+  public final Monitoring.Pages samplePages(String vm, int mostBytes) throws IOException {
     return of(vm).samplePages(mostBytes);
   }
 

@@ -1,5 +1,6 @@
 package waves.agent.hypervisor;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +22,12 @@ public interface Monitoring extends Capability {
   /** Watches a running guest for a while, and returns how many distinct bytes it wrote. */
   long sampleDirtyBytes(String vm, double windowS) throws IOException;
 
+  /** The pages of a sample that are not empty, and the size of the others. */
+  record Pages(ByteString filled, long emptyBytes) {}
+
   /**
    * Some of a running guest's memory, to judge how far it compresses: runs of pages drawn evenly
-   * over all of it, less the empty ones. It never stops the guest.
+   * over all of it. It never stops the guest.
    */
-  byte[] samplePages(String vm, int mostBytes) throws IOException;
+  Pages samplePages(String vm, int mostBytes) throws IOException;
 }

@@ -24,6 +24,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
@@ -249,7 +250,7 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   @Override
-  public byte[] samplePages(int mostBytes) throws IOException {
+  public Monitoring.Pages samplePages(int mostBytes) throws IOException {
     Domain domain = requireRunning();
     return PageSample.take(
         client().monitor(domain),

@@ -1,6 +1,6 @@
 package waves.agent.qemu;
 
-import java.io.ByteArrayOutputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import waves.agent.hypervisor.Monitoring;
 
 /** Draws runs of pages evenly over a guest's memory, and leaves out the empty pages. */
 public final class PageSample {
@@ -29,7 +30,8 @@ public final class PageSample {
 
   private PageSample() {}
 
-  public static byte[] take(QemuCommands qemu, Memory memory, int mostBytes) throws IOException {
+  public static Monitoring.Pages take(QemuCommands qemu, Memory memory, int mostBytes)
+      throws IOException {
     List<Range> ranges = ranges(qemu);
     long runs = ranges.stream().mapToLong(Range::runs).sum();
     long draws = Math.min(runs, (long) DRAWS_PER_RUN * Math.ceilDiv(mostBytes, RUN_BYTES));
@@ -38,17 +40,20 @@ public final class PageSample {
       drawn.add(ThreadLocalRandom.current().nextLong(i * runs / draws, (i + 1) * runs / draws));
     }
     Collections.shuffle(drawn);
-    var sample = new ByteArrayOutputStream();
+    var sample = ByteString.newOutput();
+    long emptyBytes = 0;
     int page = EMPTY_PAGE.length;
     for (int i = 0; i < drawn.size() && sample.size() + page <= mostBytes; i++) {
       byte[] run = memory.read(address(ranges, drawn.get(i)), RUN_BYTES);
       for (int at = 0; at + page <= run.length && sample.size() + page <= mostBytes; at += page) {
         if (!Arrays.equals(run, at, at + page, EMPTY_PAGE, 0, page)) {
           sample.write(run, at, page);
+        } else {
+          emptyBytes += page;
         }
       }
     }
-    return sample.toByteArray();
+    return new Monitoring.Pages(sample.toByteString(), emptyBytes);
   }
 
   /** Between them lie devices, which a read could disturb. */

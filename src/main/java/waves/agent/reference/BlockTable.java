@@ -42,6 +42,7 @@ public final class BlockTable implements AutoCloseable {
   private MemorySegment entries = MemorySegment.NULL;
   private long slots;
   private boolean complete = true;
+  private long preparation = Long.MAX_VALUE;
 
   private BlockTable() {}
 
@@ -66,6 +67,11 @@ public final class BlockTable implements AutoCloseable {
     return loaded.join() && complete;
   }
 
+  /** The earliest that made a part of a complete index. */
+  long preparation() {
+    return preparation;
+  }
+
   private void hold(Indexes indexes, String vm, Predicate<String> wanted) {
     try {
       disks.complete(
@@ -73,7 +79,9 @@ public final class BlockTable implements AutoCloseable {
       var blocks = new long[1];
       for (String disk : disks.join()) {
         IndexFile.read(indexes.file(vm, disk), (_, _) -> blocks[0]++);
-        complete &= IndexFile.state(indexes.file(vm, disk)).isComplete();
+        IndexFile.State state = IndexFile.state(indexes.file(vm, disk));
+        complete &= state.isComplete();
+        preparation = Math.min(preparation, state.preparation());
       }
       if (!disks.join().isEmpty()) {
         slots = Math.clamp(blocks[0] * 3 / 2, 1, MOST_SLOTS);

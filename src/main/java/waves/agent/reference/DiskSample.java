@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.Job;
+import waves.agent.hypervisor.Monitoring;
 import waves.agent.reference.ReferenceFormat.Digest;
 import waves.control.proto.DiskMatch;
 
@@ -18,6 +19,7 @@ public final class DiskSample {
   private final BlockTable table;
   private final CompressionStage stage;
   private final Supplier<Codec> codecs;
+  private double emptyBytes;
   private double allBytes;
   private double otherBytes;
   private double packedBytes;
@@ -31,7 +33,9 @@ public final class DiskSample {
     this.codecs = codecs;
   }
 
-  public void add(byte[] pages) throws IOException {
+  public void add(Monitoring.Pages drawn) throws IOException {
+    byte[] pages = drawn.filled().toByteArray();
+    emptyBytes += (double) drawn.emptyBytes();
     var others = new ByteArrayOutputStream(pages.length);
     double tookS = Job.start(() -> sift(pages, others), stage.cores().queue(() -> false)).await();
     hashBytesPerS = Math.max(hashBytesPerS, pages.length / tookS * stage.scale());
@@ -47,6 +51,8 @@ public final class DiskSample {
         .setOnDisk(1 - otherBytes / allBytes)
         .setPackedRest(otherBytes == 0 ? 1 : packedBytes / otherBytes)
         .setHashBytesPerS(hashBytesPerS)
+        .setEmpty(emptyBytes / (emptyBytes + allBytes))
+        .setPreparation(table.preparation())
         .build();
   }
 

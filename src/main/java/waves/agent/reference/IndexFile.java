@@ -18,15 +18,16 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /**
- * The index of one disk: a {@link State}, and then eight bytes for each 4 KiB of the disk, which
- * hold the fingerprint of the block that begins there and its sector among those eight. The file is
- * as sparse as the disk. It is never synced, since a wrong entry only makes a reference miss.
+ * The index of one disk: a {@link State}, the length that the file had then, and eight bytes for
+ * each 4 KiB of the disk, which hold the fingerprint of the block that begins there and its sector
+ * among those eight. The file is as sparse as the disk. It is never synced, since a wrong entry
+ * only makes a reference miss.
  */
 final class IndexFile implements Closeable {
   private static final long SECTOR_MASK = PAGE_BYTES / SECTOR_BYTES - 1;
   private static final long OF_ZEROS = checksums(ByteBuffer.allocate(PAGE_BYTES), 0);
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
-  private static final int STATE_BYTES = 3 * Long.BYTES;
+  private static final int STATE_BYTES = 5 * Long.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** An index never takes the last of its file system, which the host needs more. */
@@ -40,9 +41,15 @@ final class IndexFile implements Closeable {
    * @param position where the pass that is under way has come to
    * @param passBytes the data that this pass has read
    * @param wholeBytes the data that the last whole pass read, or -1 if there has been none
+   * @param preparation the one that ordered the pass, or 0 for a seed
    */
-  record State(long position, long passBytes, long wholeBytes) {
-    static final State NONE = new State(0, 0, -1);
+  record State(long position, long passBytes, long wholeBytes, long preparation) {
+    static final State NONE = new State(0, 0, -1, 0);
+
+    /** Disks change, so each preparation begins afresh. */
+    State within(long current) {
+      return preparation == current ? this : new State(0, 0, -1, current);
+    }
 
     boolean isComplete() {
       return wholeBytes >= 0;
@@ -72,10 +79,11 @@ final class IndexFile implements Closeable {
   private State state;
 
   /** Opens or makes the index of a disk, to be written by one thread. */
-  IndexFile(Path path, Partitions.Reader disk, long sizeBytes) throws IOException {
+  IndexFile(Path path, Partitions.Reader disk, long sizeBytes, long preparation)
+      throws IOException {
     this.sizeBytes = sizeBytes;
     partitions = new Partitions(disk, sizeBytes);
-    state = state(path);
+    state = state(path).within(preparation);
     fileSystem = Files.getFileStore(path.resolveSibling("."));
     file = FileChannel.open(path, CREATE, READ, WRITE);
   }
@@ -97,11 +105,16 @@ final class IndexFile implements Closeable {
     return high.getValue() << Integer.SIZE | low.getValue();
   }
 
+  /** A file that was cut short, or whose start was overwritten, has none. */
   static State state(Path path) throws IOException {
     try (FileChannel stored = FileChannel.open(path)) {
       var fields = ByteBuffer.allocate(STATE_BYTES);
-      return stored.read(fields) == STATE_BYTES && fields.flip().getLong(0) >= 0
-          ? new State(fields.getLong(), fields.getLong(), fields.getLong())
+      stored.read(fields);
+      fields.rewind();
+      var state = new State(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
+      long fileBytes = fields.getLong();
+      return state.position >= 0 && fileBytes >= STATE_BYTES && fileBytes <= stored.size()
+          ? state
           : State.NONE;
     } catch (NoSuchFileException none) {
       return State.NONE;
@@ -160,10 +173,13 @@ final class IndexFile implements Closeable {
     if (from <= state.position && to >= state.position) {
       long passBytes = state.passBytes + dataBytes;
       state =
-          to < sizeBytes ? new State(to, passBytes, state.wholeBytes) : new State(0, 0, passBytes);
+          to < sizeBytes
+              ? new State(to, passBytes, state.wholeBytes, state.preparation)
+              : new State(0, 0, passBytes, state.preparation);
       flush();
       var fields = ByteBuffer.allocate(STATE_BYTES).putLong(state.position);
-      write(fileSystem, file, fields.putLong(state.passBytes).putLong(state.wholeBytes).flip(), 0);
+      fields.putLong(state.passBytes).putLong(state.wholeBytes).putLong(state.preparation);
+      write(fileSystem, file, fields.putLong(Math.max(STATE_BYTES, file.size())).flip(), 0);
     }
   }
 

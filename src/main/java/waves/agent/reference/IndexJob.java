@@ -30,13 +30,16 @@ import waves.control.proto.IndexState;
 
 /**
  * Carries out the orders for one guest's index, on a thread that lasts as long as they do. It goes
- * on from where any earlier agent stopped. An order for a complete index begins another pass.
+ * on from where any earlier agent stopped.
  */
 final class IndexJob {
   private static final int MOST_PIECE_BYTES = 1 << 20;
 
   /** It reads this much of its rate at once, and makes up for no more lost time than that. */
   private static final double PIECE_S = 0.05;
+
+  /** Storage that takes longer over one piece has failed, so that other indexes get their turn. */
+  private static final int HUNG_S = 30;
 
   private interface Pieces {
     /** Takes the data at an offset. There is none between {@code lastEnd} and that. */
@@ -49,6 +52,7 @@ final class IndexJob {
   private final Consumer<IndexState> onState;
   private volatile IndexDisks order = IndexDisks.getDefaultInstance();
   private volatile double untilS;
+  private volatile double steppedAtS;
 
   /** Only the thread that reads uses this and the next. The job's lock guards those after. */
   private double owedBytes;
@@ -70,6 +74,7 @@ final class IndexJob {
     untilS = clock.getAsDouble() + next.getForS();
     if (!running) {
       running = true;
+      steppedAtS = clock.getAsDouble();
       states.clear();
       Cores.ordinaryThread("indexer", this::run).start();
     } else if (!states.isEmpty()) {
@@ -110,7 +115,7 @@ final class IndexJob {
     Map<String, Disk> disks = disks(asked);
     Map<String, State> found = new LinkedHashMap<>();
     for (String disk : disks.keySet()) {
-      found.put(disk, IndexFile.state(target.file(vm, disk)));
+      found.put(disk, IndexFile.state(target.file(vm, disk)).within(asked.getPreparation()));
     }
     if (!begin(found)) {
       return false;
@@ -120,14 +125,16 @@ final class IndexJob {
         Files.delete(target.file(vm, disk));
       }
     }
-    found.values().removeIf(state -> state.isComplete() && state.position() == 0);
-    if (!found.isEmpty()) {
-      disks.keySet().retainAll(found.keySet());
+    found.values().removeIf(State::isComplete);
+    disks.keySet().retainAll(found.keySet());
+    // Without a file for each disk, a sample would take those that are done for the whole index.
+    for (String disk : disks.keySet()) {
+      FileChannel.open(target.fileToWrite(vm, disk), CREATE, WRITE).close();
     }
     for (var disk : disks.entrySet()) {
       if (!(asked.getFetch()
           ? fetch(vm, disk.getKey(), onStore(asked), own)
-          : index(vm, disk.getKey(), disk.getValue(), target))) {
+          : index(asked, disk.getKey(), disk.getValue(), target))) {
         return false;
       }
     }
@@ -166,9 +173,12 @@ final class IndexJob {
     return mayRead();
   }
 
-  private boolean index(String vm, String name, Disk disk, Indexes target) throws IOException {
+  private boolean index(IndexDisks asked, String name, Disk disk, Indexes target)
+      throws IOException {
     try (Blocks blocks = disk.open();
-        IndexFile index = target.open(vm, name, blocks::read, blocks.sizeBytes())) {
+        IndexFile index =
+            target.open(
+                asked.getVm(), name, blocks::read, blocks.sizeBytes(), asked.getPreparation())) {
       return readPaced(
           blocks,
           index.state().position(),
@@ -221,6 +231,7 @@ final class IndexJob {
       double nowS = clock.getAsDouble();
       owedBytes = Math.max(-PIECE_S * rate, owedBytes - rate * (nowS - paidAtS));
       paidAtS = nowS;
+      steppedAtS = nowS;
       if (owedBytes <= 0) {
         return true;
       }
@@ -244,13 +255,14 @@ final class IndexJob {
 
   private void report() {
     List<State> all = List.copyOf(states.values());
+    boolean hangs = running && clock.getAsDouble() - steppedAtS > HUNG_S;
     onState.accept(
         IndexState.newBuilder()
             .setVm(order.getVm())
             .setIndexedBytes(
                 scale * all.stream().mapToDouble(state -> (double) state.indexedBytes()).sum())
             .setComplete(!all.isEmpty() && all.stream().allMatch(State::isComplete))
-            .setFailure(failure)
+            .setFailure(hangs ? "its storage has not answered for %d s".formatted(HUNG_S) : failure)
             .build());
   }
 }

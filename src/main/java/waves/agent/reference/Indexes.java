@@ -30,9 +30,9 @@ public record Indexes(Path folder) {
     return folderOf(vm).resolve(URLEncoder.encode(disk, UTF_8) + SUFFIX);
   }
 
-  IndexFile open(String vm, String disk, Partitions.Reader reader, long sizeBytes)
+  IndexFile open(String vm, String disk, Partitions.Reader reader, long sizeBytes, long preparation)
       throws IOException {
-    return new IndexFile(fileToWrite(vm, disk), reader, sizeBytes);
+    return new IndexFile(fileToWrite(vm, disk), reader, sizeBytes, preparation);
   }
 
   /** Fingerprints tell something of a disk, so only the agent's user may read them. */

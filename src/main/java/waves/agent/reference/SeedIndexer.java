@@ -27,7 +27,7 @@ public final class SeedIndexer {
   /** The pieces until {@link #end} are of this disk. Any others are ignored. */
   public void begin(String disk, Partitions.Reader reader, long sizeBytes) {
     try {
-      open = failed ? null : indexes.open(vm, disk, reader, sizeBytes);
+      open = failed ? null : indexes.open(vm, disk, reader, sizeBytes, 0);
     } catch (IOException e) {
       fail(e);
     }

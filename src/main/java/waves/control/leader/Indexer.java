@@ -29,6 +29,7 @@ import waves.control.ledger.DiskRules;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
 import waves.control.proto.DiskFolder;
+import waves.control.proto.DiskMatch;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.IndexState;
@@ -63,6 +64,8 @@ final class Indexer {
 
   /** After a failure a VM rests for this long, and twice as long after each further one. */
   private static final double FIRST_REST_S = 10;
+
+  private static final double LONGEST_REST_S = 600;
 
   /** Finished indexes cross the links on this share of the room that nothing is leased. */
   private static final double FETCH_SHARE = 0.1;
@@ -184,13 +187,30 @@ final class Indexer {
   }
 
   /** The VM's host has sampled its memory, and found this much in an index, if it has one. */
-  void sampled(String vm, @Nullable OnDisk found) {
-    if (found != null) {
+  void sampled(String vm, @Nullable DiskMatch found) {
+    if (found != null && !isOutdated(found)) {
       entries.remove(vm);
-      entry(vm).index = new Index(0, found.share(), "");
+      entry(vm).index = new Index(0, found.getOnDisk() * (1 - found.getEmpty()), "");
     } else if (entries.get(vm) instanceof Entry entry && entry.index.onDisk() != null) {
       entries.remove(vm);
     }
+  }
+
+  /** A seed keeps its index fresh. Any other is made again by each preparation. */
+  private boolean isOutdated(DiskMatch index) {
+    return ledger.transfers().isPreparing()
+        && index.getPreparation() != 0
+        && index.getPreparation() != ledger.transfers().preparingSinceEpochMs();
+  }
+
+  /**
+   * An operator has asked anew, so no index is taken on trust, and no failure waits its rest out.
+   */
+  void lookAgain() {
+    entries
+        .values()
+        .removeIf(entry -> entry.index.onDisk() != null || !entry.index.failure().isEmpty());
+    sortAtS = Session.LONG_AGO;
   }
 
   void hear(String host, IndexState state, double nowS) {
@@ -225,7 +245,7 @@ final class Indexer {
     Entry entry = entry(vm);
     entry.index = new Index(entry.index.readBytes(), null, why);
     entry.storedIn = "";
-    entry.restsUntilS = nowS + Math.scalb(FIRST_REST_S, entry.failures++);
+    entry.restsUntilS = nowS + Math.min(LONGEST_REST_S, Math.scalb(FIRST_REST_S, entry.failures++));
   }
 
   void tick(double nowS) {
@@ -368,6 +388,7 @@ final class Indexer {
             .setBytesPerS(bytesPerS)
             .setForS(Timing.LEASE_S)
             .addAllDisks(reading.disks)
+            .setPreparation(ledger.transfers().preparingSinceEpochMs())
             .setFetch(reading.supply.way != null);
     effects.send(reading.reader.name(), ToAgent.newBuilder().setIndexDisks(order).build());
   }

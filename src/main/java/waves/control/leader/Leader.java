@@ -197,6 +197,8 @@ public final class Leader {
       registry.applied(entry, nowS);
       if (entry.getCommand().hasSurvey()) {
         planner.tell(dispatcher -> dispatcher.surveyed(nowS));
+      } else if (entry.getCommand().getSetPreparing()) {
+        seeder.indexer().lookAgain();
       }
     }
     Outbox.Then then = outbox.take(term, entry);
@@ -336,7 +338,11 @@ public final class Leader {
   private void sampled(String host, CompressionSampled sampled, double nowS) {
     if (owns(host, sampled.getVm())
         && Reports.compression(sampled.getCompressibility()) instanceof Compression measured) {
-      seeder.indexer().sampled(sampled.getVm(), measured.onDisk());
+      seeder
+          .indexer()
+          .sampled(
+              sampled.getVm(),
+              measured.onDisk() == null ? null : sampled.getCompressibility().getDiskMatch());
       planner.tell(dispatcher -> dispatcher.sampledCompression(sampled.getVm(), measured, nowS));
     }
   }

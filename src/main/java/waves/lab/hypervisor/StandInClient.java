@@ -100,10 +100,10 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
 
   /** Pages are made as they are needed, so only how they compress has to cross the socket. */
   @Override
-  public byte[] samplePages(String vm, int mostBytes) throws IOException {
+  public Pages samplePages(String vm, int mostBytes) throws IOException {
     byte[] cached = hasDisks ? references().samplePages(vm, mostBytes) : new byte[0];
     if (cached.length > 0) {
-      return cached;
+      return new Pages(ByteString.copyFrom(cached), 0);
     }
     Reply memory = call(Request.Verb.MEMORY, vm, 0);
     int pageBytes = (int) Math.min(memory.whole(2), mostBytes);
@@ -112,7 +112,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
     for (int at = 0; at < pages.capacity(); at += pageBytes) {
       maker.fill(pages, at, pageBytes, memory.numbers().get(1));
     }
-    return pages.array();
+    return new Pages(ByteString.copyFrom(pages.array()), 0);
   }
 
   @Override

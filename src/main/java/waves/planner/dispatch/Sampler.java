@@ -166,7 +166,12 @@ final class Sampler {
 
   private void askCompression(DirtyRateEstimator estimator, double nowS) {
     double freshS = estimator.compression == null ? LOST_S : COMPRESSION_FRESH_S;
-    if (nowS - estimator.compressionAskedAtS > freshS
+    // An index can be lost, so a survey does not count on one that was seen before it.
+    boolean isDoubted =
+        estimator.compressionAskedAtS < surveyedAtS
+            && estimator.compression != null
+            && estimator.compression.onDisk() != null;
+    if ((isDoubted || nowS - estimator.compressionAskedAtS > freshS)
         && cluster.inventory().limits().compression()
         && cluster.vm(estimator.vm) instanceof Vm vm
         && vm.compression().allowed()) {

@@ -10,7 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -118,6 +121,59 @@ final class IndexTest {
       try (BlockTable table = host.table()) {
         assertThat(table.find(disk, new int[] {0, PAGE_BYTES})).containsOnly(BlockTable.NONE);
       }
+    }
+  }
+
+  @Test
+  void anIndexThatWasCutShortOrWipedIsMadeAgain() throws IOException {
+    Path file = new Indexes(host.indexFolder()).file(MemoryHost.VM, MemoryHost.DISK);
+    var _ = host.index(MemoryHost.order());
+    byte[] whole = Files.readAllBytes(file);
+    for (byte[] left : List.of(Arrays.copyOf(whole, 1000), new byte[whole.length])) {
+      Files.write(file, left);
+      try (BlockTable table = host.table()) {
+        assertThat(table.awaitComplete()).isFalse();
+      }
+      assertThat(host.index(MemoryHost.order()).getComplete()).isTrue();
+      assertFinds(host, 0, 8000);
+    }
+  }
+
+  @Test
+  void eachPreparationReadsADiskOnce() {
+    var _ = host.index(MemoryHost.order().setPreparation(1));
+    random.nextBytes(disk.array());
+    host.readBytes.set(0);
+    assertThat(host.index(MemoryHost.order().setPreparation(1)).getComplete()).isTrue();
+    assertThat(host.readBytes).hasValue(0);
+    assertThat(host.index(MemoryHost.order().setPreparation(2)).getComplete()).isTrue();
+    assertFinds(host, 0, 8000);
+    try (BlockTable table = host.table()) {
+      assertThat(table.preparation()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void storageThatHangsIsReported() throws InterruptedException {
+    var hung = new CompletableFuture<Boolean>();
+    var freed = new CompletableFuture<Boolean>();
+    host.fault =
+        (_, _) -> {
+          hung.complete(true);
+          freed.join();
+          throw new IOException("the store is away");
+        };
+    var states = new LinkedBlockingQueue<IndexState>();
+    var nowS = new AtomicLong();
+    try (var indexer = new Indexer(host, 1, nowS::doubleValue, states::add)) {
+      indexer.obey(MemoryHost.order().build());
+      hung.join();
+      assertThat(states.take().getFailure()).isEmpty();
+      nowS.set(31);
+      indexer.obey(MemoryHost.order().build());
+      assertThat(states.take().getFailure()).contains("has not answered");
+      freed.complete(true);
+      assertThat(states.take().getFailure()).isEqualTo("the store is away");
     }
   }
 

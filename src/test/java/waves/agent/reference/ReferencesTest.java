@@ -3,6 +3,7 @@ package waves.agent.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.ZstdCodec;
+import waves.agent.hypervisor.Monitoring;
 import waves.control.proto.DiskMatch;
 import waves.control.proto.Progress;
 
@@ -191,9 +193,10 @@ final class ReferencesTest implements Referrer.Link {
     Arrays.fill(pages, 10 * PAGE_BYTES, pages.length, (byte) 7);
     try (BlockTable table = host.table()) {
       var sample = new DiskSample(table, stage, ZstdCodec::new);
-      sample.add(pages);
+      sample.add(new Monitoring.Pages(ByteString.copyFrom(pages), 3L * pages.length));
       DiskMatch match = sample.match();
       assertThat(match.getOnDisk()).isEqualTo(0.25);
+      assertThat(match.getEmpty()).isEqualTo(0.75);
       assertThat(match.getPackedRest()).isLessThan(0.01);
     }
   }

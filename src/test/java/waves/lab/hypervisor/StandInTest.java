@@ -160,7 +160,8 @@ class StandInTest extends HypervisorContract {
   private CompressionStage.Sample sample() throws IOException {
     var stage = new CompressionStage((int) SCALE);
     return stage.sample(
-        monitoring(source).samplePages(VM, stage.sampleBytes()), Codecs.of(source, VM));
+        monitoring(source).samplePages(VM, stage.sampleBytes()).filled().toByteArray(),
+        Codecs.of(source, VM));
   }
 
   @Test

@@ -87,7 +87,8 @@ final class QemuDriverIT extends HypervisorContract {
 
   /** Every word of a filled page but its first holds the page's address. */
   static void assertSamplesPages(Hypervisor host) throws IOException {
-    var sample = ByteBuffer.wrap(monitoring(host).samplePages(VM, 2 << 20));
+    assertThat(monitoring(host).samplePages(VM, 64 << 20).emptyBytes()).isPositive();
+    var sample = ByteBuffer.wrap(monitoring(host).samplePages(VM, 2 << 20).filled().toByteArray());
     assertThat(sample.capacity()).isBetween(1 << 20, 2 << 20);
     List<Integer> addresses =
         IntStream.range(0, sample.capacity() / 4096)
