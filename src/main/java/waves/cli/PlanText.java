@@ -89,9 +89,9 @@ final class PlanText {
     }
     if (plan.indexS() instanceof Double indexS && indexS > 0) {
       out.printf(
-          "  indexes   not counted on; waves prepare needs about %s to make them, and measure their"
-              + " gain%n",
-          words(indexS));
+          "  indexes   %snot counted on; waves prepare needs about %s to make them, and measure"
+              + " their gain%n",
+          plan.referredShare() > 0 ? "those of the other VMs are " : "", words(indexS));
     }
     if (plan.diskBytes() > 0) {
       out.printf(
