@@ -30,7 +30,8 @@ public enum StartCache {
   SCHEDULER(""),
 
   /** A JVM keeps the index of every jar on its path, which for these comes to 7 MiB. */
-  AGENT("(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|micrometer|prometheus|commons).*"),
+  AGENT(
+      "(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|fastutil|micrometer|prometheus|commons).*"),
 
   /** For the commands that talk to a cluster, nearly all of whose time is their start. */
   COMMAND("(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin).*");

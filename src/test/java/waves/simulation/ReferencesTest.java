@@ -200,4 +200,11 @@ final class ReferencesTest {
     assertThat(String.join("; ", requireNonNull(drill.judge().findings().get("budget"))))
         .contains("from another hall", "200 MB/s were read from store store");
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyPromiseHoldsUnderDrawnFaults(long seed) {
+    assertThat(new Ordeal(Ordeal.Kind.CACHED, seed, Policies.waves(Order.GRAPH)).run().failures())
+        .isEmpty();
+  }
 }

@@ -2,7 +2,6 @@ package waves.lab.hypervisor;
 
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import waves.site.OnDisk;
 
@@ -17,7 +16,7 @@ record PageCache(String vm, Paging paging, double packed, OnDisk onDisk) {
     boolean cached = slotOf((long) Math.ceil((double) slot * onDisk.share())) == slot;
     double packedCache =
         Math.clamp((packed - (1 - onDisk.share()) * onDisk.packedRest()) / onDisk.share(), 0, 1);
-    new PageBytes(HashCommon.murmurHash3((long) vm.hashCode() << Integer.SIZE | page))
+    new PageBytes(Paging.mask((long) vm.hashCode() << Integer.SIZE | page))
         .fill(record, 0, paging.realBytes(), cached ? packedCache : onDisk.packedRest());
     record.putLong(0, Paging.head(page, 0, page));
   }

@@ -1,6 +1,7 @@
 package waves.lab.hypervisor;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.SplittableRandom;
 
 /**
  * How a guest's memory is cut into pages, and how they look in a stream. Pages are larger than a
@@ -38,7 +39,7 @@ record Paging(int pages, int realBytes, double scale) {
 
   /** Makes the head of a stream's nth record look like noise, so that it never compresses. */
   static long mask(long record) {
-    return HashCommon.murmurHash3(record + 1);
+    return new SplittableRandom(record).nextLong();
   }
 
   /** What a page adds to the checksum of the memory, beyond what it did when the copy began. */

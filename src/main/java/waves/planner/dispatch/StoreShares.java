@@ -14,8 +14,9 @@ import waves.planner.Resource;
 
 /**
  * Chooses which moves send references where a shared store cannot serve them all: those that spare
- * the links most for each byte read. A few more that spare above the average wait for it. The
- * others fill the links with their pages. journal/references-planning.md has the measurements.
+ * the links most for each byte read. A few more that spare above the average wait for it, unless
+ * they have a window to keep. The others fill the links with their pages.
+ * journal/references-planning.md has the measurements.
  */
 final class StoreShares {
   /** A move keeps its references until another would gain this many times as much. */
@@ -61,7 +62,8 @@ final class StoreShares {
         Math.min(
             ports.topPerS(),
             ports.packed() * memoryBytesPerS.getOrDefault(member, Double.POSITIVE_INFINITY));
-    boolean waits = member.gainPerRead() > KEPT * gains.getAverage();
+    boolean waits =
+        member.gainPerRead() > KEPT * gains.getAverage() && member.vm().rules().notAfter() == null;
     asked.add(ports, LEAST_SHARE * bytesPerS);
     boolean served = asked.longestS(ports, Resource.Kind.STORE) < (waits ? MOST_ASKED : 1);
     asked.add(ports, -LEAST_SHARE * bytesPerS);
