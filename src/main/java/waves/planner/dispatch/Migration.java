@@ -1,6 +1,7 @@
 package waves.planner.dispatch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
 import waves.planner.Compression;
@@ -33,6 +34,9 @@ final class Migration {
   private static final Needs UNPLACED = Needs.stream(0);
 
   private static final double ADMIT_AGAIN_S = 0.5;
+
+  /** A move asks for at least this share of the reads that its sample calls for. */
+  private static final double SAMPLE_WEIGHT = 0.8;
 
   /** What a price was worked out from, but for the rate. */
   private record Basis(
@@ -250,13 +254,21 @@ final class Migration {
     return estimator.compression instanceof Compression sample ? sample.gainPerRead() : 0;
   }
 
-  /** What its references may make its destination read at its present rate. */
+  /**
+   * What its references may make its destination read at its present rate. A stream finds no more
+   * than it may read, so what its sample promises counts too.
+   */
   double readBytesPerS() {
     return refers
-        ? bytesPerS
-            / referringPorts.packed()
-            * Math.max(share(compression), share(estimator.compression) / 2)
+        ? Math.max(
+            readBytesPerS(compression),
+            SAMPLE_WEIGHT * readBytesPerS(requireNonNullElse(estimator.compression, compression)))
         : 0;
+  }
+
+  private double readBytesPerS(Compression figures) {
+    double mostMemoryPerS = referringPorts.streamPerS() / referringPorts.packed();
+    return share(figures) * Math.min(bytesPerS / figures.firstRoundShare(), mostMemoryPerS);
   }
 
   /** Sends no references until its encoding is next chosen. */
