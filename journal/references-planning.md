@@ -35,6 +35,7 @@ bursts. The bound is for round one alone, in any order, and resent pages add abo
 | the same, but those that wait reserve nothing | 0.285 | | |
 
 † The preparation ended before the last disks were indexed, so these are a little high.
+The night's last minute is a matter of luck: other runs of the chosen rule gave 0.280 at 20 GB/s, and 0.310 to 0.322 at 10, with nearly the same bytes.
 
 The first rule looked self-correcting and was not. A move that the store had slowed reserved little, so more were let in, until 150
 crawled along and resent 9% of memory. Letting waiting moves reserve nothing fails too: they never get in, the
@@ -68,3 +69,10 @@ It holds no core for hashing, and its seeds make no index: the leader orders one
 The first lab referred 0.30 of memory where its simulation had 0.36, and took 23% longer, on cores that were 85% busy. Counting in the source showed
 that 1% of pages were given up on, and 11% never offered: each chunk of one stall had halved the offers. A stall now halves them once.
 At a scale of 1,024 a chunk stands for 32 MiB, and a lab with references was slower than one without.
+
+Then guests that are 95% on disk still referred only half. Their reads were leased by what their streams had found, which the lease itself limits.
+A move now asks by its sample too, and the lab refers 0.353 for 0.360.
+
+The lab is still 19% slower than its simulation: 0.308 for 0.259, with 9% more bytes on the link and one abort. That is one run, on four cores that
+other work shared. It had 87 VMs (`bench/cut-site --hosts 6`), one link of 10 Gbps, a store of 5 GB/s, disks cut to their cached part, and `--shrink 8 --scale 256`.
+How much of the gap is from the scale, and would show without references too, has not been measured.
