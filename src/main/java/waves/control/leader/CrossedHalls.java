@@ -14,6 +14,8 @@ final class CrossedHalls {
   /** Up to so many VMs, every host's flows are gathered, for those who read them. */
   private static final int MOST_VMS_ALL_WATCHED = 100_000;
 
+  private static final int MOST_AGENTS_WATCHED_AHEAD = 2_000;
+
   private final Ledger ledger;
   private Set<String> halls = Set.of();
   private long revision = -1;
@@ -31,10 +33,12 @@ final class CrossedHalls {
   }
 
   boolean wantsFlowsOf(String host) {
-    return ledger.hasInventory()
-        && (ledger.fleet().site().vms().size() <= MOST_VMS_ALL_WATCHED
-            || (ledger.fleet().findHost(host) instanceof Host known
-                && halls().contains(known.hall())));
+    if (!ledger.hasInventory()) {
+      // The first files may come with an evacuation, whose first plan needs the flows.
+      return ledger.agents().size() <= MOST_AGENTS_WATCHED_AHEAD;
+    }
+    return ledger.fleet().site().vms().size() <= MOST_VMS_ALL_WATCHED
+        || (ledger.fleet().findHost(host) instanceof Host known && halls().contains(known.hall()));
   }
 
   private static Set<String> find(Fleet fleet) {
