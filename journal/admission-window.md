@@ -33,6 +33,7 @@ The gain is at the start, where 99 cold agents had opened 68 moves together.
   Two runs of the old rule on 32 cores had their processors stolen. One took 0.678, with two pauses of 310 ms. The other took 1.404, with two spells of over 25 s in which nothing landed.
   With the window, at e7e23a42, three runs lost about 2, 11 and 12 cores. They took 0.568, 0.930 and 1.151, with 157, 226 and 193 ms at the 99th percentile. One pause took 303 ms,
   and in the last run nothing landed for 30 s. The 55 moves that were open went on copying, on 11 cores. Parking those beyond the window has not been tried.
+  Three runs at d420c70c lost about 8, 8 and 15 cores. Two took 0.652 and 0.639, with no pause past its limit. The third was ended after 175 s, and left no record.
 - **Stalls.** They lengthen the night by 28%, where 25% was the aim. A stream needs both its agents, which both run for only 72% of the time, and a lane makes up for 17 ms at most.
   Making up for more, or leasing more than the budget, would loosen the leases.
 
