@@ -33,12 +33,17 @@ public final class BlockTable implements AutoCloseable {
   private static final long MOST_SLOTS = MOST_MIB / 2 * SLOTS_A_MIB;
   private static final int MOST_PROBES = 32;
   private static final long ADDRESS_MASK = (1L << BlockAddress.BITS) - 1;
+  private static final int BATCH = 128;
   private static final int LISTING_S = 1;
 
   private final CompletableFuture<List<String>> disks = new CompletableFuture<>();
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private final long[] fingerprints = new long[BATCH];
+  private final long[] addresses = new long[BATCH];
+  private final long[] firstEntries = new long[BATCH];
+  private int gathered;
   private MemorySegment entries = MemorySegment.NULL;
   private long slots;
   private boolean complete = true;
@@ -105,8 +110,9 @@ public final class BlockTable implements AutoCloseable {
         int disk = i;
         IndexFile.read(
             indexes.file(vm, disks.join().get(i)),
-            (fingerprint, offset) -> put(fingerprint, BlockAddress.of(disk, offset)));
+            (fingerprint, offset) -> gather(fingerprint, BlockAddress.of(disk, offset)));
       }
+      putGathered();
       loaded.complete(true);
       closed.join();
       lock.writeLock().lock();
@@ -114,6 +120,30 @@ public final class BlockTable implements AutoCloseable {
     } finally {
       FREE_MIB.release(mib);
     }
+  }
+
+  private void gather(long fingerprint, long address) {
+    fingerprints[gathered] = fingerprint;
+    addresses[gathered++] = address;
+    if (gathered == BATCH) {
+      putGathered();
+    }
+  }
+
+  /**
+   * Each first slot misses the processor's cache. In a loop with no branch, those misses overlap.
+   */
+  private void putGathered() {
+    for (int i = 0; i < gathered; i++) {
+      firstEntries[i] =
+          entries.getAtIndex(JAVA_LONG, Math.unsignedMultiplyHigh(fingerprints[i], slots));
+    }
+    for (int i = 0; i < gathered; i++) {
+      if ((firstEntries[i] & ~ADDRESS_MASK) != tag(fingerprints[i])) {
+        put(fingerprints[i], addresses[i]);
+      }
+    }
+    gathered = 0;
   }
 
   private void put(long fingerprint, long address) {

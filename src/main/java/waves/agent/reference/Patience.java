@@ -2,8 +2,8 @@ package waves.agent.reference;
 
 /**
  * Decides how long a source waits for answers, and how many it asks for at once, so that slow
- * storage cannot make a move slower than one without references. It may leave only as much of its
- * lease unused as references have saved. One thread calls it.
+ * storage cannot make a move much slower than one without references. It may leave only as much of
+ * its lease unused as references have saved. One thread calls it.
  */
 final class Patience {
   /** About what compression would have left of a page that was found. */
