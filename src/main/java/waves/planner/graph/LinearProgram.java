@@ -9,10 +9,12 @@ import java.util.TreeMap;
 import org.apache.commons.math3.optim.linear.LinearConstraint;
 import org.apache.commons.math3.optim.linear.LinearConstraintSet;
 import org.apache.commons.math3.optim.linear.LinearObjectiveFunction;
+import org.apache.commons.math3.optim.linear.NoFeasibleSolutionException;
 import org.apache.commons.math3.optim.linear.NonNegativeConstraint;
 import org.apache.commons.math3.optim.linear.PivotSelectionRule;
 import org.apache.commons.math3.optim.linear.Relationship;
 import org.apache.commons.math3.optim.linear.SimplexSolver;
+import org.apache.commons.math3.optim.linear.SolutionCallback;
 import org.apache.commons.math3.optim.nonlinear.scalar.GoalType;
 
 /** A small linear program over rates in bytes a second, whose limits all allow zero. */
@@ -59,15 +61,23 @@ public final class LinearProgram {
     List<LinearConstraint> sums = new ArrayList<>();
     rows.forEach((row, factors) ->
         sums.add(new LinearConstraint(factors, Relationship.LEQ, limits.getDouble(row) / UNIT)));
-    double[] best =
-        new SimplexSolver(ROUNDING, MOST_ULPS, ROUNDING)
-            .optimize(
-                new LinearObjectiveFunction(worths.toDoubleArray(), 0),
-                new LinearConstraintSet(sums),
-                GoalType.MAXIMIZE,
-                new NonNegativeConstraint(true),
-                PivotSelectionRule.BLAND)
-            .getPoint();
+    var solution = new SolutionCallback();
+    try {
+      new SimplexSolver(ROUNDING, MOST_ULPS, ROUNDING)
+          .optimize(
+              new LinearObjectiveFunction(worths.toDoubleArray(), 0),
+              new LinearConstraintSet(sums),
+              GoalType.MAXIMIZE,
+              new NonNegativeConstraint(true),
+              PivotSelectionRule.BLAND,
+              solution);
+    } catch (NoFeasibleSolutionException e) {
+      // Zero is always feasible. The solver also says this of a value that rounding took below it.
+      if (!solution.isSolutionOptimal()) {
+        throw e;
+      }
+    }
+    double[] best = solution.getSolution().getPoint();
     Arrays.setAll(values, variable -> Math.max(0, UNIT * best[variable]));
     return values;
   }
