@@ -253,8 +253,15 @@ Seeds below 1,010,000 are of a489fa1d, and the others of 1d9d1c8a. Of 5,000 nigh
 | drains 1010384 | Churn created a guest on a host with no power. The excuse of afa5dce5 had hidden that. | Another host takes it. | `ScriptedNightsTest.noVmIsCreated…` |
 | disks 1010409 | A group's hall had no host left for three members, and the fourth's seed kept it from the other target. The first guess, that seeds of late VMs held the room, was wrong. | Such a seed is placed again with its group. | `SeedingTest.aSeedDoesNotTie…` |
 | disks 1010479 | Nearly all that a member had left was of its disk, and was taken to compress as its memory did. The dispatcher held it ready, and the leader found its final copy too long. | After round one, disks count as raw. Throttling a ready group after five strikes also passed the seed, but would slow guests that wait for other reasons. | `ReportsTest` |
-| disks 1020126 of 2135ab92 | Here that guess was right: the seeds of two VMs whose windows had passed held the room that a group needed. | They are ended, but only while some VM finds no place, since a later window would need them again. | `SeedingTest.theSeedOfAVmWhose…` |
+| disks 1020126 of 2135ab92; cloud 165 of 5f1d146e | Here that guess was right. Seeds of VMs that had missed their windows, or wrote too fast, held the room that others needed. | A second plan is made without those seeds, and they are ended only if it blocks fewer VMs. The first fix (6261adf2) knew only of windows. A VM with no disks does not yet bring that plan about. | `SeedingTest.theSeedOfAVmWhose…` |
+| drains 1020144 of 2135ab92 | The planner threw. The solver called a rate of -3e-10 infeasible, beside others of 1e5. | Its optimum is taken, and that rate as zero. | `LinearProgramTest` |
 | drains 1010174 | The audit kept a place at the destination for a guest that died in mid-copy, and never ran there. | Only where it ran. | `PlacesTest.butOnlyWhere…` |
 | drains 1010571 | Files dropped the last host that a drain waited for, which ends it. The audit took the same command for a repeat. | It may be a new drain. | `DrainsAuditTest.theSameCommand…` |
 
 In disks 1010032 a group is split for 177 s. It looks like 1010441, and was not traced.
+
+On 2135ab92, none of 2,000 fresh nights failed, two of 500 trials with drains did, and one of 400 with disks. One of those is open:
+
+- **drains 1020023.** A group is split between two halls that are both being emptied, and a third could take it. Each member is sent to the other's hall,
+  and blocked. The members that only the drain asks for end with no goal, which the audit calls a dropped request. `GroupState.narrow` should pass over
+  such halls, but a group would then commit from two halls at once, which nothing has tried.

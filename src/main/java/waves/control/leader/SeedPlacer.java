@@ -126,14 +126,11 @@ final class SeedPlacer {
     Seed seed = seeds.of(name);
     if (seed != null && whyUseless(seed.transfer, vm) instanceof String reason) {
       end(seed, reason);
-    } else if (seed != null && vm != null && !homeless.isEmpty() && hasMissedWindow(vm, epochMs)) {
-      end(seed, "its VM's window has passed, and others lack room");
     }
     boolean needsPlace =
         vm != null
             && ledger.diskRules().move(vm) instanceof DiskMove move
             && move.obstacle() == null
-            && !hasMissedWindow(vm, epochMs)
             && (seed == null
                 || isOutOfPatience(seed, vm, epochMs, nowS)
                 || tiesGroupToFullHall(seed, vm));
@@ -142,10 +139,6 @@ final class SeedPlacer {
     } else if (unplaced.remove(name)) {
       placed.remove(name);
     }
-  }
-
-  private boolean hasMissedWindow(VmState vm, long epochMs) {
-    return vm.goal() != null && Admissions.window(ledger, vm.vm(), false).closesInS(epochMs) < 0;
   }
 
   /** A seed fixes its group's hall, so it gives way where a mate finds no host in that one. */
@@ -238,6 +231,11 @@ final class SeedPlacer {
         plan -> {
           planning = false;
           homeless = new HashMap<>(plan.blocked());
+          for (String vm : plan.yielding()) {
+            if (seeds.of(vm) instanceof Seed seed && ledger.attempts().ofVm(vm).isEmpty()) {
+              end(seed, "its VM cannot move, and another needs its room");
+            }
+          }
           placed.clear();
           placed.putAll(Maps.filterKeys(plan.hosts(), unplaced::contains));
         },
