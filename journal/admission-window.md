@@ -48,3 +48,31 @@ The guess was that the margin widens in vain when hosts stall. These are simulat
 | a wider one is given up unless it pays (e9084137) | 1.25 | 1.53 |
 
 The cap would cost paths whose answers really are late. The other was removed too, since the lab above showed no gain. The simulator is too harsh here: what its lanes make up for advances no copy.
+
+## The thresholds for stops and admissions
+
+A guest's pause limit is shared out as follows. A group uses its tightest member's.
+
+| part | rule | at 300 ms |
+| --- | --- | --- |
+| kept for the commit and the resume | a quarter of the limit, at most 50 ms; up to half while commits are slow | 50 ms |
+| the final copy aimed at | the shortest of three lengths with which the guests converge | about 20, 100 or 170 ms |
+| source and leader give up after | that copy and half of the time that it leaves, or 70% once the VM has failed, but never later than the kept part or the log's speed allows | 160 to 250 ms |
+
+A commit cannot be cut short, so the only defence against a slow one is not to stop the guest. `StopGate` leaves a guest
+running while:
+
+- Too many others are switching over. A new leader allows one at a time. Quick switchovers raise that to eight, and a
+  slow one halves it. While it is one, recent commits must also be nearly as quick as the quickest seen. A larger group
+  still stops as one.
+- Commits of the last second or so took over a quarter of the guest's limit. If the log stays as slow for 16 to 24 s,
+  that is accepted as usual, up to 70% of the limit. A move that waits 30 s for the log is aborted and queued again.
+- The log has stalled three times, at most 10 s apart, for over 70% of the limit. It must then do without for twice as
+  long as between those stalls (`Stalls`).
+- An inventory or another long command is on its way through the log.
+- The leader's one decision thread has slow work due, such as taking in a new plan.
+
+Eight units may be under way at first (`AdmissionWindow`). That doubles every 0.4 s while commits are quick, or every 2 s after a slow spell.
+While they are slow it falls to the switchovers of the last 2 s. Split groups and windows that press go regardless. No move is admitted while
+a group of 16 or more is stopped, when the other moves of its hosts send nothing too. In a lab on fewer than four cores,
+every switchover rests all other moves in that way.

@@ -69,3 +69,16 @@ A lone VM still waited for 1,154 s there, which was not traced.
 - Of 450 seeds at 5f1d146e, two failed, both with disks and with no booking left. In seed 50 a group that turned back had a
   disk planned onto a host without its labels, and stayed split. `SeedOfRetreatTest` has that. **Seed 165 is open:** two VMs
   of a drain find no room, while groups that are only partly seeded keep theirs. That this is the cause is inferred.
+
+## The calls of a booking
+
+| the booking | its source's driver | the leader |
+| --- | --- | --- |
+| open | has noted it | calls `ask`. After a refusal it plans without that host, or rests the VM |
+| open | has offered the move | admits the unit, once all of it is offered |
+| landed | holds nothing of the move | calls `record` |
+| withdrawn | fails the move, however late it comes | calls `withdraw`, for 30 s more after a failover or an unanswered `ask` |
+
+A booking is settled once the control plane answers that it is done. Until then the VM is not booked again, and neither
+host is called empty or safe. `BookingWindow` keeps the links' work booked for twice the time that offers have lately taken.
+It gives back a booking whose VM is blocked, or whose turn has not been near for a minute, as in a pause.

@@ -117,3 +117,31 @@ That change stopped a night for good in seed 8431. A source whose copy had not b
 its stream. The next leader then never got the fresh word on which it frees those lanes' logged allowances, and gave the links
 no rate. The same could follow any failover just after a leader had closed such lanes. A source now polls for each new leader,
 and for as long as it lives once it has closed a lane unasked.
+
+## The margins and the second guards
+
+- The agent counts the 1.5 s from when it sent its request. The leader counts 1.67 s from when that request arrived,
+  which lets the agent's clock run 10% slow.
+- A leader cannot tell a leap of its clock from having been frozen. So a gap of over 0.15 s in its work does not count
+  towards the end of any lease.
+- A leader must prove that it still leads: it answers a request only after a later log entry has committed (`Prover`).
+  Status reads wait for the same proof. Ratis's own reads are not used, because a frozen or cut-off leader goes on
+  serving them.
+- A new leader grants nothing for 1.67 s, by when the old leader's leases have lapsed. It commits and aborts at once.
+- A rate is lowered at once. It is raised only into what has been released or has expired, on the links, both hosts, both
+  racks if they differ, and the stream. A link over its limit takes rate from the newest moves first, and last from final copies, which
+  are spared for their first 0.5 s. One that then runs out of time is given up, and its guest resumes.
+- An agent whose reports show that its clock runs fast is given its rates that much lower (`AgentClock`).
+
+As a second guard, the leader adds up each round of grants before it sends any, and takes back a round that would pass a
+budget. An agent also refuses a grant that takes its own traffic past one.
+
+An allowance is the lane's rate times the path's measured round trip plus a margin (`Window`). The margin is 5 ms, and
+grows up to 50 ms while it holds lanes back. Each millisecond costs 0.1% of the budget.
+
+A lowered budget is in force once the allowances that are still out fit in it. If it is under 5% of the link, each
+destination must then reset that link's connections too, which drops the replies that a cut holds. The command's answer
+waits for both (`LoweredBudgets`).
+
+Only streams measure the round trip. A figure that no stream has renewed lapses after 30 s, and each later one after
+twice as long, up to 5 minutes. VMs that it blocked are then tried again.

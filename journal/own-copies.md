@@ -43,3 +43,23 @@ silence proves nothing.
 then paused there. The code would have let `resolve` resume the old copy beside it. Ownership also made the variant
 `NO_CUT_OFF` pass, since a dead agent's late resume no longer reaches a later attempt's copy. It still fails once a resume
 can be refused, and is run so.
+
+## Every outcome, as the code has it
+
+| after the commit | the attempt |
+| --- | --- |
+| the destination runs the guest, or one that was booted there in its place | lands |
+| the copy is gone, its resume is refused or its hypervisor is silent for 3 s, and it provably never ran | is reverted. A refused copy is dropped first, and the host's failure is counted |
+| the same, but it may have run; or the destination is declared off | is **in doubt**. The destination keeps looking, and never resumes it |
+| in doubt, and the operator runs `resolve VM` | is reverted, if its source answers or is declared off, and fresh listings show no other guest of that name. The record names the attempt and the destination's incarnation |
+| in doubt, and the source's copy is gone too | is reverted, and the VM is gone until some host runs it |
+
+A source whose resume is refused reports the cause, and asks again each second; its driver checks the disks each time.
+A second copy that is found running after a landing or a revert is paused and left as a stray. Last, each hypervisor is
+told how the attempt ended (`Hypervisor.settle`), a guest's new host only once the log has the landing.
+If the attempt's own copy is gone by then, the outcome no longer says where the guest is. The driver keeps its autostart
+off, and the listing says so. No agent starts it. Once it runs there again, the agent asks the leader whether it belongs
+on this host (`Belonging`).
+
+An ended attempt that waits only for hosts that are off holds up nothing. It is kept, so that they clear up when they
+return, until the inventory drops one of its hosts.

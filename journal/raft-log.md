@@ -119,3 +119,17 @@ At 500 entries a second on two cores, 200 bytes took a median of 6.7 s to commit
 But Ratis tells a follower of each commit at every wake-up, with no limit on those in flight, and the entries queued
 behind that news. With the news held back until the last message is answered, and two appends in flight for eight,
 the median was 72 ms. The two changes were not measured apart.
+
+## The log's bounds
+
+| item | value |
+| --- | --- |
+| on disk | `--data DIR/ID/`: log files of 2 MiB, the last two snapshots, its `identity`, and who is `revoked` |
+| format | protobuf with a version: 4 is written, and 1 to 3 are read too. A scheduler that meets a later version stops |
+| a snapshot | every 2,000 entries, or one entry for each KiB of the last snapshot if that is more, or every 64 MiB |
+| the largest entry | 272 MiB. It is replicated in pieces of 256 KiB, so that other entries can pass it. Of later files with 1,000 VMs or more, only the rows that differ are logged |
+| waiting to commit | 50,000 entries or 816 MiB; past that the leader steps down |
+
+No wait in the log is without an end. A leader sends again what is unacknowledged, and dials again a follower that
+answers polls but not appends. A scheduler that applies nothing for 60 s while entries are committed exits. Its standard
+error is queued, so that a hung disk holds up no thread that logs.

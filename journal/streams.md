@@ -137,3 +137,23 @@ cores. On 16 it still had 95.
 
 02a9d29 also carried the destination hypervisor's bytes back to the source, because QEMU was to be held
 by withholding them. Its driver holds it without any, so 36431ec removed that.
+
+## A stream's timeouts and bounds
+
+| when | what happens |
+| --- | --- |
+| the lease lapses, or no lane is left | the stream waits, and later goes on from where it was. A stalled lane is reset, so that its queued bytes never arrive |
+| a late acknowledgement or timer stalls a lane | it makes up for up to 17 ms, and pays that back a second later |
+| a frame is unanswered for 50 ms | the other connections send it again |
+| a lane acknowledges nothing for a second | the leader moves its rate to another link |
+| a connection fails, or is silent for 3 s | it is reset and dialled again |
+| a connection that has carried memory brings nothing for 2.5 s | the destination resets it, so that no answer waits behind a cut |
+| a destination wakes from a freeze of over 0.5 s | it resets its connections, and answers nothing that waited |
+| a host keeps falling over 15% short of its leases | it is leased only what it carried, unless it then loses the same share, as a host that stalls does. The limit rises while it keeps up, and goes once it carries its old lease, or after 30 idle minutes or a failover. Status names the host once two steps up have failed, unless most busy hosts fall short too. A limit that is not yet borne out goes when tenants prove to have taken the room |
+
+A stream buffers at most 16 MiB plus two round trips, and never over 128 MiB, beside a few
+batches for each core. All of an agent's streams share 160 MiB outside its
+heap, and 40 MiB of spare blocks. Past that each may still have 1 MiB on its way: a source reads no further
+ahead, and a destination resets a connection that brings more. A full frame has 65,000 bytes, or 1.2 ms of a fast lane, up to 2 MiB. A stream has
+up to 128 connections, and a host up to 512. An agent pings each scheduler every 2 s, and drops a connection that is
+silent for 5 s.
