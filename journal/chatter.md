@@ -70,3 +70,18 @@ stops after the same 39 VMs, at 1,081 s instead of 1,280.
 Flow samples are not used as a bound. They are means over half an hour, the estimate does not say whether every host gave some, and
 the meter is the guard for what they miss. So a rise on all links, or on the only one, can still be taken for chatter, until
 [lone commits belie it](bugs/tenants-load-is-taken-for-chatter.md).
+
+## The responses in full
+
+- `traffic.csv` stands while the samples agree with it, and gives way where they do not. App labels fill the gaps.
+- While samples are few, a move starts only if the links also have room for the traffic that they may have missed.
+- What is left is ordered again only when its expected chatter changes by 15%. Moves under way go on.
+
+| what is seen | the response |
+| --- | --- |
+| the counters contradict `traffic.csv` | the file is set aside with a warning, and the order is made again from samples and labels |
+| the file is set aside, or chatter over a tenth of the links costs room | no VM goes out of turn or waits for a quiet spell |
+| a unit's chatter might not fit beside that of the moves under way | it waits, and fewer moves run at once |
+| chatter would take nearly all that tenants leave | only VMs that lower it, or whose apps are already split, may go |
+| every host gives samples, and they lack that rise | it is charted as the tenants', unless commits that came alone show it too. Moves leave room for it until three such commits do not |
+| no unit fits | every waiting VM is `blocked`, and the links stay usable |

@@ -229,3 +229,16 @@ Tried, and not in the code:
 
 The long sample was run only in the simulator, not on QEMU. A 90,000-VM night at 8d39a5f aborted one group: a strict member's busy
 spell began before its turn, and its destination was too slow for that. The group crossed at its second attempt.
+
+## The thresholds for staging and throttles
+
+A group is staged only if staging is allowed, it cannot commit at once within its throttle limits, each member could come back, and its split is
+predicted at half of `max_split_s` or less. That is judged on the room that its own chatter would leave, with its
+members split in the worst way. One group is staged at a time, in the forecast too. If it stalls, it moves back while
+there is still time to, and tries again after a back-off. After five such turns it is `blocked` for 30 minutes, and twice as
+long each time, or until its limits or a budget change. If the way back stalls as well, it goes on at its last chance.
+
+A guest is throttled only if it, or its declared group, would not converge otherwise, or not within its window. The throttle is deep and short,
+and begins after the first round. It passes 95% only where it must, since QEMU then stops the guest for 0.2 s or more at
+a time. A group is throttled from the start of its copy only if that shortens the night by 2%, and for two minutes at
+most by prediction.

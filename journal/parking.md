@@ -87,3 +87,28 @@ last 45 s at most, 0.4% slower on average and one 84%.
 
 Of 150 random sites with harsher dips, flaps and spells, ten were not emptied. Each has a declared group that cannot commit at once within
 its throttle limit, and forbids staging, so it stays. Eight end `blocked`, and two were still trying when the run ended. A fixed count, which commits VM by VM, empties six of them.
+
+## The thresholds for retries and dips
+
+| what happens | the response |
+| --- | --- |
+| a copy makes no headway over four rounds | more bandwidth, and the longest final copy allowed |
+| that happens again | the busiest writers' speed is halved each time, down to their limit |
+| it happens ten times | it is parked and `blocked` for 20 s, twice as long each time, and aborted once that passes 5 minutes |
+| a VM has sent ten times its memory, and its group's once | it is aborted, and tried again after a back-off |
+| a host is silent for 30 s, or a copy has been stuck for 40 s | likewise; after two failures another destination is tried |
+| five attempts fail to converge or to switch over in time | `blocked`; tried again after any command, or after 30 minutes, and twice as long each time |
+| twelve attempts fail for any reason | `blocked` with the last reason; likewise, from one minute |
+
+A **dip** is room below its highest of the last 5 minutes, unless you lowered the budget yourself. A move that cannot
+converge for now is parked, and keeps what it has copied.
+
+| what happens | the response |
+| --- | --- |
+| a dip keeps a unit from converging or starting | It waits, and is neither `blocked` nor staged for that. A group that was throttled from the start stays throttled, for up to 2 minutes. |
+| a dip leaves it barely able to keep up | After a minute it gets only the rate that no other move wants. |
+| the paths between two halls have no room for 5 minutes | Every VM that needs them is `blocked`, with the cause, until there is room. |
+| dips keep undoing what is copied between them | It is throttled through them if that makes it converge. If not, it is staged where allowed, or else `blocked` while it goes on trying. |
+| its guests turn too busy | It is parked, and `blocked` after 20 s. It goes on as soon as they calm down. From the second time, it stays `blocked` while it tries. |
+| it has been parked four times, and gets nowhere | It is `blocked` while it goes on trying, until it moves or you give a command. |
+| they stay too busy | It starts again if staging or a faster destination would help. Otherwise it is aborted after 5 minutes or more, which frees its destination. |

@@ -41,3 +41,29 @@ Three halls were 1.2% to 2.4% longer, and one 1.1% shorter. The four reference s
 guesses in place of noisy samples. The first guess was the removed limit on a small rack's share; putting it back changed nothing.
 Moves choose their racks hottest first, and among guests that are exactly alike that was the night's own order, so the first 16
 all took the small rack. Ties are now broken by a fixed shuffle. The test was left as it was.
+
+## The rules of order and placement in full
+
+The plan and the dispatcher share one cost model. A guest writes to a hot set, which fills up, and more slowly to the
+rest of its memory, called the tail. A move converges if keeping up with those writes takes at most 95% of its rate,
+under the deepest throttle that it allows. A VM of no group is tried up to 99%, if it would send at most eight times its
+memory.
+
+- **Order.** Each drain is ordered by itself. Groups that are already split go first, then moves in flight, then what the operator moved first. Next
+  come guests that could not converge, or would risk their windows, under the chatter with their neighbours, who wait
+  for them. One whose window opens late begins sooner instead, if that is enough. If two would strand each other, the second is blocked.
+- **Shared windows.** Copies that need the same links or ports for their windows begin early, the busiest last, and wait
+  for the opening. If not all can be in time, the largest are given up, which leaves the fewest behind. Later plans
+  keep that choice. Those VMs are still tried, after the others.
+- **Several halls.** Each gets a share that lets all paths end together, spread evenly along the order. A declared group lands
+  in one hall, and so do VMs that talk mostly to each other. The shares are chosen again once the paths' room has been different for 20 s.
+- **Within a hall** each VM moves alone. It goes to an empty host, such as one that a rolling drain has given back, and
+  last to one that a drain has yet to empty.
+- **Full destinations.** If not everything fits, whole units stay behind, first those that cannot converge or keep
+  their windows. Later plans leave out the same VMs. Placement is a heuristic: beyond about 98% full, or sooner with
+  many spread rules, it may block a VM for which some packing exists.
+- **Narrow rack uplinks.** If a destination rack's uplink would be busy for over 60% of the links' time, the moves are
+  first shared out so that the racks carry equal bytes throughout the night. The shares are fixed with the plan.
+- **Slow destination hosts** get lone guests that write little, since those resend little at any rate and no group waits
+  for them. Fast hosts go first to guests that could not converge, or keep their windows, without them. A guest that
+  has become too busy for its host by its turn gets a faster one.

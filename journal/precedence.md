@@ -26,3 +26,13 @@ That entry also has `StartRule`, which took the rehearsal's own start checks.
 ## What it changed
 
 It was not measured by itself. It is where the two fixes of staged groups went, whose gains are in that entry.
+
+## Waiting and passing over
+
+A window that presses also goes before the chatter of lower moves: if the links lack room for both, those are aborted and
+queued again. No group is staged while its split would soon outrank such a window.
+
+A move is admitted about 1.5 s before its bandwidth comes free, so that its connections are open in time. A unit whose
+hosts or paths are busy or silent is passed over, and keeps its place. A VM waits 45 s for the silent host that it left or that
+was published for it, unless its window or a split presses; for any other destination it waits 2 s. Near the end the
+longest moves go first, so that the last ones finish together.

@@ -48,3 +48,17 @@ do: it is 0 while a leader waits for its first reading, and each blind leader wo
   until the doubled rise was held for two readings. An outage that hides most of a span can still do so.
 - The audit's first rule gave no time to leave any room that had lasted under 2 s. That broke sound nights after a raised budget,
   or a link's return. It now holds the tenants' peaks instead (9d12b1c).
+
+## The room for each state of the counters
+
+| the counters | the room, up to the budget |
+| --- | --- |
+| count migration apart | the capacity, less the others' highest load in the last 3 s or the last two readings |
+| count only the total | the same, after subtracting the agents' own counts. At least 3% of the link is kept free |
+| count only the total, and the link is full | halved again and again, since a full link hides what tenants want to send |
+| answer, but give no rate yet | none |
+| are 2 s overdue, or plainly miss migration's own bytes | half the last known room |
+| stand still while the agents send | half the room that they showed before they stood still |
+| stand still while nothing moves | all of it in plans, but no more than that half is leased until they count |
+| lack a port that is up, or a trunk's port that has carried traffic stands still or vanishes | half the last known room, or half of what the other ports leave if that is less |
+| are missing | half the last room that counters gave any leader, which the log keeps; or half the budget |
