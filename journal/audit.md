@@ -57,3 +57,42 @@ changed then stayed "killed" to the end, which would have excused every later pa
 ## What it does not see
 
 A storm or a partition excuses any long pause during it, on whichever hosts.
+
+## Every test and excuse
+
+| promise | broken if |
+| --- | --- |
+| `one-host` | there are two copies, a lost guest or a long pause |
+| `budget` | any 1-second window of a link, in either direction, holds more than the budget, less what a lab told its schedulers to spare; or, in the simulator, a rate passes a host's port or a rack's budget |
+| `durable` | status names a host that did not own the VM during the read, or lacks an acknowledged request; or a VM switches over, in either direction, while it is paused, cancelled, excluded, unasked, early or bound for a host that is cordoned or out; or its move begins over 3 s after such a command; or a drain has more hosts out than it may |
+| `progress` | a VM that was asked for is dropped, blocked with no reason, or blocked though it plainly could have moved; or a healthy cluster leaves it neither moved nor blocked; or a drain does not take its next host, or call one empty that has been for 150 s |
+| `affinity` | a declared group is split for longer than `max_split_s`, across evacuations too, is sent to two halls, or leaves a member that has just stopped. Groups are as the last files declared them |
+| `tenants` | migration stays above a link's room, in either direction, for over 3 s, or 10 s after a fault of the leader or its majority, plus twice any `refresh_s`; or a throttle passes its limit; or a guest that may not be compressed lands after the links carried fewer bytes between its hosts than it sent |
+| `safe-racks` | a rack holds a copy throughout a read that calls it safe, or at any time afterwards receives one that no later command asked for. So too a host that a drain calls empty, until it is given back |
+| `placement` | a VM arrives on a host that lacks its `needs`, unless it has run there; or too near a VM of its spread group. Neither counts for a split group that turns back. Or it is sent to a host that lacks the memory. A VM that has stopped counts for 2 minutes |
+| `windows` | a switchover's stop or resume is outside the window of a member that lives; but a member of a group that was found split, or upset while split, may be late, and so may a resume that a fault held for over 10 s |
+
+It excuses these cases:
+
+- A pause may pass its limit by the time for which a fault held it up, and 5 s of recovery. The fault must overlap the
+  pause, and hit its source, its destination, their paths, the leader or its majority. One follower or a wrong clock
+  excuses nothing, and nor does a fault that the pause outlasts by over 5 s. A scheduler's fault that the lab only noticed, or was told of, is taken to be the leader's.
+- A move may begin late by as much, after a fault on its destination or the leader. A group that is crossing may go on or
+  turn back, unless it is excluded or that host is cordoned. Any split group may move in a pause.
+- A split does not count while a host that holds a member has failed, or for 5 s after. One that files or a tenant caused
+  counts only while the group is asked to move and is not blocked.
+- A death or a boot is taken as known after 3 s in which its host and a leader are in touch. Until then the cluster may act
+  on what it knew before.
+- Migration may run ahead of the room by 20 ms of the link's budget, since bytes come in bursts.
+- "Plainly could have moved" needs a destination with room, a pause limit of 80 ms plus 2.5 round trips, and ten minutes
+  in which the throttled writes stayed under 85% of every rate on the way. A VM that could only just have moved is not
+  reported.
+- A lowered budget or limit must hold 3 s after its acknowledgement, under any fault. The cluster has 30 s to
+  find a new guest. What a host held when it was declared off does not count against an answer that says so.
+
+Two copies are found without comparing clocks: a guest's runs must form one chain of resume counts and checksums.
+`budget` is `unknown` if a link's timing, which is good to about a millisecond, leaves a window in doubt.
+
+`DIR/evidence` holds one file of JSON lines for each life of each witness, with the records of
+`waves.audit.evidence.Event`. A record counts as missing if a witness left no file, its count of events is wrong, or its
+file was not closed and no fault killed it.

@@ -78,3 +78,27 @@ With a core for its link and nothing spared, one run of `LabIT` left `budget` un
 ran on the machine, and a pinned link keeps only the lab's own processes off its core. That this was the cause is a guess, since the record was not kept.
 3f7c1bc had labs of under 100 agents spare 0.5% on any machine, and the test then passed. It was taken out again: it gave the audit
 slack and cured nothing. [link-record.md](link-record.md) has the cause and the cure.
+
+## When a run ends, and the defaults of its files
+
+`lab run` ends when the hall is empty, when all that is left has been blocked for 15 s with no change to come, or when
+no VM has moved for as long as the deadline (2 minutes at least). It exits with 0 if every promise held, 1 if one did
+not or the run failed, 2 for bad input or a machine that is too small, and 3 if VMs are left or late.
+
+Each link is a relay that is shaped to its full capacity, never to its budget, so it cannot hide a breach. A path is a chain of them. Unless the
+machine has a real-time core to time each link, the schedulers leave 0.5% or 1% of each budget unused, and the audit holds
+them to the rest. The relays hide delay and loss from TCP, so `bench/lossy` runs a lab in a network namespace where
+packets really are delayed and lost.
+
+| file | columns | without a row |
+| --- | --- | --- |
+| `guests.csv` | `vm, at_s, dirty_mb_s, [hot_gib], [tail_mb_s]` | as `vms.csv` guesses, or idle |
+| `disks.csv` | `vm, write_mb_s, hot_gib, [tail_mb_s], [packed]`: it writes its disk as a guest writes memory | its `disk_write_mb_s`, and no compression |
+| `memory.csv` | `vm, packed, core_mb_s, [on_disk], [packed_rest], [at_s]`: the share of bytes that compression leaves, and one core's speed; it decompresses four times as fast. The share that is on its disk, of which a lab misses 1%, and what compression leaves of the rest | 1, 1,500 and 0 |
+| `links.csv` | `link, at_s, gbps, tenant_gbps`; `gbps` 0 is down | full capacity, no tenants |
+| `counters.csv` | `link, refresh_s`: the switch serves only its speed and total octets, and refreshes them so often | live counters, with migration counted apart |
+| `traffic.csv` | the true traffic | the operator's file is true |
+| `defects.csv` | `defect, target, [until_s]`: a VM that is `unmigratable`, or `mismatched` so that no destination loads it, or a host with `no-start`, `no-resume`, `bad-disk` or `no-flow-samples` | sound |
+| `faults.csv` | `at_s, action, target, [for_s], [step], [amount]` | |
+| `churn.csv` | `at_s, action, vm, [host], [memory_gib], [vcpus]`: a tenant's `create` of an idle VM, by default of 1 GiB and 1 vCPU, or `delete`. If the host is full or was called safe or empty, another of its hall takes the VM, or none. A lab needs stand-in guests and one machine | |
+| `commands.csv` | `at_s, command`: the words after `waves`, each given once the last is answered: `drain`, `move`, `cancel`, `exclude`, `pause`, `resume`, `cordon`, `budget`, `limits`, `staging` or `resolve`. `--back-after TIME` stands for a drain's program | |

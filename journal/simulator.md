@@ -177,3 +177,30 @@ stalls for over 0.15 s, a silent agent's rate is held that much longer.
 
 A first guess at 337 was that parked members kept the last one's turn from coming. Changing that
 cured none of the seeds.
+
+## The schedule, the baseline and the seeds
+
+`DIR` gets `summary.json`, the report, the audit's `site/` and `evidence/`, and `schedule.csv`.
+If VMs are left, the run ends once nothing has been sent for ten minutes and nothing will change, or once nothing has
+crossed for as long as the deadline (an hour at least, and ten minutes more if a copy has just begun). `schedule.csv` has these events:
+
+| `event` | with | meaning |
+| --- | --- | --- |
+| `start` | `host` | round one begins, towards that destination |
+| `rate` | `link`, `mb_s` | the lease on that path, or `in-hall`, overheads included, or less where the link, the hypervisor or the cores give less; 0 while the lease has lapsed or the lane cannot send |
+| `compress`, `raw` | | whether its memory is compressed from now on |
+| `throttle` | `throttle_pct` | the guest's throttle from now on |
+| `pause` | | the guest stops at its source |
+| `commit`, `abort` | | the guest runs at its destination, or on at its source |
+
+`--policy fixed:N` is there for comparison. It runs N moves at once, two from a host at most, shares the room evenly,
+compresses all that it may, and throttles as QEMU's auto-converge does. It knows no groups, so `affinity` may break. It uses the product's
+placement, leases and protocol.
+
+`bench/faults [FIRST LAST]` simulates 10,000 seeds, and `bench/faults SEED` traces
+one. Each seed draws a hall of 6 to 30 VMs, a minute of overlapping faults, tenants who reboot guests in mid-move, and an
+operator who gives commands of every kind and stale files. That operator follows the runbook, and gives no false word. A second
+trial, which `--drains` picks alone, adds churn, drains that overlap and most often a third hall. A third, `--disks`,
+moves disks, most often after a preparation with faults of its own. A fourth, `--cloud`, has a control plane that refuses, aborts, goes down and
+answers late, and that fails any move with no offer or any rollback of a commit. A seed passes if every promise holds, no attempt, booking or copy is left over, and a reader of the events knows the truth. Any change to the
+product shifts the seeds, so a failure gets a scripted test. The tests run the first 76.
