@@ -49,3 +49,14 @@ A permission error was taken for a local path. A local disk drew advice for `lib
 
 **The way back.** A `move --back` now calls for a check too, of the guests that are asked back against the hall that is being emptied. A `return` swaps the halls, so its check is an evacuation's.
 Neither waits for the answers, which would delay every start by the slowest host. On libvirt 11.3 each of two guests made one or two attempts that were refused before any copy. Then one went to the host that had its bridge, and the other was blocked with the reason.
+
+## The rule as it stands
+
+A few failures on a destination may be the guests' fault, so it is then offered only other guests, for 10 s. It is avoided
+if six guests in a row fail to start or load there, or if it keeps
+losing guests after their commit. Fewer are enough if it has taken none, unless they also fail on a host that has.
+A guest that it refuses for what that guest needs does not count.
+
+It is shown as `FAILING`, and `WavesDestinationsFail` fires, once it has lost a guest or one that failed there has moved
+elsewhere. VMs with nowhere else to go are blocked, with the hypervisor's words. The host is tried again on the same timer.
+`waves cordon --undo HOST`, a restart of its agent, or a move that succeeds clears it.

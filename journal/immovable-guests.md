@@ -55,3 +55,17 @@ and QEMU's own timer, which takes the lock that a blocked stream holds, then fir
 The watchdog could not have cancelled in time. Keeping QEMU looking keeps the old argument whole.
 
 The first guess for the wait was a second for each GiB. A busy machine took 2.3, so the limit is 30 s and 4 s for each GiB.
+
+## When each cause is found and tried again
+
+| cause | found | tried again |
+| --- | --- | --- |
+| `cold_move_reason` in `vms.csv` | by `plan` | when a `survey` clears it |
+| the hypervisor refuses: a passed-through device, a disk format, a QEMU version | by `survey`, or within 20 s | within 20 s of the cause's end, or at once on `waves move VM` |
+| it is paused, suspended, shut down or has panicked | as above | as above |
+| it has over 1% more memory than `vms.csv` says | as above | when a `survey` corrects the size |
+| every libvirt destination lacks something that it needs | before any attempt | within 30 s of the cure |
+| its attempts fail | after three failures. From the second failure on, up to three other hosts are tried | on `waves move VM` or `evacuate`, when one of its hosts' agents restarts, and on a timer |
+
+The timer starts at a minute and doubles up to 30 minutes. It starts at 30 minutes if the failure came after a whole
+copy, since each such try pauses the guest. A new leader tries afresh.
