@@ -79,3 +79,15 @@ At c7a7e65, one of 80,808 is off. With compression on, at 0488e72, three of 81,4
 
 The outside check found 2.3 throttle seconds in a report for a true 10.4: the first attempt's source was killed, and its new agent knows nothing of that attempt.
 The leader does, so the record of the new incarnation now carries the costs that it had heard, and charges them with the abort. If the leader has changed too, they are still lost.
+
+## What a report cannot time
+
+- Links are logged every 5 s from agents' reports, which lag, so one step can read a few percent over the budget. A
+  change of leader leaves a gap of one step.
+- An aborted attempt's bytes are those of its source's last report. If that agent and the leader are both lost, the
+  attempt's bytes and throttle are those last logged, about a second earlier.
+- A pause is not timed if the source's agent dies during it or its host is declared off before it has reported, if the
+  destination's dies before it has reported the resume, or if the guest itself dies.
+- Pauses and throttles are timed by two clocks, so a late message, a failover or a leap of one clock does not lengthen
+  them. Where the readings leave a pause in doubt by over 50 ms and 5%, or only a change of leader says that a clock
+  leapt, the row gives a lower bound. A pause is too long if a source's clock leaps while it is out of touch.

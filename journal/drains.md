@@ -60,3 +60,21 @@ called safe reserved again.
 The ledger was to shrink below 6,746 lines, and grew to 7,800. I expected drains to replace the evacuation's special cases. But
 those are documented behaviour that drains do not share: one clock that repeats and trials reset, `return` by swapped halls,
 moves back that outrank a scope, and cancels that a later `evacuate` lifts. To drop them would break released commands.
+
+## The start and the deadline, and the way back
+
+| command | the start and the deadline |
+| --- | --- |
+| the first `evacuate` | Both are set. |
+| an `evacuate` that adds VMs, with a new `--start` | Both are set afresh, and so are the windows in seconds of the VMs that it asks for. The real night needs this after a trial. |
+| an `evacuate` that adds VMs, without `--start` | Both stay, unless nothing was due and the deadline has passed. |
+| an `evacuate` that adds none | Both stay. A different `--start` is refused, unless it is within 5 s. The later of the two then holds. |
+| `schedule --start` | The deadline moves with the start, unless the night is under way. |
+| `schedule --deadline` | This deadline overrides the site's until it has passed. |
+
+VMs that were in the other hall throughout stay, unless their group returns. A VM whose host is full, cordoned, off, no longer
+listed or too near its spread group gets another. If the agent or hypervisor of an original host does not answer, or
+the plan does not fit, it exits with 3 unless given `--anyway`. So does a repeat that asks again for cancelled VMs.
+A deadline in clock time does not carry over, nor a window that has closed by the clock.
+Windows in seconds count from the `return`. A repeat never turns the halls again. The site's own files do, and a later
+`return` still knows each VM's host.

@@ -38,3 +38,21 @@ A new host is cordoned and not refused, since that loses nothing, and files must
 - Keeping a VM that files leave out only if it had rules was not enough. A plain guest that is forgotten for 40 ms gives
   its room away.
 - A VM whose host the files had dropped looked as if its request were unmet, since that host is in no hall.
+
+## What new files may change
+
+New files change nothing that a command has set, or that a hypervisor lists. A VM that runs, has moved in this evacuation, is due, or was
+excluded, cancelled or given limits stays known even if the files leave it out. Files that leave out the host of such a
+VM are refused while it runs, unless running is all that is known of it. Any other VM that they leave out is
+dropped, but gets its row back if it is booted; the last 10,000 such rows are kept. Where a VM without a row had
+the site's limits, stricter ones in later files hold for it too.
+
+| files that | result |
+| --- | --- |
+| put a VM in a declared group | The group is asked for, or excluded, as one. Refused if one member is to move and another is excluded, cancelled or asked the other way. Copies of that group begin again. |
+| change a group that is crossing | Refused if they change its members, or close its way on or back: by a window, a `cold_move_reason`, a pause limit, a placement rule or too little room, or by ending its compression or dropping a compressed member's row, lowering `migration_cores` or naming a link that an agent has no address for. Until `max_split_s` has passed, also if they lower that, a budget, a rate on its path or its limits, or rename a link. Until then, a member that goes in mid-split counts where it last ran, here and for `exclude` and `budget LINK 0`. |
+| leave a destination too little room | Its copies end, and are placed again. Room goes by a guest's true memory if that is more than its row's, and strays take room too. |
+| drop a link with a budget, and add another | Refused, since it may be the same link. Reset the budget first. |
+| lower a link's capacity | Its budget is held to that. |
+| put a host in the hall, or in a rack, that `evacuate` is to empty | Its VMs are asked for too. |
+| drop a cordoned host, and add one to its rack | The new host is cordoned, with a note. |
