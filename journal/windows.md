@@ -87,3 +87,12 @@ What the plan knows decides whether its times hold. All of these nights ran with
 
 The first and third rows are from `bench/published`. The others are from a one-off simulation that surveyed, planned and
 evacuated on one cluster, with no VM added. A blind plan's order is given up once samples show its chatter.
+
+## The margins at a window's ends
+
+A declared group obeys its members' tightest window. Copying may begin before it opens. No guest is stopped in its
+first 1.5 s or last 15 s, which shrink for a window under a minute, and no group is split in its last `max_split_s`.
+A group that commits at once must also leave time to copy a lost member again: 10 s and twice its largest member's time
+on one stream, but at most a third of the window.
+`plan` names the rule or window that blocks a VM. A VM that misses its window stays `blocked` until you `survey` files
+with another.
