@@ -62,3 +62,13 @@ do: it is 0 while a leader waits for its first reading, and each blind leader wo
 | stand still while nothing moves | all of it in plans, but no more than that half is leased until they count |
 | lack a port that is up, or a trunk's port that has carried traffic stands still or vanishes | half the last known room, or half of what the other ports leave if that is less |
 | are missing | half the last room that counters gave any leader, which the log keeps; or half the budget |
+
+## What a source of counters must do
+
+**From an exporter.** `--counters URL` reads these in Prometheus's text format, five times a second. Series of one
+link add up, so a trunk may list its ports. Give a port's metrics the same labels. A port that has carried traffic
+and now counts nothing, not even LACP or LLDP, cannot be told from a stuck one, and halves the room unless its own speed is 0. An exporter may take up to 2 s
+to answer, if it reads its counters at the same point of each request.
+
+The manual's Prometheus options were run with net-snmp 5.9, snmp_exporter 0.21 and Prometheus 2.42. A port with no description
+or no speed is skipped. snmp_exporter's own pages cannot be given to `--counters`.
