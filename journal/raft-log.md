@@ -133,3 +133,6 @@ the median was 72 ms. The two changes were not measured apart.
 No wait in the log is without an end. A leader sends again what is unacknowledged, and dials again a follower that
 answers polls but not appends. A scheduler that applies nothing for 60 s while entries are committed exits. Its standard
 error is queued, so that a hung disk holds up no thread that logs.
+
+A Raft message may have 8 MiB. A frame to or from an agent may have 1 MiB, and 4 MiB may wait to be sent; past either, the
+connection closes. Once 8,192 events wait for the decision loop, agents are read no further.
