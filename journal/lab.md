@@ -102,3 +102,9 @@ packets really are delayed and lost.
 | `faults.csv` | `at_s, action, target, [for_s], [step], [amount]` | |
 | `churn.csv` | `at_s, action, vm, [host], [memory_gib], [vcpus]`: a tenant's `create` of an idle VM, by default of 1 GiB and 1 vCPU, or `delete`. If the host is full or was called safe or empty, another of its hall takes the VM, or none. A lab needs stand-in guests and one machine | |
 | `commands.csv` | `at_s, command`: the words after `waves`, each given once the last is answered: `drain`, `move`, `cancel`, `exclude`, `pause`, `resume`, `cordon`, `budget`, `limits`, `staging` or `resolve`. `--back-after TIME` stands for a drain's program | |
+
+## The stand-in hypervisor
+
+A lab runs its servers as `waves lab-agent` and `waves lab-scheduler`, which add `--scale`, `--clock` and the driver
+`stand-in:SOCKET`. One process plays the hypervisors of many hosts, so guests outlive their agents.
+It models pages, dirty bitmaps and checksums, does only what QEMU can do, and prevents no mistake of an agent's.

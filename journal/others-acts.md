@@ -51,3 +51,13 @@ So the pause is up to about 10 ms longer, though the bare driver's two runs diff
 
 After `READY` the source cannot abort, so a resume, a reset or a change of device there is not undone. An edit of the stored
 definition is [sent on](bugs/late-edit-stays-at-source.md).
+
+## Why each obstacle keeps a guest back
+
+| obstacle | why |
+| --- | --- |
+| a block job | It does not travel. |
+| a qcow2 image with no device, or under a node other than `qcow2`, `throttle`, `copy-on-read` and `compress` | The agent could not open it again if QEMU dropped it. |
+| a qcow2 image on a SCSI controller with an I/O thread, before QEMU 10.0.10, 10.2.3 or 11.0.1 | To open it again could hang that QEMU. |
+| under libvirt, a stored bitmap, as of a checkpoint, and a second qcow2 disk | A storage outage in its copy would cost it that disk. |
+| under libvirt, a `virsh reboot` that it has yet to obey, or such a `virsh shutdown` of the last 15 minutes | Only its source would know to restart it. |

@@ -208,3 +208,19 @@ What went against the guesses:
 
 Fewer looks would shorten a throttled move under emulation. They were left, since each later look is that much less of a
 failover that the copy survives.
+
+## The commands of each step
+
+| step | how |
+| --- | --- |
+| attach | A token in the folder shuts out an earlier agent, and `yank` cuts its connection and stream. A migration that somebody else began is left alone. A QEMU that hangs holds up no other. |
+| list | `query-status`, and the `blocked-reasons` of `query-migrate`, say whether a guest can move. Each guest accounts for one process. |
+| own | An object inside the QEMU, `waves-attempt`, notes the attempt and whether it has stopped or resumed the guest. A QEMU without that note, or migrated by hand since, is never resumed or destroyed, unless it is empty and has yet to listen for a guest. |
+| sample | `calc-dirty-rate`, by page sampling, measures its writes. |
+| hold | `switchover-ack` is on and never acknowledged, so QEMU does not stop the guest by itself. |
+| throttle | `auto-converge`, with its first and last step set alike. |
+| sweep | Under KVM, with under 1 s of sending left, QEMU looks for dirty pages continuously. A lone, unthrottled guest then runs up to 0.25 s longer, which shortens its final copy. Emulation can lose writes at such a look, so its guests go in whole rounds. A copy that can be throttled also gets a look every 0.5 s after its first round. |
+| stop | `stop`. The agent then gives the disks up, and lets QEMU past `pause-before-switchover` to send the rest. No other stop leads to a final copy. |
+| confirm | The destination's `MIGRATION` event says `completed`. QEMU has no checksum; TLS guards the bytes between agents. |
+| resume, destroy | `cont`, `quit`. The recorded pause runs from QEMU's `STOP` event to its `RESUME`. |
+| abort | The migration settings are put back. A qcow2 image is opened read-only before `cont` (with I/O threads, only its header is read), since QEMU drops a disk for good if its storage fails then. The guest waits while that fails, and status says so. |

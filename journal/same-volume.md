@@ -43,3 +43,13 @@ A bare QEMU's `vhost-user` disks are not block nodes, and are not seen.
 Loop devices, FUSE mounts, NBD and plain files were tried with real QEMU and libvirt, under emulation.
 
 **Tests.** `VolumesTest`, `BlockDevicesTest`, `QemuVolumesIT`, `LibvirtFitIT`.
+
+## The proof for each kind of disk
+
+| a disk | is the same if both hosts have |
+| --- | --- |
+| a block device | one WWID. A partition, or an LVM or other map, goes by its own id and the WWIDs beneath it |
+| a file on NFS, SMB, CephFS, Gluster or Lustre | one server's address, export and path, and the same inode where the agent can see it |
+| a file on GFS2 or OCFS2 | one WWID, and one path |
+| a local file that is only read, such as an ISO | the same content, which the agent must be able to read |
+| NBD, iSCSI, Ceph and other network disks | one server's address, and one name. A socket that `socat` relays counts as where it leads |
