@@ -48,3 +48,19 @@ answered. A mark in the live domain's metadata exists from its first moment, out
 
 - A cancelled Finish was expected to clear any unfinished copy. It [ends the daemon](bugs/daemon-death-in-prepare-silences-host.md) for one that has no process.
 - libvirt was thought to put QEMU's migration parameters back after an abort. It [could not](bugs/abort-leaves-settings-that-freeze-guest.md).
+
+## Each moment of a move
+
+| when | what |
+| --- | --- |
+| `survey` | libvirt dry-runs each guest's migration, and every destination is asked about all that the guest needs. |
+| before the copy | The destination checks all that again, and stores the definition, without autostart. It refuses the attempt if it has another domain of that name, or would autostart this one, or has a saved image of it. |
+| during the copy | libvirt holds back most changes to the guest, autostart among them, and fails them after 30 s. One that still waits at the stop lengthens the pause. `virsh edit` works, and the edit travels. A guest that sleeps, or shuts down to reboot, ends its copy. Near the end of a copy, that reboot gives it a new QEMU, with the same live definition. A panic ends the copy too, and `on_crash` is carried out. A guest that you suspend stays so, even if its agent or daemon then dies. |
+| at the stop | The source turns off autostart, and `autostart --once`. |
+| after a landing | The definition, both kinds of autostart and the checkpoints are at the destination alone. An edit at the source after `READY` follows it. If the destination does not take that within 5 s, it stays at the source, without autostart, and the agent logs that. |
+| after an abort | The source has them, and the destination's definition is removed, unless it was there before. |
+| a host boots, or the moving copy is destroyed or crashes, while autostart is off | Nothing starts the guest, since it may have been booted elsewhere. It is `GONE`, and `waves why VM` names the host that has its definition. Check that no host runs it, then `virsh start` it there. If you boot it elsewhere, undefine it on that host. |
+| you start such a guest | Its agent turns autostart on again once every other host is seen not to run it, or is declared off. |
+| the destination's agent or daemon dies before the resume | libvirt kills that copy, even after the commit. The source resumes the guest with no operator step: at once if the agent lives, or else when both are back. |
+| the destination's daemon hangs | The copy is not confirmed, or within 3 s of the commit is given back, and the source resumes the guest. One that hangs in the resume itself keeps the guest stopped until it wakes or is killed. |
+| the source's daemon dies while the guest is stopped | The guest waits for it, unless the move commits. |
