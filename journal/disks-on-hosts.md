@@ -89,3 +89,14 @@ From the commit to the resume takes about 100 ms, of which Finish and the resume
 
 - A destination's agent that dies in an attempt cannot know whether somebody booted the copy meanwhile, so the whole disk is checked by hashes.
 - Shut-off VMs, block devices and Ceph.
+
+## The steps of a disk's move
+
+| step | what happens |
+| --- | --- |
+| seed | QEMU tracks the guest's writes in a dirty bitmap. The agent sends all data once, and then what has changed, in rounds. The guest never waits for it. The copy lies in the folder's `.waves`. |
+| checkpoint | Each second the destination flushes. After a restart, a cut or an abort, the copy goes on from there. |
+| check | If the guest was restarted, or the destination's agent died in an attempt, both ends read the disk and compare SHA-256 hashes of 64 KiB. Only what differs crosses. |
+| move | The copy gets the guest's name, and the rounds go on beside its memory. The last follows the final copy. The destination confirms once every disk is flushed. |
+| landing | The source's image is set aside in its `.waves`. Its backing images stay where they are. |
+| abort, revert | The copy loses the guest's name, and is a seed again. If the guest may have run on it, it is set aside instead. |

@@ -49,3 +49,20 @@ that order changes with each plan, and the largest disks must begin hours before
 - `disk_mb_s` and `read_mb_s` are kept through the lease, by the measured compression. So they do not hold back reads that send nothing, such as
   checks by hashes, nor the late writes that an attempt carries.
 - A plan from files or a survey counts disks as raw, since nothing has measured them.
+
+## What becomes of a seed
+
+A seed reserves its VM's memory, cores and disk space on one host. Unless its group is split, it gets the bandwidth that moves leave: first the seeds of VMs that are
+due, then those being prepared, then those that have gone stale. It goes on from where it was after any restart, failover, cut or abort.
+`pause` stops it. While due disks fill the links, VMs that talk to others wait, unless they have a window or were moved `--first`.
+
+| what happens | the seed |
+| --- | --- |
+| a disk is full or failing, at either end, or a file is in its way | is kept and tried again. Its VM is `blocked`, with the reason. A host that cannot write a local disk's seed counts as failing, below |
+| its move is cancelled | is deleted, unless `prepare` is in force. That lasts until `prepare --end`, or until the halls change |
+| its VM is deleted, runs on another host or gets other disks | is deleted. A guest that is only shut off keeps it |
+| its host cannot take the VM | begins again on a host that can: at once if the VM is due, or after 30 s if that host is only silent or failing, or else after an hour. The time that it took to copy is added to a wait |
+| its switchover is reverted | is never used again, since the guest may have run on it |
+| its VM is blocked, and its room would let another VM with disks move | is given up |
+| the schedulers are wiped or restored, and forget it | is listed as set aside. The VM's next seed on that host starts from it, with a check. If it was in a move, that seed sets it aside and starts afresh |
+| its guest lands | is the guest's disk. The source's image is **set aside**, and takes space there until you delete it |
