@@ -32,3 +32,12 @@ a VM, and ran the night with `--like`. Both audits held all nine promises, and t
 - A steering command does not repeat what it did, and `return` has no `--watch`.
 - A paused night that had moved nothing was shown in "wave 3 of 3".
 - Status gives a window's opening in UTC, and other times in the machine's zone.
+
+## From cases to rules
+
+The manual had grown to 42,000 words by `wc -w`, and much of it listed cases where a reader needs a rule. It now has about
+27,000. An operator reads three pages in order, and the rest is reference.
+
+Options that `--help` lists and endpoints that `openapi.json` lists were cut. Most of the saving, though, is text that moved:
+the tables of thresholds and rare cases now stand at the ends of the journal's files, beside their reasons, and were not
+rewritten. The promises were left word for word, since each case there bounds a promise. Nobody has yet read the new manual cold.

@@ -55,3 +55,12 @@ VM that loses its place is given another, as when a tenant takes it.
 Wrong guesses: the first run took 200 s to connect its agents, which looked like slow handshakes. The benchmark let 48 dial at a time,
 and a follower spreads so few over 10 ms each. And the stall after the survey looked like a quadratic step in the ledger, but the
 simulator, which has no queues, checked 18,000 hosts in 10 s.
+
+## When a change is planned for
+
+- Where 500 VMs or more are left, a change to under a quarter of them is fitted into the plan (`Amendment`), unless they have
+  windows or find no room.
+- In a cluster of 15,000 VMs or more, each drain's new work gets a **side plan** at once: up to 1,000 VMs, onto the roomiest hosts, with no
+  regard to traffic. The main plan follows at once if VMs are left over, have windows or found no room. Other changes take effect at once,
+  but are planned for later: by 1 ms for each VM of the main plan, a fifth of that while a VM is blocked, and 5 s at least.
+- Above 100,000 VMs, flow samples are gathered only in the halls that VMs are to leave or enter.
