@@ -265,3 +265,6 @@ On 2135ab92, none of 2,000 fresh nights failed, two of 500 trials with drains di
 - **drains 1020023.** A group is split between two halls that are both being emptied, and a third could take it. Each member is sent to the other's hall,
   and blocked. The members that only the drain asks for end with no goal, which the audit calls a dropped request. `GroupState.narrow` should pass over
   such halls, but a group would then commit from two halls at once, which nothing has tried.
+
+So is **disks 1030239 of 069f0a53**, where the record is wrong and the product right. A rack was drained while the files lacked one of its hosts, and that drain
+ended. The simulated client recorded the rack's true hosts, so the audit held the other host to be out for good.
