@@ -1,8 +1,10 @@
 """Nova's libvirt driver, with the transfer of each booked live migration left to the host's waves agent."""
+import contextlib
 import time
 from typing import Any
 
 from nova import exception, utils
+from nova.compute import task_states
 from nova.virt import event as events
 from nova.virt.libvirt import driver
 from oslo_log import log
@@ -14,10 +16,12 @@ from .records import Records, fail_unoffered, save
 
 LOG = log.getLogger(__name__)
 POLL_S = 0.02
+# The schedulers' requests have ids that begin so, and Nova passes a request's id on to the source.
+REQUEST_MARK = 'req-77617665-7300-'
 
 
 class WavesDriver(driver.LibvirtDriver):
-    """It decides nothing. A migration with no booking to its destination takes Nova's own path."""
+    """It decides nothing. A migration that waves has neither booked nor asked for takes Nova's own path."""
 
     def init_host(self, host: str) -> None:
         super().init_host(host)
@@ -25,6 +29,7 @@ class WavesDriver(driver.LibvirtDriver):
         self._manager = self.virtapi._compute
         self._reset = self._manager._reset_live_migration
         self._manager._reset_live_migration = self._reset_unless_offered
+        self._to_boot: set[str] = set()
         for offer in Offer.unfinished():
             self._follow(offer, offer.migration(), None)
         disks.share_all(self.list_instance_uuids())
@@ -41,12 +46,13 @@ class WavesDriver(driver.LibvirtDriver):
                        block_migration: bool = False, migrate_data: Any = None) -> None:
         """It returns once the offer is made, so an offer that waits takes no place in Nova's queue."""
         offer = Offer(instance.name)
-        if not (offer.is_under_way() or offer.destination() == dest):
+        booked = offer.destination() == dest
+        if not (booked or offer.is_under_way() or context.global_id.startswith(REQUEST_MARK)):
             super().live_migration(context, instance, dest, post_method, recover_method, block_migration, migrate_data)
             return
         try:
-            if offer.is_under_way() or offer.is_closed():
-                raise exception.MigrationError(reason='its booking has been used')
+            if not booked or offer.is_under_way() or offer.is_closed():
+                raise exception.MigrationError(reason='its booking is gone, or has been used')
             xml = self._destination_xml(context, instance, dest, migrate_data)
             # The database no longer has the source's attachments of volumes.
             migration = save(instance, dest, migrate_data, post_method.keywords['source_bdms'])
@@ -88,13 +94,19 @@ class WavesDriver(driver.LibvirtDriver):
                 time.sleep(POLL_S)
             landed = offer.has_landed()
             LOG.info('waves: %s %s', 'landed' if landed else 'withdrew', offer.domain)
-            Records(self._manager, migration, landed).settle(context)
+            Records(self._manager, migration, landed, offer.domain in self._to_boot).settle(context)
+            self._to_boot.discard(offer.domain)
             offer.close()
             LOG.info('waves: recorded %s', offer.domain)
 
         offer.open()
         LOG.info('waves: offered %s', offer.domain)
         utils.spawn(to_its_end)
+
+    def rollback_live_migration_at_source(self, *args: Any, **kwargs: Any) -> None:
+        """A guest whose boot has failed has no domain, and its rollback must end all the same."""
+        with contextlib.suppress(exception.InstanceNotFound):
+            super().rollback_live_migration_at_source(*args, **kwargs)
 
     def live_migration_abort(self, instance: Any) -> None:
         offer = Offer(instance.name)
@@ -119,6 +131,18 @@ class WavesDriver(driver.LibvirtDriver):
         """Nova would boot a guest that has left, since its record still names this host."""
         if _stays(instance):
             super().resume_state_on_host_boot(context, instance, *args, **kwargs)
+        else:
+            self._to_boot.add(instance.name)
+
+    def power_off(self, instance: Any, *args: Any, **kwargs: Any) -> None:
+        """Nova takes a guest that has left for stopped. A rebuild, resize or shelve would go on to take its disks."""
+        if instance.task_state != task_states.SOFT_DELETING:
+            _require_staying(instance)
+        super().power_off(instance, *args, **kwargs)
+
+    def _soft_reboot(self, instance: Any) -> Any:
+        _require_staying(instance)
+        return super()._soft_reboot(instance)
 
     def _hard_reboot(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
         _require_staying(instance)

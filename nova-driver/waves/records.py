@@ -29,10 +29,12 @@ def fail_unoffered(context: Any, instance: Any) -> None:
 class Records:
     """What Nova, Placement and Neutron hold of one migration whose outcome is known."""
 
-    def __init__(self, manager: Any, saved: dict[str, Any], landed: bool) -> None:
+    def __init__(self, manager: Any, saved: dict[str, Any], landed: bool, to_boot: bool) -> None:
+        """`to_boot` says that the host has rebooted, and Nova was kept from booting the guest again."""
         self._manager = manager
         self._saved = saved
         self._landed = landed
+        self._to_boot = to_boot
 
     def settle(self, context: Any) -> None:
         """The first try has the request's context, if any. Later ones have Nova's own, which does not expire."""
@@ -77,16 +79,18 @@ class Records:
             return
         if instance.task_state == task_states.DELETING:
             raise exception.MigrationError(reason='the guest is being deleted')
-        if self._landed and instance.host == manager.host:
-            if instance.task_state != task_states.MIGRATING:  # It was reset, and the destination insists on it.
-                found, instance.task_state = instance.task_state, task_states.MIGRATING
-                instance.save(expected_task_state=[found])
-            manager._post_live_migration(context, instance, dest, data.block_migration, data, volumes)
-        elif self._landed:
-            manager._set_migration_status(data.migration, 'completed')
+        outcome = 'completed' if self._landed else 'cancelled'
+        if instance.host != manager.host or objects.Migration.get_by_id(context, data.migration.id).status == outcome:
+            manager._set_migration_status(data.migration, outcome)
             manager._delete_allocation_after_move(context, instance, data.migration)
-        elif instance.task_state == task_states.MIGRATING:
-            manager._rollback_live_migration(context, instance, dest, data, 'cancelled', source_bdms=volumes)
-        else:
-            manager._revert_allocation(context, instance, data.migration)
-            manager._set_migration_status(data.migration, 'cancelled')
+            return
+        if instance.task_state != task_states.MIGRATING:
+            # It was reset, and Nova's last steps insist on it. This fails until any other task has ended.
+            instance.task_state = task_states.MIGRATING
+            instance.save(expected_task_state=[None])
+        if self._landed:
+            manager._post_live_migration(context, instance, dest, data.block_migration, data, volumes)
+            return self._try(context)  # A deletion that the API took just before the record changed still comes here.
+        if self._to_boot:
+            manager._resume_guests_state(context, instance, instance.get_network_info())
+        manager._rollback_live_migration(context, instance, dest, data, 'cancelled', source_bdms=volumes)

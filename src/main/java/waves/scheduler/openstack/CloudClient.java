@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -45,6 +46,12 @@ public final class CloudClient {
 
   /** Keystone may lock an account that fails often. */
   private static final Duration REFUSAL_KEPT = Duration.ofMinutes(1);
+
+  /**
+   * Each request's id begins so. The driver inside Nova thus knows a migration that was asked for
+   * here, and refuses it if its booking is gone.
+   */
+  private static final String REQUEST_MARK = "req-77617665-7300-";
 
   private static final int MOST_AT_ONCE = 16;
   private static final int MOST_QUOTED_CHARS = 300;
@@ -176,7 +183,10 @@ public final class CloudClient {
       Session now = session();
       var request =
           request(URI.create(now.urls().get(service) + path), method, body)
-              .header("X-Auth-Token", now.token());
+              .header("X-Auth-Token", now.token())
+              .header(
+                  "X-OpenStack-Request-ID",
+                  REQUEST_MARK + ("req-" + UUID.randomUUID()).substring(REQUEST_MARK.length()));
       if (service != Service.NEUTRON) {
         request.header("OpenStack-API-Version", service.type + " " + version(service, path, now));
       }

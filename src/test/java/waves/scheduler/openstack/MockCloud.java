@@ -58,6 +58,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   final Map<String, String> bindings = new ConcurrentSkipListMap<>();
 
   final List<String> requests = new CopyOnWriteArrayList<>();
+  volatile @Nullable String lastRequestId;
   final List<JsonNode> logins = new CopyOnWriteArrayList<>();
 
   /** The servers of a cell that is down. */
@@ -163,6 +164,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   private void serve(HttpExchange exchange) throws IOException {
     String line = exchange.getRequestMethod() + " " + exchange.getRequestURI();
     requests.add(line);
+    lastRequestId = exchange.getRequestHeaders().getFirst("X-OpenStack-Request-ID");
     JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody());
     Object answer;
     if (line.equals("POST /v3/auth/tokens")) {

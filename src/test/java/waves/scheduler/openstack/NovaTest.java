@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,16 @@ class NovaTest {
 
     assertThat(during(200, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
     assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
+  }
+
+  @Test
+  void aRequestHasAnIdThatNovaAcceptsAndTheDriverKnows() throws IOException {
+    assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    String id = String.valueOf(mock.lastRequestId);
+
+    assertThat(id).matches("req-[a-f0-9]{8}(-[a-f0-9]{4}){3}-[a-f0-9]{12}");
+    assertThat(Files.readString(Path.of("nova-driver/waves/driver.py")))
+        .contains("REQUEST_MARK = '%s'".formatted(id.substring(0, 18)));
   }
 
   @Test
