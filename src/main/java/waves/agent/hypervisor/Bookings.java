@@ -8,6 +8,9 @@ import waves.control.proto.OfferState;
 
 /** Moves guests that a control plane manages, once its driver on this host has offered them. */
 public interface Bookings extends Capability {
+  /** The id under which {@link #keep} reports any other booking that has yet to end. */
+  long FORGOTTEN = 0;
+
   /** Shows the driver these bookings and no others, and returns their states by their ids. */
   Map<Long, OfferState> keep(List<Booking> bookings) throws IOException;
 

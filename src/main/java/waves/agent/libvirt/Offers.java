@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import waves.agent.hypervisor.Bookings;
 import waves.control.proto.Booking;
 import waves.control.proto.OfferState;
 
@@ -29,15 +30,16 @@ record Offers(Path folder) {
   Map<Long, OfferState> keep(List<Booking> bookings, AtRest atRest) throws IOException {
     Map<Offer, Booking> wanted = new HashMap<>();
     bookings.forEach(booking -> wanted.put(of(booking.getVm()), booking));
+    Map<Long, OfferState> states = new HashMap<>();
     for (String vm : present()) {
       Offer offer = of(vm);
       Booking booking = wanted.get(offer);
       if ((booking == null || !offer.terms().equals(Optional.of(terms(booking))))
           && !clear(vm, atRest)) {
         wanted.remove(offer);
+        states.put(Bookings.FORGOTTEN, OfferState.CLOSING);
       }
     }
-    Map<Long, OfferState> states = new HashMap<>();
     for (Booking booking : wanted.values()) {
       Offer offer = of(booking.getVm());
       if (offer.terms().isEmpty()) {

@@ -51,7 +51,7 @@ final class BookingKeeper {
   @Nullable BookingReport kept(Map<Long, OfferState> states, String failure, double nowS) {
     List<Booking> kept = beingKept == null ? List.of() : beingKept.getBookingsList();
     beingKept = null;
-    if (kept.isEmpty() && failure.isEmpty()) {
+    if (kept.isEmpty() && states.isEmpty() && failure.isEmpty()) {
       return null;
     }
     dueAtS = Math.min(dueAtS, nowS + EVERY_S);

@@ -111,7 +111,6 @@ final class BookingProgress {
 
   /** Whether nothing of it is left in the control plane or its driver, and nothing can appear. */
   boolean isSettled(boolean sourceIsOff) {
-
     return !Bookings.isOpen(booking)
         && !call.isUnderWay()
         && (!mayBeAsked || (agreed && isLetGo(sourceIsOff)));
@@ -120,6 +119,9 @@ final class BookingProgress {
   /** What its VM waits for, as a clause. */
   String waitingFor() {
     String to = booking.getDestination();
+    if (Bookings.isOpen(booking) && withdrawal != null) {
+      return "its booking to %s ends once no attempt holds it, as %s".formatted(to, withdrawal);
+    }
     String words =
         switch (booking.getStage()) {
           case LANDED -> Waits.FOR_CONTROL_PLANE + "record its move to " + to;

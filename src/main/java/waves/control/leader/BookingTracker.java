@@ -59,6 +59,7 @@ final class BookingTracker implements Offers {
   private final BookingRefusals refusals;
   private final ControlPlaneCalls calls;
   private final ClosedHosts closed;
+  private final MisplacedGuests misplaced;
 
   /** The one that has gone longest without a call is first. */
   private final SequencedMap<Long, BookingProgress> byId = new LinkedHashMap<>();
@@ -87,6 +88,7 @@ final class BookingTracker implements Offers {
     refusals = registry.impediments.bookings;
     calls = new ControlPlaneCalls(effects, prover);
     closed = new ClosedHosts(ledger, calls);
+    misplaced = new MisplacedGuests(ledger);
     tickedAtS = nowS;
     version = ledger.bookings().version();
     ledger
@@ -202,6 +204,7 @@ final class BookingTracker implements Offers {
     calls.tick(nowS);
     if (effects.hasControlPlane() && ledger.hasInventory()) {
       closed.tick(nowS);
+      misplaced.tick(nowS);
     }
     if (byId.isEmpty() && toOpen.isEmpty()) {
       return;
@@ -367,6 +370,7 @@ final class BookingTracker implements Offers {
           "%,d more bookings wait for the control plane"
               .formatted(troubled.size() - MOST_WARNINGS));
     }
+    warnings.addAll(misplaced.warnings());
     closed.warning(nowS).ifPresent(warnings::add);
     return warnings;
   }

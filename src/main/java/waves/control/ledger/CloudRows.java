@@ -66,7 +66,9 @@ public final class CloudRows {
     return revision;
   }
 
-  /** Counts those that may change a plan. Each move changes its guest's task twice, and no plan. */
+  /**
+   * Counts those that may change a plan. Each move changes its guest's task and host, and no plan.
+   */
   public long planRevision() {
     return planRevision;
   }
@@ -132,7 +134,7 @@ public final class CloudRows {
   /** The caller then declares again each VM that the changes name. */
   public void apply(CloudChanges changes) {
     if (changes.getDeletedVmsCount() + changes.getHostsCount() + changes.getDeletedHostsCount() > 0
-        || !changes.getVmsList().stream().allMatch(this::changesOnlyItsTask)) {
+        || !changes.getVmsList().stream().allMatch(this::changesNoPlan)) {
       latest = changes;
       planRevision++;
     }
@@ -157,9 +159,9 @@ public final class CloudRows {
     revision++;
   }
 
-  private boolean changesOnlyItsTask(CloudVm vm) {
+  private boolean changesNoPlan(CloudVm vm) {
     return vms.get(vm.getName()) instanceof CloudVm old
-        && old.toBuilder().setTask(vm.getTask()).build().equals(vm);
+        && old.toBuilder().setTask(vm.getTask()).setHost(vm.getHost()).build().equals(vm);
   }
 
   private void forget(@Nullable CloudVm old) {

@@ -188,6 +188,7 @@ public final class CloudInventory implements CloudFollower.Source {
                 .toList())
         .setObstacle(guest.coldMove())
         .setTask(server.task())
+        .setHost(server.host())
         .setStopped(!guest.live())
         .build();
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.Ending;
 import waves.control.proto.Booking;
 import waves.control.proto.OfferState;
@@ -76,9 +77,9 @@ class OffersTest {
     offer.take(7, 1);
     Booking next = BOOKING.toBuilder().setId(8).build();
 
-    assertThat(offers.keep(List.of(next), _ -> false)).isEmpty();
+    assertThat(offers.keep(List.of(next), _ -> false)).containsOnlyKeys(Bookings.FORGOTTEN);
     assertThat(file("open")).doesNotExist();
-    assertThat(keep(next)).isEmpty();
+    assertThat(keep(next)).containsOnlyKeys(Bookings.FORGOTTEN);
     assertThat(List.of(file("open"), file("unwanted"))).allMatch(Files::exists);
 
     Files.move(file("migration"), file("closed"));

@@ -66,11 +66,11 @@ class CloudRowsTest {
   }
 
   @Test
-  void aChangeOfTaskCallsForNoNewPlan() {
+  void aChangeOfTaskOrHostCallsForNoNewPlan() {
     CloudChanges.Builder changes = server("lone");
     log(changes);
     long revision = fixture.ledger.revision();
-    changes.getVmsBuilder(0).setTask("migrating");
+    changes.getVmsBuilder(0).setTask("migrating").setHost("b");
     log(changes);
     assertThat(fixture.ledger.revision()).isEqualTo(revision);
     changes.getVmsBuilder(0).setObstacle("it is locked");

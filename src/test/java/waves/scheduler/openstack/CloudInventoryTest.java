@@ -106,7 +106,10 @@ class CloudInventoryTest {
     mock.change("2").put("status", "SHUTOFF");
     mock.place("3", "b");
     poll();
-    assertThat(records).flatMap(CloudRows::vmsOf).containsExactly("instance-1", "instance-2");
+    assertThat(records)
+        .flatMap(CloudRows::vmsOf)
+        .containsExactly("instance-1", "instance-2", "instance-3");
+    assertThat(vm("3").getHost()).isEqualTo("b");
     assertThat(rows.vm("instance-1")).isNull();
     assertThat(host("a").getMemoryBytes()).isEqualTo(11L << 30);
     assertThat(host("a").getVcpus()).isEqualTo(30);

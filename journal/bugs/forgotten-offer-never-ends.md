@@ -1,0 +1,12 @@
+# An offer that the log had forgotten never ended, and nothing said so
+
+**Found by** wiping every scheduler in a copy, and just after a resume.
+
+**Cause.** An agent with no bookings looked at its offers once. One that could not be ended at that moment stayed. And nothing
+compared Nova's host with the guest's, except under a booking.
+
+**Fix.** The agent looks until no such offer is left. The cloud's rows name each guest's host, and status warns of one that stays wrong.
+
+**Test.** `BookingKeeperTest` and `MisplacedGuestsTest`.
+
+**Open.** Only the lost log knew of the commit, so an operator must mark that offer as landed. The manual's steps were tried.
