@@ -70,6 +70,9 @@ class Cluster:
         for host in HALLS:
             self.on(host, 'chown', 'waves', f'/log/waves/credentials/agent/{host}.pem')
             self.on(host, '/lab/service', 'start', 'agent')
+        self.survey()
+
+    def survey(self):
         domains = {each['OS-EXT-SRV-ATTR:instance_name'] for each in self.cloud('servers')}
 
         def knows_all():
@@ -78,6 +81,14 @@ class Cluster:
             return all(domain in listed for domain in domains)
 
         until('the survey', knows_all)
+
+    def wipe(self):
+        self.on('ctl', '/lab/service', 'kill', *SCHEDULERS)
+        self.on('ctl', 'rm', '-r', '/var/lib/waves', '/run/waves')
+        self.on('ctl', '/lab/service', 'start', *SCHEDULERS)
+
+    def signal(self, host, service, name):
+        self.on(host, 'bash', '-c', f'kill -{name} -- -$(</run/{service}.lab)')
 
     def leader(self):
         return json.loads(self.waves('status', '--json', allowed=range(4)))['leader']
@@ -96,7 +107,11 @@ class Cluster:
         last = {}
 
         def agree():
-            last.update(self.cloud('records'))
+            try:
+                last.update(self.cloud('records'))
+            except Wrong as wrong:  # A port or a domain can go between two calls.
+                last['wrong'] = wrong
+                return False
             last['wrong'] = [(vm, seen) for vm, seen in last['servers'].items() if seen != seen | {
                 'status': 'ACTIVE', 'task': None, 'placement': [seen['host']], 'neutron': {seen['host']: 'ACTIVE'},
                 'libvirt': {seen['host']: 'running'}, 'answers': True}]
