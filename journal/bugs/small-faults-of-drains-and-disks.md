@@ -4,7 +4,7 @@
 
 - Fixed: a store's space was not reserved, so all seeds filled it together and none might end whole. `StoreSpace` now opens only those that fit.
 - Fixed: `plan` gave 13 h for a preparation of 8.7 on `kestrel-disks`. Nothing knows how a disk compresses before it is read, so it says "at most".
-- A drain that is asked while a whole plan is being made waits for it.
+- Below 15,000 VMs, a drain that is asked while a whole plan is being made waits for it.
 - A rolling drain has no forecast until its first host is back.
 - A group with a member in one target hall can only join it there.
 - After a source's agent is frozen, `throttle_s` overcounts in the simulator: 8.2 for 2.9.

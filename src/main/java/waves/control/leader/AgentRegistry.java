@@ -39,6 +39,7 @@ final class AgentRegistry {
   private static final int MOST_CHECKS_A_TICK = 200;
 
   private static final int MOST_GUESTS_A_TICK = 8_000;
+  private static final int MOST_GUESTS_AMONG_MOVES = 2_500;
 
   /** More listings at once would wait so long that their agents sent them all again. */
   private static final int MOST_ASKED = 1_000;
@@ -376,11 +377,11 @@ final class AgentRegistry {
         effects.checkFit();
       }
       flows.review(ledger.fleet().site(), nowS);
+      int mostGuests =
+          ledger.attempts().all().isEmpty() ? MOST_GUESTS_A_TICK : MOST_GUESTS_AMONG_MOVES;
       int guests = 0;
       for (int hosts = 0;
-          hosts < MOST_CHECKS_A_TICK
-              && guests < MOST_GUESTS_A_TICK
-              && toCheck.size() + toSweep.size() > 0;
+          hosts < MOST_CHECKS_A_TICK && guests < mostGuests && toCheck.size() + toSweep.size() > 0;
           hosts++) {
         Session next = (toCheck.isEmpty() ? toSweep : toCheck).removeFirst();
         toSweep.remove(next);

@@ -10,6 +10,7 @@ import java.util.Queue;
  */
 final class AdmissionWindow {
   private static final int LEAST_UNITS = 8;
+  private static final int VMS_A_UNIT = 4_000;
   private static final double DOUBLING_S = 0.4;
 
   /** After a slow spell it grows this slowly for a while, since the work of a move shows late. */
@@ -25,9 +26,17 @@ final class AdmissionWindow {
   private static final int MOST_TIMES_USED = 2;
 
   private final Queue<Double> commitsAtS = new ArrayDeque<>();
+  private int leastUnits = LEAST_UNITS;
   private double units = LEAST_UNITS;
   private double slowAtS = Double.NEGATIVE_INFINITY;
   private double reviewedAtS = Double.POSITIVE_INFINITY;
+
+  /**
+   * A very large cluster has slow spells that no move causes, and schedulers that can bear more.
+   */
+  void sizeFor(int clusterVms) {
+    leastUnits = Math.max(LEAST_UNITS, clusterVms / VMS_A_UNIT);
+  }
 
   void committed(double nowS) {
     commitsAtS.add(nowS);
@@ -42,7 +51,7 @@ final class AdmissionWindow {
     double next = units * StrictMath.pow(2, logIsSlow ? -spanS / HALVING_S : spanS / doublingS);
     units =
         Math.max(
-            Math.max(LEAST_UNITS, commitsAtS.size()), Math.min(next, MOST_TIMES_USED * underWay));
+            Math.max(leastUnits, commitsAtS.size()), Math.min(next, MOST_TIMES_USED * underWay));
   }
 
   /** How many more may begin. */

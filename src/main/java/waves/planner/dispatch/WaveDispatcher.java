@@ -267,6 +267,7 @@ public final class WaveDispatcher implements Dispatcher {
     }
     rates.share(groups.all(), directives.paces, nowS);
     if (current != null) {
+      admissions.sizeFor(cluster.inventory().vms().size());
       admissions.review(groups.underWay(), cluster.isLogSlow(nowS), nowS);
       if (stuck < MOST_STUCK
           && launcher.launch(current, admissions.vacant(groups.underWay()), nowS)) {

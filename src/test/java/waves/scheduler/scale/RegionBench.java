@@ -381,13 +381,13 @@ public final class RegionBench {
     show("  pauses", crowds.takePausesS());
   }
 
+  /** Over one phase, against the rate just before. */
   private void linkTimeLost(String what, Callable<?> fault) throws Exception {
-    untilS(this::isFull);
+    sleep(5);
     double before = crowds.leasedBytes();
     double beforeS = timeS(() -> sleep(5));
     double bytes = crowds.leasedBytes();
-    double spanS =
-        timeS(() -> fault.call() != null && sleep(PHASE_S / 2) && untilS(this::isFull) >= 0);
+    double spanS = timeS(() -> fault.call() != null && sleep(PHASE_S));
     show(
         what + ": link time lost",
         spanS - beforeS * (crowds.leasedBytes() - bytes) / (bytes - before),
