@@ -23,5 +23,9 @@ attempt, and both sides sync the folder after one, so a reboot cannot undo it.
 - Nova deletes the source's folder once it hears of the landing. So the agent tells it only after it has set the disks aside.
 - A deletion goes only to the host that Nova's record names. The driver passes it on to the destination.
 
+**Trials.** `checks/nova` killed each of ten services at each of seven steps, and three times kept a nova-compute down for 70 s. Guests were emulated, and the
+message library's sleep was shortened. The steps are seen from outside, so a kill can land a little after its step. Of the 73 trials, one left
+[a guest unplugged](bugs/late-switch-agent-unplugs-a-returned-guest.md), and passed after that fix. The first 50 were not run again.
+
 **Cost.** The driver uses private methods of Nova's compute manager, so each release of Nova must be tried with `checks/nova`. Ports are bound only
 after the landing is logged and settled. A flat or VLAN network does not wait for that, but a tunnelled one may.
