@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Inventory;
 import waves.control.proto.Reply;
 import waves.world.Fault;
 import waves.world.World;
@@ -38,6 +39,18 @@ class WrongClockTest {
 
     drill.schedulers().forEach(node -> node.wallOffsetS = 0);
     assertThat(evacuate(drill, Evacuate.newBuilder()).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  /** A large inventory reaches the leader without the rows that the ledger has already. */
+  @Test
+  void surveyedWindowsCountThoughTheCommandLacksTheirRows() {
+    Drill drill = withSchedulersAhead(WINDOWED, 27).pass(2);
+    Inventory files = Inventories.encode(WINDOWED.site());
+    drill.ask(Command.newBuilder().setSurvey(files));
+
+    Evacuate.Builder abridged = Evacuate.newBuilder().setInventory(files.toBuilder().clearVms());
+    assertThat(drill.ask(Command.newBuilder().setEvacuate(abridged)).getMessage())
+        .contains("the leader's clock differs");
   }
 
   @Test

@@ -118,12 +118,12 @@ final class WallClockCheck {
       return command.getSetSchedule().getStartEpochMs() != 0;
     }
     Evacuate evacuate = command.getEvacuate();
-    if (evacuate.getStartEpochMs() != 0) {
+    if (evacuate.getStartEpochMs() != 0
+        || evacuate.getInventory().getVmsList().stream()
+            .anyMatch(vm -> vm.getNotBefore().hasAfterS() || vm.getNotAfter().hasAfterS())) {
       return true;
-    } else if (evacuate.hasInventory()) {
-      return evacuate.getInventory().getVmsList().stream()
-          .anyMatch(vm -> vm.getNotBefore().hasAfterS() || vm.getNotAfter().hasAfterS());
     }
+    // A command's inventory may be an edit, which keeps rows that it does not hold.
     return ledger.hasInventory()
         && ledger.fleet().site().vms().stream()
             .flatMap(vm -> Stream.of(vm.rules().notBefore(), vm.rules().notAfter()))
