@@ -381,16 +381,28 @@ public final class RegionBench {
     show("  pauses", crowds.takePausesS());
   }
 
-  /** Over one phase, against the rate just before. */
+  /** Waits for full links, but so briefly that the later rows are still measured. */
+  private boolean awaitFull() throws Exception {
+    long endNanos = System.nanoTime() + Math.round(2 * PHASE_S * 1e9);
+    untilS(() -> isFull() || System.nanoTime() > endNanos);
+    return System.nanoTime() <= endNanos;
+  }
+
+  /** Against the rate just before. It says so if the links had not filled again by the end. */
   private void linkTimeLost(String what, Callable<?> fault) throws Exception {
-    sleep(5);
+    awaitFull();
     double before = crowds.leasedBytes();
     double beforeS = timeS(() -> sleep(5));
     double bytes = crowds.leasedBytes();
-    double spanS = timeS(() -> fault.call() != null && sleep(PHASE_S));
+    long beganNanos = System.nanoTime();
+    fault.call();
+    sleep(PHASE_S / 2);
+    String end = awaitFull() ? "full again" : "NOT full again, so more was lost";
+    double spanS = (System.nanoTime() - beganNanos) / 1e9;
     show(
         what + ": link time lost",
         spanS - beforeS * (crowds.leasedBytes() - bytes) / (bytes - before),
-        "s");
+        "s; %.0f%% leased before; %s"
+            .formatted(100 * (bytes - before) / beforeS / budgetBytesPerS, end));
   }
 }
