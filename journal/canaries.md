@@ -35,5 +35,8 @@ and a missing VLAN could cut off any number. Now the log has three results, and 
 | Pause once three of one subnet are unchecked and none has passed | With 30% of guests silent, one subnet in 37 begins so. A night of 200 subnets would nearly always stop. |
 | Let two of a subnet go, and block its other silent guests until one passes there | All else moves on, and the first guest that can be checked frees them with no operator. Only a subnet that is wholly silent waits for a word. |
 
+A guest counts on each of its subnets. At first its whole set of them named its network, so 24 silent guests of one /24, each with a /64
+of its own, all went. A guest that passes frees only those that have all its subnets, since it may have answered on any one.
+
 A subnet is a guess at a VLAN. One that spans several /24s can lose two silent guests in each. A trunk that only some hosts lack is missed
 until a guest that can be checked meets it. An unchecked guest is never held itself, so that it can move back.

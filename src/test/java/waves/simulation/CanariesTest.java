@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -115,6 +116,10 @@ class CanariesTest implements Parts {
 
   /** Half of the guests are on each of two networks. */
   private void evacuateTwoNetworks() {
+    evacuate(vm -> List.of("10.0.%d.%s".formatted(isOdd(vm) ? 1 : 0, vm.substring(2))));
+  }
+
+  private void evacuate(Function<String, List<String>> ips) {
     drill =
         new Drill(
             Drill.hall(
@@ -132,9 +137,7 @@ class CanariesTest implements Parts {
                         0.99,
                         20e6,
                         null,
-                        List.of(
-                            "10.0.%d.%s"
-                                .formatted(isOdd(vm.name()) ? 1 : 0, vm.name().substring(2))))),
+                        ips.apply(vm.name()))),
             this);
     drill.evacuate();
     pass(200);
@@ -168,6 +171,18 @@ class CanariesTest implements Parts {
     assertThat(report)
         .hasSize(VMS)
         .allMatch(row -> row.reason().contains("unchecked") == isOdd(row.vm()));
+  }
+
+  @Test
+  void aSilentGuestCountsOnEachOfItsNetworks() {
+    silent = _ -> true;
+    evacuate(vm -> List.of("10.0.0." + vm.substring(2), "fd00:%s::1".formatted(vm.substring(2))));
+    assertThat(landed).hasSize(2);
+    assertThat(status().blocked()).allMatch(vm -> vm.reason().contains("of 10.0.0.0/24 that"));
+
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    pass(200);
+    assertThat(landed).hasSize(VMS);
   }
 
   @Test

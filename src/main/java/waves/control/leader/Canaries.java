@@ -29,15 +29,20 @@ record Canaries(Ledger ledger, Collection<Flight> flights) {
   }
 
   private boolean hasPlace(Flight flight, List<Flight> unit, List<Flight> awaited) {
-    String network = Subnets.of(flight.vm);
+    return Subnets.of(flight.vm).stream()
+        .allMatch(network -> hasPlace(flight, network, unit, awaited));
+  }
+
+  private boolean hasPlace(Flight flight, String network, List<Flight> unit, List<Flight> awaited) {
     boolean unprobed = UnprovedNetworks.isUnprobed(flight, flights);
-    long places = Networks.places(ledger, flight.vm, flight.destination().hall(), unprobed);
+    long places =
+        Networks.places(ledger, flight.vm, network, flight.destination().hall(), unprobed);
     long ahead = countOn(network, awaited);
     return ahead == 0 ? places > 0 : ahead + countOn(network, unit) <= places;
   }
 
   private static long countOn(String network, List<Flight> some) {
-    return some.stream().filter(flight -> Subnets.of(flight.vm).equals(network)).count();
+    return some.stream().filter(flight -> Subnets.of(flight.vm).contains(network)).count();
   }
 
   /** A move that waits for a failed host would hold up all others for as long. */

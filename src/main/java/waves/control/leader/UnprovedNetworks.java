@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import waves.control.ledger.Ledger;
@@ -8,7 +9,6 @@ import waves.control.ledger.Networks;
 import waves.control.ledger.VmState;
 import waves.planner.Impediments.Impediment;
 import waves.planner.Obstacle;
-import waves.site.Subnets;
 
 /** Holds back the guests for which {@link Networks} has no place, until it has one. */
 final class UnprovedNetworks {
@@ -30,7 +30,7 @@ final class UnprovedNetworks {
         && (group.isEmpty()
             || flights.stream()
                 .filter(mate -> mate.undecided() && mate.vm.affinityGroup().equals(group))
-                .filter(mate -> Subnets.of(mate.vm).equals(Subnets.of(flight.vm)))
+                .filter(mate -> Networks.vouches(mate.vm, flight.vm))
                 .allMatch(mate -> mate.reports.source().getUnprobed()));
   }
 
@@ -44,12 +44,12 @@ final class UnprovedNetworks {
       }
       String hall = flight.destination().hall();
       boolean unprobed = isUnprobed(flight, undecided);
-      if (Networks.places(ledger, flight.vm, hall, unprobed) <= 0
-          && !held.containsKey(flight.vm.name())) {
+      List<String> full = Networks.full(ledger, flight.vm, hall, unprobed);
+      if (!full.isEmpty() && !held.containsKey(flight.vm.name())) {
         String why =
             (unprobed ? "it answers no probe, and " : "")
                 + "guests of %s that went to %s are unchecked or have failed; make sure that they can be reached"
-                    .formatted(Subnets.of(flight.vm), hall);
+                    .formatted(String.join(" and ", full), hall);
         var impediment = new Impediment(new Obstacle(why, "waves resume"), false, false);
         held.put(flight.vm.name(), new Hold(hall, unprobed, impediment));
         onChange.run();
@@ -68,7 +68,7 @@ final class UnprovedNetworks {
         && ledger.fleet().isToMove(name)
         && !isSplit(vm.group())
         && ledger.agent(vm.host().name()).getChecksGuests()
-        && Networks.places(ledger, vm.vm(), hold.hall, hold.unprobed) <= 0;
+        && !Networks.full(ledger, vm.vm(), hold.hall, hold.unprobed).isEmpty();
   }
 
   private boolean isSplit(String group) {

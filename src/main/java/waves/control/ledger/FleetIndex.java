@@ -155,7 +155,9 @@ final class FleetIndex {
     }
     list(missing, name, in && vm.missing());
     if (vm.observed().getCheck() != Check.NO_CHECK || vm.observed().hasFailedCheck()) {
-      list(checkedOn.get(Subnets.of(vm.listed())), name, in && vm.present());
+      for (String network : Subnets.of(vm.listed())) {
+        list(checkedOn.get(network), name, in && vm.present());
+      }
     }
     list(unchecked, name, in && vm.present() && vm.observed().getCheck() == Check.UNCHECKED);
     list(unwell, name, in && vm.present() && vm.observed().hasFailedCheck());

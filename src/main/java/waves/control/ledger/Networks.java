@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import java.util.List;
 import waves.control.proto.ObservedVm.Check;
 import waves.site.Subnets;
 import waves.site.Vm;
@@ -11,16 +12,27 @@ import waves.site.Vm;
 public final class Networks {
   private Networks() {}
 
+  /** The VM's networks that have no place left. */
+  public static List<String> full(Ledger ledger, Vm vm, String hall, boolean unprobed) {
+    return Subnets.of(vm).stream()
+        .filter(network -> places(ledger, vm, network, hall, unprobed) <= 0)
+        .toList();
+  }
+
   /**
-   * How many more guests of the VM's network may land in a hall before any of them is checked.
+   * A guest can pass on any one of its networks, so it speaks only for those that have them all.
+   */
+  public static boolean vouches(Vm mate, Vm vm) {
+    return !Subnets.of(mate).isEmpty() && Subnets.of(vm).containsAll(Subnets.of(mate));
+  }
+
+  /**
+   * How many more guests of one of the VM's networks may land in a hall before any of them is
+   * checked.
    *
    * @param unprobed they cannot be checked, and so leave the last place to one that can
    */
-  public static long places(Ledger ledger, Vm vm, String hall, boolean unprobed) {
-    String network = Subnets.of(vm);
-    if (network.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
+  public static long places(Ledger ledger, Vm vm, String network, String hall, boolean unprobed) {
     int failed = 0;
     int unchecked = 0;
     boolean proved = false;
@@ -33,7 +45,7 @@ public final class Networks {
       if (mate.host().hall().equals(hall)) {
         failed += mate.observed().hasFailedCheck() ? 1 : 0;
         unchecked += check == Check.UNCHECKED ? 1 : 0;
-        proved |= check == Check.PASSED || check == Check.ACCEPTED;
+        proved |= (check == Check.PASSED && vouches(mate.vm(), vm)) || check == Check.ACCEPTED;
       }
     }
     // A guest that may be cut off already must be able to move back.
