@@ -76,3 +76,16 @@ A move now asks by its sample too, and the lab refers 0.353 for 0.360.
 The lab is still 19% slower than its simulation: 0.308 for 0.259, with 9% more bytes on the link and one abort. That is one run, on four cores that
 other work shared. It had 87 VMs (`bench/cut-site --hosts 6`), one link of 10 Gbps, a store of 5 GB/s, disks cut to their cached part, and `--shrink 8 --scale 256`.
 How much of the gap is from the scale, and would show without references too, has not been measured.
+
+## A read lease that followed the stream
+
+An emulated guest of 256 MiB held 134 MB of its disks in long stretches. On a link of 6 MB/s, with an idle store of 80 MB/s, only 77 to 92 MB
+crossed as references. A log of the grants showed why: round one begins with the kernel, where nothing matches, so the lease fell from 67 MB/s to 5,
+and could only double with each report once the cache began. A lease now keeps twice the most that its move has wanted, as far as the storage has room.
+Twelve moves before that, most with a fault, carried 71 to 88 MB. Three after it carried 44, 47 and 45, and what they still missed was the store's limit.
+A larger fixed slack was not tried, since every move would then hold more against seeds.
+
+## The fetch of an index
+
+A fetch runs from the store's hall to the guest's, so it meets only moves that go back. One that began during a fetch took the link to 109% of
+its budget for up to a second. A fetch is now held on every link that it might cross, and no lane is raised into it.

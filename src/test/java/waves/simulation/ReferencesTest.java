@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static waves.site.Units.MB;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
+import waves.control.proto.IndexDisks;
+import waves.control.proto.MoveVms;
+import waves.control.proto.SetBudget;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.SeedForecast;
@@ -104,6 +108,52 @@ final class ReferencesTest {
     assertThat(summary.prepareS()).isGreaterThan(24 * DISK_BYTES / (1500 * MB));
     assertThat(referredBytes(drill, 1)).isGreaterThan(3 * referredBytes(drill, 0));
     assertThat(summary.timeS()).isLessThan(0.8 * new Drill(world).evacuate().finish().timeS());
+  }
+
+  @Test
+  void aStretchWithLittleOnDiskKeepsTheReadsForTheNext() {
+    var scarce = new GuestMemory(0.4, 400 * MB, new OnDisk(0.02, 0.4));
+    var steps = new Steps<>(TEXT, List.of(new Steps.Change<>(1, scarce)));
+    List<Double> allowed = new ArrayList<>();
+    Parts parts =
+        Spoilt.agents(_ ->
+            (method, args, passOn) -> {
+              if (method.equals("refer") && args.getLast() instanceof Double rate && rate > 0) {
+                allowed.add(rate);
+              }
+              return passOn.get();
+            });
+    var drill = new Drill(hall(1, 0).withMemories(Map.of("vm0", steps)), parts);
+    drill.simulation.prepare(40, _ -> {});
+    assertThat(drill.evacuate().finish().referredShare()).isBetween(0.01, 0.2);
+    assertThat(allowed.getLast()).isGreaterThanOrEqualTo(allowed.getFirst());
+  }
+
+  @Test
+  void aMoveBackWaitsForWhatTheFetchOfAnIndexHolds() {
+    var fetchBytesPerS = new double[1];
+    Parts parts =
+        Spoilt.agents(_ ->
+            (method, args, passOn) -> {
+              if (method.equals("index")
+                  && args.getFirst() instanceof IndexDisks order
+                  && order.getFetch()) {
+                fetchBytesPerS[0] = order.getBytesPerS();
+              }
+              return passOn.get();
+            });
+    var drill = new Drill(hall(2, 0, vm -> vm.name().equals("vm1") ? vm.on("b1") : vm), parts);
+    drill.simulation.prepare(5, _ -> {});
+    var budget = SetBudget.newBuilder().setLink("link").setBytesPerS(50 * MB);
+    drill.ask(Command.newBuilder().setSetBudget(budget));
+    var back = MoveVms.newBuilder().addVms("vm1").setBack(true);
+    drill.until(() -> fetchBytesPerS[0] > 0).ask(Command.newBuilder().setMove(back));
+    double most = 0;
+    for (int i = 0; i < 200; i++) {
+      var link = drill.pass(0.05).look(reader -> reader.snapshot().status()).links().getFirst();
+      most = Math.max(most, link.migrationBytesPerS() + fetchBytesPerS[0]);
+    }
+    assertThat(most).isBetween(40.0 * MB, 50.0 * MB);
   }
 
   @Test

@@ -100,6 +100,10 @@ final class Indexer {
     final double diskBytes;
     final Supply supply;
     final List<GuestDisk> disks;
+
+    /** All that a fetch might cross. */
+    List<LinkAccount> links = List.of();
+
     double heardAtS;
     double bytesPerS;
 
@@ -132,7 +136,6 @@ final class Indexer {
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<String, Reading> readings = new LinkedHashMap<>();
   private final Set<String> busyHosts = new HashSet<>();
-  private final Map<HallPair, Double> fetchingBytesPerS = new HashMap<>();
 
   /** By what they need, the VMs that wait. The most memory for each byte goes first. */
   private final Map<Supply, Deque<String>> queues = new LinkedHashMap<>();
@@ -349,7 +352,7 @@ final class Indexer {
   /** One core hashes each index. */
   private double spareBytesPerS(Supply supply) {
     if (supply.way instanceof HallPair way) {
-      return Math.max(0, fetchRoomBytesPerS(way) - fetchingBytesPerS.getOrDefault(way, 0.0));
+      return (double) Math.max(0, fetchRoomBytesPerS(way));
     }
     return Math.floor(
         Math.max(
@@ -360,21 +363,30 @@ final class Indexer {
   }
 
   /** The store's traffic may take any path, so it keeps within the narrowest that has room. */
-  private double fetchRoomBytesPerS(HallPair way) {
-    return Math.floor(
-        FETCH_SHARE
-            * accounts.between(way).stream()
-                .filter(path -> path.least(link -> link.usableBytesPerS) > 0)
-                .mapToDouble(path ->
-                    (double) path.least(link -> link.usableBytesPerS - link.routedBytesPerS))
-                .min()
-                .orElse(0));
+  private long fetchRoomBytesPerS(HallPair way) {
+    return accounts.between(way).stream()
+        .filter(path -> path.usableBytesPerS() > 0)
+        .mapToLong(path -> path.least(Indexer::fetchRoomBytesPerS))
+        .min()
+        .orElse(0);
+  }
+
+  private static long fetchRoomBytesPerS(LinkAccount link) {
+    long unleased = link.usableBytesPerS - Math.max(link.routedBytesPerS, link.heldBytesPerS);
+    return (long) (FETCH_SHARE * (double) unleased) - link.fetchingBytesPerS;
+  }
+
+  private List<LinkAccount> linksOf(Supply supply) {
+    return Stream.ofNullable(supply.way)
+        .flatMap(way -> accounts.between(way).stream())
+        .flatMap(path -> path.links.stream())
+        .distinct()
+        .toList();
   }
 
   private void hold(Reading reading, double bytesPerS) {
-    if (reading.supply.way instanceof HallPair way) {
-      fetchingBytesPerS.merge(way, bytesPerS - reading.heldBytesPerS, Double::sum);
-    }
+    long more = (long) bytesPerS - (long) reading.heldBytesPerS;
+    reading.links.forEach(link -> link.fetchingBytesPerS += more);
     reading.supply.storage.forEach(
         each -> reads.addIndexing(each, bytesPerS - reading.heldBytesPerS));
     reading.heldBytesPerS = bytesPerS;
@@ -467,6 +479,7 @@ final class Indexer {
             Comparator.comparingInt(
                 host -> HashCommon.murmurHash3(Objects.hash(vm.name(), host.name(), failures))));
     var reading = new Reading(reader, vm, supply, atHome ? List.of() : listedDisks(vm), nowS);
+    reading.links = linksOf(supply);
     readings.put(vm.name(), reading);
     busyHosts.add(reader.name());
     order(vm.name(), reading, rate(reading));

@@ -406,8 +406,10 @@ final class Leases {
     long spare =
         Math.max(
             0,
-            lane.account.least(
-                link -> Math.min(link.limitBytesPerS, link.trialBytesPerS) - link.heldBytesPerS));
+            lane.account.least(link ->
+                Math.min(link.limitBytesPerS, link.trialBytesPerS)
+                    - link.heldBytesPerS
+                    - link.fetchingBytesPerS));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());
     }

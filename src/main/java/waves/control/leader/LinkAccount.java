@@ -66,6 +66,9 @@ final class LinkAccount extends Gauge {
   /** The sum of the lanes' targets, while they are being routed. */
   long routedBytesPerS;
 
+  /** What fetches of indexes may be taking. No lane is raised into it. */
+  long fetchingBytesPerS;
+
   double carriedBytes;
 
   private boolean clogged;
@@ -163,7 +166,8 @@ final class LinkAccount extends Gauge {
    */
   long reservable(long bytes) {
     long mostBytes =
-        Math.min(budgetBytesPerS, ceilingBytesPerS) - Math.max(heldBytesPerS, limitBytesPerS);
+        Math.min(budgetBytesPerS, ceilingBytesPerS)
+            - Math.max(heldBytesPerS + fetchingBytesPerS, limitBytesPerS);
     long taken =
         heldAllowanceBytes + bytes <= mostBytes
             ? bytes

@@ -17,7 +17,10 @@ import waves.site.Host;
  * lowered at once, and raised only into what others are known to have given up.
  */
 final class ReadLeases {
-  /** A move may read up to this many times what it is expected to, while its storage has room. */
+  /**
+   * While its storage has room, a move may read up to this many times the most that it was expected
+   * to. Memory comes in stretches, so what it has found lately says little of what comes next.
+   */
   private static final double MOST_SLACK = 2;
 
   private static final double SLACK_STEP = 0.25;
@@ -37,6 +40,7 @@ final class ReadLeases {
   private static final class Lease {
     final List<Storage> storage;
     double wantedBytesPerS;
+    double mostWantedBytesPerS;
     double grantedBytesPerS;
 
     /** The most that a grant which may still be in force allows. */
@@ -85,17 +89,18 @@ final class ReadLeases {
     Lease lease = leases.computeIfAbsent(flight, _ -> new Lease(storage));
     // After new files, a lease is given up before it is taken on the new terms.
     wanted = storage.isEmpty() || !storage.equals(lease.storage) ? 0 : wanted;
-    double granted = MOST_SLACK * wanted;
+    lease.mostWantedBytesPerS = wanted == 0 ? 0 : Math.max(wanted, lease.mostWantedBytesPerS);
+    double granted = MOST_SLACK * lease.mostWantedBytesPerS;
     for (Storage each : lease.storage) {
       Account account = of(each);
       account.wantedBytesPerS += wanted - lease.wantedBytesPerS;
       double slack = (1 - KEPT_FREE) * each.bytesPerS() / Math.max(1, account.wantedBytesPerS);
       double free =
           Math.floor(each.bytesPerS()) - account.heldBytesPerS - account.indexingBytesPerS;
-      granted =
-          Math.min(
-              granted,
-              wanted * Math.clamp(SLACK_STEP * Math.floor(slack / SLACK_STEP), 1, MOST_SLACK));
+      if (wanted > 0) {
+        granted =
+            Math.min(granted, wanted * Math.max(1, SLACK_STEP * Math.floor(slack / SLACK_STEP)));
+      }
       granted = Math.clamp(lease.heldBytesPerS + free, 0, granted);
     }
     lease.wantedBytesPerS = wanted;
