@@ -81,8 +81,16 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
    * A server that has since been shelved, or awaits the end of a resize, has records of its own.
    */
   Repairs repairs(Server server) throws IOException {
-    if (server.host().isEmpty() || server.vmState().equals("resized")) {
+    if (server.vmState().equals("resized")) {
       return leftovers();
+    } else if (server.host().isEmpty()) {
+      Repairs repairs = leftovers();
+      for (String port : ports("")) {
+        if (!bindings(port).getOrDefault(booking.getDestination(), true)) {
+          unbind(port, booking.getDestination(), repairs);
+        }
+      }
+      return repairs;
     }
     var repairs = new Repairs();
     for (String port : ports("")) {

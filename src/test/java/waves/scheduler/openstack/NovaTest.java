@@ -98,6 +98,18 @@ class NovaTest {
   }
 
   @Test
+  void aServerThatIsShelvedInItsMoveKeepsNothingAtTheDestination() throws IOException {
+    conduct("cancelled", "b");
+    mock.task("s", null);
+    mock.place("s", "");
+    mock.allocations.remove("s");
+
+    assertThat(during(20, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(mock.allocations).isEmpty();
+    assertThat(mock.bindings).doesNotContainKey("b");
+  }
+
+  @Test
   void hearsItsOwnRefusalAndNotAnEarlierOne() throws IOException {
     conduct("error", "b");
     mock.task("s", null);
