@@ -1,8 +1,10 @@
 package waves.agent.disk;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,6 +23,12 @@ public final class Multiplexer implements ReadableByteChannel {
           + DiskRecord.MOST_DISK_BYTES
           + MOST_MEMORY_BYTES
           + 2 * DiskRecord.HEADER_BYTES;
+
+  /**
+   * After a lull this long, one read gives nothing. Its reader must then send what it has gathered,
+   * since the next record may wait for the answer to the last.
+   */
+  private static final Duration LULL = Duration.ofMillis(50);
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition filled = lock.newCondition();
@@ -113,7 +121,7 @@ public final class Multiplexer implements ReadableByteChannel {
       int length = Math.min(draining.remaining(), into.remaining());
       into.put(draining.array(), draining.position(), length);
       draining.position(draining.position() + length);
-      return length == 0 && into.hasRemaining() ? -1 : length;
+      return length == 0 && ended && into.hasRemaining() ? -1 : length;
     } finally {
       lock.unlock();
     }
@@ -122,8 +130,13 @@ public final class Multiplexer implements ReadableByteChannel {
   private void refill(int roomBytes) {
     wantedBytes = Math.clamp(roomBytes - DiskRecord.HEADER_BYTES, 1, MOST_MEMORY_BYTES);
     memoryWanted.signal();
+    boolean gaveBytes = draining.limit() > 0;
     while (filling.position() == 0 && !ended && failure == null) {
-      filled.awaitUninterruptibly();
+      if (!gaveBytes) {
+        filled.awaitUninterruptibly();
+      } else if (!Uninterruptibles.awaitUninterruptibly(filled, LULL)) {
+        break;
+      }
     }
     ByteBuffer empty = draining.clear();
     draining = filling.flip();

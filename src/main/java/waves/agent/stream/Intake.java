@@ -188,7 +188,10 @@ final class Intake {
     return length >= 0;
   }
 
-  /** Near the end a batch is whatever one read gives, since the next may be long in coming. */
+  /**
+   * Near the end a batch is whatever one read gives, since the next may be long in coming. A read
+   * that gives nothing ends it too.
+   */
   private boolean readBatch(ReadableByteChannel channel, Way way, Codec codec) throws IOException {
     if (way == Way.BYPASS) {
       shortOfCoresAtS = stream.settings.nowS();
@@ -199,7 +202,7 @@ final class Intake {
       do {
         length = read(channel, batch);
         gatheredBytes = batch.position();
-      } while (length >= 0
+      } while (length > 0
           && batch.hasRemaining()
           && !stream.listener.awaitsNote()
           && BATCH_SHARE_OF_REST * restBytes() > batch.remaining());

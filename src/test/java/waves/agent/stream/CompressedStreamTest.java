@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,8 @@ import waves.agent.compression.Codec;
 import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
 import waves.agent.compression.ZstdCodec;
+import waves.agent.disk.DiskRecord;
+import waves.agent.disk.Multiplexer;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
@@ -152,6 +155,15 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   }
 
   @Test
+  void anIdleDisksLastRecordIsSentThoughMoreIsExpected() throws IOException {
+    try (var disks = new Multiplexer()) {
+      disks.put(DiskRecord.CHECKPOINT, ByteBuffer.allocate(8));
+      send(disks, 100_000_000, destination);
+      await(() -> destination.keptBytes() > 8);
+    }
+  }
+
+  @Test
   void aDamagedBatchFailsTheStream() {
     afterCompressing = to -> to.put(to.position() / 2, (byte) ~to.get(to.position() / 2));
     assertFails("damaged");
@@ -191,13 +203,17 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   }
 
   private MemoryChannel send(byte[] memory, WritableByteChannel to) {
+    var source = new MemoryChannel(memory);
+    send(source, memory.length, to);
+    return source;
+  }
+
+  private void send(ReadableByteChannel source, long bytes, WritableByteChannel to) {
     server.expect(ID, HOST.name(), to, Watched::new, this::failed);
     outgoing.lease(Map.of(one.route("one", 0), lease, two.route("two", 0), lease));
     outgoing.compress(true);
-    outgoing.expect((long) memory.length * SCALE);
-    var source = new MemoryChannel(memory);
+    outgoing.expect(bytes * SCALE);
     outgoing.start(source, Watched::new);
-    return source;
   }
 
   private void awaitWhole(byte[] memory) {
