@@ -136,8 +136,9 @@ class LabIT {
     steer("evacuate", site(), "--watch");
     succeed("lab", "down", out());
 
-    assertThat(succeed("audit", out())).startsWith("Moved 1 of 1 VM");
-    assertThat(events(Event.DiskRead.class)).anyMatch(Event.DiskRead::referred);
+    assertThat(succeed("audit", out()))
+        .startsWith("Moved 1 of 1 VM")
+        .contains("of memory crossed as references");
   }
 
   @Test
