@@ -56,6 +56,7 @@ import waves.world.GuestLoad;
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
 final class QemuHazardsIT extends OrdinaryQemus {
   private static final String PC = "[machine]\ntype = \"pc\"\n";
+  private static final String TRACE_ENDS = "-trace migrat*cancel -trace migrate_set_state";
   private static final Duration LIMIT = Duration.ofMinutes(1);
 
   private final List<Process> agents = new ArrayList<>();
@@ -552,6 +553,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
    */
   @Test
   void aBriefStopInACopyThatMayBeThrottledIsUndone() throws Exception {
+    Files.writeString(root.resolve("a.late"), TRACE_ENDS);
     boot(withDisk(), 64 * MIB);
     monitor("trace-event-set-state", Map.of("name", "migration_block_activation", "enable", true));
     source.expectThrottle(VM);
@@ -561,10 +563,14 @@ final class QemuHazardsIT extends OrdinaryQemus {
     await()
         .atMost(LIMIT)
         .until(() -> migration().path("status").asText().matches("cancelled|failed"));
+    assertCancelledBeforeAnyFailure();
     await().until(() -> runState("a").equals("paused"));
     monitor("cont", Map.of());
     assertRunsWithItsDisk();
-    assertThat(root.resolve("a.log")).content().contains("active").doesNotContain("inactive");
+    assertThat(root.resolve("a.log"))
+        .content()
+        .containsPattern("migration_block_activation +active")
+        .doesNotContain("inactive");
   }
 
   @ParameterizedTest
@@ -677,7 +683,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   /** QEMU can abort if its stream has broken when it wakes. */
   @Test
   void theThrottledStreamOfAFrozenQemuIsNotBroken() throws IOException {
-    Files.writeString(root.resolve("a.late"), "-trace migrat*cancel -trace migrate_set_state");
+    Files.writeString(root.resolve("a.late"), TRACE_ENDS);
     Process qemu = boot(PLAIN, 64 * MIB);
     source.expectThrottle(VM);
     ReadableByteChannel out = source.startSending(VM, 1);
@@ -687,7 +693,11 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertThat(finished).succeedsWithin(LIMIT).isEqualTo(false);
     run("kill", "-CONT", "" + qemu.pid());
     await().until(() -> !migration().path("status").asText().matches("setup|active|cancelling"));
-    // QEMU shuts its own socket before it notes a cancel, and so may call the migration failed.
+    assertCancelledBeforeAnyFailure();
+  }
+
+  /** QEMU shuts its own socket before it notes a cancel, and so may call the migration failed. */
+  private void assertCancelledBeforeAnyFailure() {
     assertThat(root.resolve("a.log"))
         .content()
         .containsPattern("migrat\\w+_cancel")
