@@ -36,6 +36,7 @@ final class DrainHistory {
   /** The commands that may have reached it, the cancels of VMs among them. */
   private final List<Request> later;
 
+  private final List<DrainsRead> reads;
   private final Map<String, Double> perhapsBackS = new HashMap<>();
   private final Map<String, Double> surelyBackS = new HashMap<>();
   private final Map<String, Double> seenOutS = new HashMap<>();
@@ -44,6 +45,7 @@ final class DrainHistory {
       Request asked, boolean certain, List<Request> requests, List<DrainsRead> reads) {
     this.asked = asked;
     this.certain = certain;
+    this.reads = reads;
     name = asked.names().getFirst();
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
@@ -138,7 +140,17 @@ final class DrainHistory {
                 .noneMatch(files ->
                     files.action() == Action.LEAVE_OUT
                         && files.sentS() <= toS
-                        && files.names().contains(host)));
+                        && files.names().contains(host)
+                        && !wasSeenWaitingAfter(files, host, fromS)));
+  }
+
+  /** Whether a read shows that later files have listed the host again. */
+  private boolean wasSeenWaitingAfter(Request files, String host, double byS) {
+    return files.outcome() == Outcome.ACKNOWLEDGED
+        && reads.stream()
+            .filter(read -> files.atS() < read.sentS() && read.atS() < byS)
+            .anyMatch(
+                read -> in(read) instanceof DrainShown shown && shown.waiting().contains(host));
   }
 
   /** The earliest that the host can have been given back. */

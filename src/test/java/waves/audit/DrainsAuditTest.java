@@ -53,15 +53,28 @@ class DrainsAuditTest {
   void theSameCommandOpensANewDrainOnlyIfFilesDroppedTheHostThatWasLeft() {
     for (String dropped : List.of("b2", "c1")) {
       History night =
-          rolling()
-              .ask(43, Action.GIVE_BACK, 0, "patch", "b1")
-              .ask(35, Action.LEAVE_OUT, 0, dropped)
-              .ask(50, Action.DRAIN, 1, "patch", "b1", "b2")
-              .add(new Event.Created(45, "new", "b1", 1 << 20, 1, 0))
-              .add(new Event.Running(45, "new", "b1", 0, 0))
-              .move("new", "b1", "b3", 60, 0.05);
+          repeated(
+              rolling()
+                  .ask(43, Action.GIVE_BACK, 0, "patch", "b1")
+                  .ask(42.5, Action.LEAVE_OUT, 0, dropped));
       assertThat(night.failures().get("durable") == Verdict.BROKEN).isEqualTo(dropped.equals("c1"));
     }
+  }
+
+  @Test
+  void andNotIfTheDrainWasSeenToWaitForThatHostAgain() {
+    History night =
+        rolling().ask(35, Action.LEAVE_OUT, 0, "b2").ask(43, Action.GIVE_BACK, 0, "patch", "b1");
+    assertThat(repeated(night).failures()).containsEntry("durable", Verdict.BROKEN);
+  }
+
+  /** The drain is asked for again, and a new guest leaves the host that it had given back. */
+  private static History repeated(History night) {
+    return night
+        .ask(50, Action.DRAIN, 1, "patch", "b1", "b2")
+        .add(new Event.Created(45, "new", "b1", 1 << 20, 1, 0))
+        .add(new Event.Running(45, "new", "b1", 0, 0))
+        .move("new", "b1", "b3", 60, 0.05);
   }
 
   @Test
