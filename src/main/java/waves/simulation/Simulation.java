@@ -3,7 +3,9 @@ package waves.simulation;
 import com.google.common.collect.Lists;
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
@@ -262,11 +264,17 @@ public final class Simulation {
         || (Math.min(nowS - busyAtS, injector.calmS()) > IDLE_S && !worldWillChange(ledger));
   }
 
+  /** A VM that is tried over and over earns no more time. */
   private boolean hasJustBegunACopy() {
-    return !halls.streams.isEmpty()
-        && scene.evidence.reversed().stream()
-            .takeWhile(event -> event.atS() > scene.nowS() - JUST_BEGUN_S)
-            .anyMatch(Event.Receiving.class::isInstance);
+    Set<String> justNow = new HashSet<>();
+    Set<String> before = new HashSet<>();
+    for (Event event : scene.evidence) {
+      double agoS = scene.nowS() - event.atS();
+      if (event instanceof Event.Receiving copy && agoS < IDLE_S) {
+        (agoS < JUST_BEGUN_S ? justNow : before).add(copy.vm());
+      }
+    }
+    return !halls.streams.isEmpty() && !before.containsAll(justNow);
   }
 
   /** Whether a link, or a guest that has yet to move, has changed lately or still will. */
