@@ -118,7 +118,7 @@ class PlannerTest {
   @Test
   void aPauseLimitThatNoSwitchoverKeepsBlocksItsGroup() {
     Hall hall = Hall.of(1, 1);
-    hall.vms.add(Hall.vm("strict", "a0", 8, 2, "g", "").withLimits(0.01, 0.99));
+    hall.vms.add(Hall.vm("strict", "a0", 8, 2, "g", "").withLimits(0.015, 0.99));
     hall.add("mate", "a0", 8, "g");
     hall.vms.add(Hall.vm("tight", "a0", 8, 2, "", "").withLimits(0.02, 0.99));
     Assessment plan = hall.assess();

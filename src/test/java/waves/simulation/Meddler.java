@@ -291,7 +291,15 @@ final class Meddler {
                             .setName(drain.getDrain().getName())
                             .setResume(true))));
     for (Vm vm : draining ? site.vms() : List.<Vm>of()) {
-      ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setRetry(vm.name())));
+      // The audit would excuse a VM whose retry had no answer.
+      unanswered++;
+      simulation.operator.ask(
+          Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setRetry(vm.name())),
+          INSISTS_S,
+          reply -> {
+            requireNonNull(reply, "no scheduler answered");
+            unanswered--;
+          });
     }
     awaitAnswers();
   }
