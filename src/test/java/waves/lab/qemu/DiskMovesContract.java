@@ -346,19 +346,10 @@ abstract class DiskMovesContract {
     assertWhole("b");
   }
 
-  /** The guest's memory holds its firmware, of which each disk is given a half. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void pagesAreReadFromTheSeedIfItOrAnOrderIndexedThem(boolean ordered) throws IOException {
-    for (String format : FORMATS) {
-      Path half = folder.resolve("a/disks/half");
-      long address = 0xfffc0000L + 0x20000L * FORMATS.indexOf(format);
-      call("a", "pmemsave", Map.of("val", address, "size", 0x20000, "filename", half.toString()));
-      write("a", format, "write -s %s 40M 128k".formatted(half));
-      write("a", format, "flush");
-    }
-    var _ = seed();
-    assertThat(leader.index("a", IndexDisks.newBuilder().setVm(vm)).getComplete()).isTrue();
+    seedFirmware();
     if (ordered) {
       run("find", folder.resolve("a"), "-name", "virtio-disk?.index", "-delete");
       var order = IndexDisks.newBuilder().setVm(vm).setBytesPerS(FAST).setForS(600);
@@ -370,8 +361,43 @@ abstract class DiskMovesContract {
     assertWhole("b");
   }
 
+  @Test
+  void aGuestLandsWhileAReadOfItsDiskStillHangs() throws IOException {
+    seedFirmware();
+    Path hungReads = Files.createFile(folder.resolve(vm + ".b.hang"));
+    try {
+      // On a busy machine a source may give up its offers before any read has begun.
+      Attempt attempt = readyWithReferences();
+      while (Files.size(hungReads) == 0) {
+        end(attempt, Outcome.ABORTED);
+        attempt = readyWithReferences();
+      }
+      land(attempt);
+    } finally {
+      Files.delete(hungReads);
+    }
+    assertWhole("b");
+  }
+
+  /** The guest's memory holds its firmware, of which each disk is given a half. */
+  private void seedFirmware() throws IOException {
+    for (String format : FORMATS) {
+      Path half = folder.resolve("a/disks/half");
+      long address = 0xfffc0000L + 0x20000L * FORMATS.indexOf(format);
+      call("a", "pmemsave", Map.of("val", address, "size", 0x20000, "filename", half.toString()));
+      write("a", format, "write -s %s 40M 128k".formatted(half));
+      write("a", format, "flush");
+    }
+    var _ = seed();
+    assertThat(leader.index("a", IndexDisks.newBuilder().setVm(vm)).getComplete()).isTrue();
+  }
+
+  private Attempt readyWithReferences() throws IOException {
+    return ready(Order.newBuilder().setCompress(true).setReferBytesPerS(FAST));
+  }
+
   private double foundInAnAttempt() throws IOException {
-    Attempt attempt = ready(Order.newBuilder().setCompress(true).setReferBytesPerS(FAST));
+    Attempt attempt = readyWithReferences();
     Progress figures = leader.attempt("a", attempt.getId()).getProgress();
     end(attempt, Outcome.ABORTED);
     return figures.getReferredBytes() - figures.getMissedBytes();
