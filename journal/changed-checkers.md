@@ -1,0 +1,25 @@
+# A second reading of changed checkers
+
+A wrong fault test may be replaced only by one as strict. Every change to a checker since a489fa1d was read against that rule.
+These were looser than their cause required.
+
+| commit | what it let through | now |
+| --- | --- | --- |
+| 5d447c21 | Once any files had dropped a waiting host, each later repeat of its drain could pass for a new one, whose moves are excused. | Not after a read has shown the drain waiting for that host again. |
+| 81643b0b | A VM that had failed over and over for an hour earned its night ten more minutes. | Only a VM with no other copy begun in the last ten minutes does. |
+| 5790057c | A trial's last retries could go unanswered, which excuses their VMs. | Each must be answered, as the resume was. |
+| b5209f98 | A stream that broke passed for one that was cancelled. | The cancel must come first in QEMU's trace. |
+| 9c1e1d85 | A lab's audit could count no references. | It must count some. |
+| 9475151f | No test had a limit of 15 ms. | `PlannerTest` sees it blocked. |
+| a34d819d | No real guest switched over while a read of its disk hung. | `DiskMovesContract` lands one under each driver. It does not time the pause. |
+
+A wrong guess: that 9c1e1d85 hid references which were recorded after the night. The audit's night lasts until the last evidence, and counts them.
+
+## Seeds that still fail
+
+Both are faults of the check, and neither was given an excuse.
+
+| seed, at 82ad5926 | cause |
+| --- | --- |
+| disks 1000415 | A blocked group is tried 79 s before the night is given up, and its attempts count as left over. 81643b0b allows for 60 s, and the seed fails on that commit too. |
+| drains 2000095 | A rack was drained while the files lacked one of its two hosts, and the drain ended before that host came back. The audit takes the rack's hosts from the true site, so it holds that host to be out for ever. It should take them from the files in force. |
