@@ -4,6 +4,19 @@ The aims were 1 s and 6 s to `plan` 9,000 and 90,000 VMs, 20 s and 4 minutes to 
 Unless a figure says otherwise, it is one run on four cores of a machine with a load of about 40, where the same code varies by half.
 Shares are of a flight recording's samples, and are steadier.
 
+## The result
+
+None of the four times was met. These are seconds on an idle 32-core EPYC virtual machine, taking turns. Other changes lie between the two commits too.
+Every ratio of `bench/nights targets` is as good as before.
+
+| | 5d447c21 | 069f0a53 |
+| --- | --- | --- |
+| `plan kestrel` | 3.15, 3.31, 2.81 | 2.46, 2.55, 2.44 |
+| `plan`, 90,000 generated VMs | 30.9, 30.2, 27.0 | 7.0, 8.6, 8.0 |
+| `simulate kestrel` | 79, 87, 75 | 61, 64, 70 |
+
+`simulate` took 35 to 39 s at 8ec3019, on another day's machine. The two were not run side by side, so how much of that is the code's is not known.
+
 ## What bounds them
 
 Neither does much arithmetic. A plan of 90,000 VMs walks some ten objects a move in each of about a dozen passes. At 190 ns for a load

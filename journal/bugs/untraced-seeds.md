@@ -268,3 +268,8 @@ On 2135ab92, none of 2,000 fresh nights failed, two of 500 trials with drains di
 
 So is **disks 1030239 of 069f0a53**, where the record is wrong and the product right. A rack was drained while the files lacked one of its hosts, and that drain
 ended. The simulated client recorded the rack's true hosts, so the audit held the other host to be out for good.
+
+On 069f0a53 one of 2,000 fresh nights failed, one of 400 trials with drains, and that one of 400 with disks. The first two are not traced:
+
+- **1031238.** A group is blocked since a member's hypervisor died three times, though it could have moved.
+- **drains 1030361.** A VM began to move though, by the audit, it was cancelled or never asked for.
