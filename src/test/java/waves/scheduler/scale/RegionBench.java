@@ -39,6 +39,7 @@ import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Replica;
+import waves.scheduler.api.Status;
 import waves.scheduler.api.Transport;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.site.Host;
@@ -52,6 +53,7 @@ import waves.site.Vm;
 public final class RegionBench {
   private static final int ROLLING_DRAINS = 25;
   private static final int CHURN_A_SECOND = 30;
+  private static final String LOOP_S = "waves_loop_turns_seconds_sum";
   private static final int BURST = 500;
   private static final int BURST_EVERY_S = 50;
   private static final int MOST_CUT_OFF = 5_000;
@@ -70,6 +72,9 @@ public final class RegionBench {
   private final List<Host> others;
 
   private final double budgetBytesPerS;
+
+  /** For each second since it was last shown, the tenths of the budgets that were leased. */
+  private final Queue<Long> tenths = new ConcurrentLinkedQueue<>();
 
   private RegionBench(Ground ground, String launcher, BigHall hall) throws IOException {
     site = hall.world().site();
@@ -117,6 +122,7 @@ public final class RegionBench {
     keep(this::roll);
     sleep(PHASE_S);
     show("evacuate: acknowledged", timeS(() -> note(client.evacuate(site))), "s");
+    keep(this::watchLinks);
     show("  then until the links are full", untilS(this::isFull), "s");
     cores("the night's start", this::reads);
     cores("the night", this::reads);
@@ -196,6 +202,32 @@ public final class RegionBench {
     throw new AssertionError();
   }
 
+  private Void watchLinks() throws Exception {
+    while (true) {
+      double bytes = crowds.leasedBytes();
+      double spanS = timeS(() -> sleep(1));
+      tenths.add(
+          Math.min(9, (long) (10 * (crowds.leasedBytes() - bytes) / spanS / budgetBytesPerS)));
+    }
+  }
+
+  /** Shows how full the links have been, and what the leader has to fill them with now. */
+  private void showLinks() throws IOException {
+    var digits = new StringBuilder();
+    while (tenths.poll() instanceof Long tenth) {
+      digits.append(tenth);
+    }
+    Status status = client.status();
+    System.out.printf(
+        "  tenths %s; room %.0f%%, %d moving, %d silent%n",
+        digits,
+        100
+            * status.links().stream().mapToDouble(Status.LinkStatus::roomBytesPerS).sum()
+            / budgetBytesPerS,
+        status.vms().moving(),
+        status.hosts().silentCount());
+  }
+
   private Ack ask(Command.Builder command) throws IOException {
     return note(client.command(command));
   }
@@ -232,13 +264,18 @@ public final class RegionBench {
     String id = client.status().leader();
     Keeper leader = keeper(id);
     Keeper follower = keeper(id.equals("s0") ? "s1" : "s0");
+    ScaleBench.get(raw, "/v1/status"); // Finds the leader, since any scheduler serves metrics.
     double leaderS = leader.cpuS();
     double followerS = follower.cpuS();
+    double loopS = ScaleBench.metric(raw, LOOP_S);
     double spanS = timeS(meanwhile);
     show(
         "  the leader",
         (leader.cpuS() - leaderS) / spanS,
-        "cores, %.1f GiB".formatted(leader.residentMib() / 1024));
+        "cores, %.1f GiB; loop %.0f%%"
+            .formatted(
+                leader.residentMib() / 1024,
+                100 * (ScaleBench.metric(raw, LOOP_S) - loopS) / spanS));
     show(
         "  a follower",
         (follower.cpuS() - followerS) / spanS,
@@ -273,6 +310,7 @@ public final class RegionBench {
         "  leased",
         100 * (crowds.leasedBytes() - bytes) / spanS / budgetBytesPerS,
         "%%; %.0f VMs come or go a s".formatted((crowds.churned() - churned) / spanS));
+    showLinks();
     return true;
   }
 
@@ -391,6 +429,7 @@ public final class RegionBench {
   /** Against the rate just before. It says so if the links had not filled again by the end. */
   private void linkTimeLost(String what, Callable<?> fault) throws Exception {
     awaitFull();
+    showLinks();
     double before = crowds.leasedBytes();
     double beforeS = timeS(() -> sleep(5));
     double bytes = crowds.leasedBytes();
@@ -404,5 +443,6 @@ public final class RegionBench {
         spanS - beforeS * (crowds.leasedBytes() - bytes) / (bytes - before),
         "s; %.0f%% leased before; %s"
             .formatted(100 * (bytes - before) / beforeS / budgetBytesPerS, end));
+    showLinks();
   }
 }
