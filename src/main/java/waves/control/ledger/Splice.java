@@ -1,14 +1,18 @@
 package waves.control.ledger;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * One list as an edit of another that has much the same order.
+ * One list as an edit of another.
  *
  * @param fresh the items that are not taken from the other
  * @param runs threes of numbers: so many fresh items, and then from this place in the other, so
@@ -16,27 +20,29 @@ import java.util.stream.IntStream;
  */
 record Splice<T>(List<T> fresh, List<Integer> runs) {
   /** How far ahead an item is sought. */
-  private static final int REACH = 4_096;
+  private static final int REACH = 128;
 
-  /** After so many items were sought in vain, the rest count as fresh. */
-  private static final int MOST_MISSES = 20_000;
+  /** After so many items were sought in vain, an index of the other list is worth its cost. */
+  private static final int MOST_MISSES = 1_000;
 
   static <T> Splice<T> between(List<T> old, List<T> next) {
     var splice = new Splice<T>(new ArrayList<>(), new ArrayList<>());
+    Supplier<Map<T, Integer>> places = Suppliers.memoize(() -> places(old));
     int at = 0;
     int from = 0;
     while (at < next.size()) {
       int freshAt = at;
-      int skipped = -1;
       for (; at < next.size(); at++) {
-        if (splice.fresh.size() < MOST_MISSES) {
-          skipped = old.subList(from, Math.min(old.size(), from + REACH)).indexOf(next.get(at));
-        }
-        if (skipped >= 0) {
-          from += skipped;
+        T item = next.get(at);
+        int place =
+            splice.fresh.size() < MOST_MISSES
+                ? placeAhead(old, from, item)
+                : places.get().getOrDefault(item, -1);
+        if (place >= 0) {
+          from = place;
           break;
         }
-        splice.fresh.add(next.get(at));
+        splice.fresh.add(item);
       }
       int kept = 0;
       while (at + kept < next.size()
@@ -49,6 +55,17 @@ record Splice<T>(List<T> fresh, List<Integer> runs) {
       from += kept;
     }
     return splice;
+  }
+
+  private static <T> int placeAhead(List<T> items, int from, T item) {
+    int skipped = items.subList(from, Math.min(items.size(), from + REACH)).indexOf(item);
+    return skipped < 0 ? -1 : from + skipped;
+  }
+
+  private static <T> Map<T, Integer> places(List<T> items) {
+    Map<T, Integer> places = HashMap.newHashMap(items.size());
+    IntStream.range(0, items.size()).forEach(place -> places.putIfAbsent(items.get(place), place));
+    return places;
   }
 
   /** The edited list, which is {@code old} itself if nothing differs. */
