@@ -464,7 +464,7 @@ class PlanAndNightTest {
         Path.of(Resources.getResource(PlanAndNightTest.class, "halls/" + hall).toURI()));
   }
 
-  private static World toStage(int members) {
+  static World toStage(int members) {
     Site site = Drill.hall(members, vm -> busy(Drill.inGroup(vm), 800, 0)).site();
     return World.asGuessed(site.withStaging());
   }
@@ -478,7 +478,7 @@ class PlanAndNightTest {
   }
 
   /** Each guest sends this much to every other. */
-  private static World talking(World world, double gbps) {
+  static World talking(World world, double gbps) {
     List<Flow> flows = new ArrayList<>();
     for (Vm from : world.site().vms()) {
       world.site().vms().stream()

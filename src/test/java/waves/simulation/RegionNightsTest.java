@@ -22,7 +22,10 @@ import waves.world.World;
 class RegionNightsTest {
   /** A hall of this many VMs, beside one of 15,000 idle ones that it has no link to. */
   private static Drill surveyed(int vms) {
-    Site small = Drill.hall(vms).site();
+    return surveyed(Drill.hall(vms).site());
+  }
+
+  private static Drill surveyed(Site small) {
     List<Host> hosts = new ArrayList<>(small.hosts());
     List<Vm> all = new ArrayList<>(small.vms());
     IntStream.range(0, 300)
@@ -79,5 +82,54 @@ class RegionNightsTest {
 
     drill.ask(Command.newBuilder().setCordon(cordon.setCordoned(false)));
     assertThat(drill.pass(15).runs("vm0")).containsExactly("a0", "a1");
+  }
+
+  @Test
+  void aVmThatLosesItsRoomAfterItsSidePlanIsShownAsBlocked() {
+    Drill drill = surveyed(1);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(drain(AskDrain.newBuilder().addHosts("a0")));
+    Cordon.Builder cordon = Cordon.newBuilder().setHost("a1");
+    drill.pass(1).ask(Command.newBuilder().setCordon(cordon.setCordoned(true)));
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    assertThat(drill.pass(15).lookAtRacks().drains().getFirst().blocked()).isOne();
+
+    drill.ask(Command.newBuilder().setCordon(cordon.setCordoned(false)));
+    assertThat(drill.pass(15).runs("vm0")).containsExactly("a0", "a1");
+  }
+
+  @Test
+  void aVmWhoseCommitIsRevertedLateIsPlannedAgain() {
+    Drill drill = surveyed(2);
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 2));
+    drill.ask(drain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
+    drill.until(() -> drill.runs("vm0").size() == 2);
+    String first = drill.runs("vm0").getLast();
+    Runnable powerOn = drill.pass(1).simulation.injector.cutPower(first);
+    drill.pass(10);
+    powerOn.run();
+    drill.pass(5).simulation.injector.cutPower(first);
+    drill.ask(Command.newBuilder().setResolveVm("vm0"));
+
+    assertThat(drill.pass(40).runs("vm0")).startsWith("a0", first, "a0").hasSize(4);
+  }
+
+  @Test
+  void aNewLeaderForecastsANightThatFitsInASidePlan() {
+    Drill drill = surveyed(30);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+    drill.pass(1).fault(Fault.Action.KILL, Fault.Kind.LEADER, 2);
+    assertThat(drill.pass(4).look(reader -> reader.snapshot().status()).finishEpochMs())
+        .isNotNull();
+  }
+
+  @Test
+  void aGroupWhoseOwnChatterWouldStopItIsNotSplit() {
+    Drill drill = surveyed(PlanAndNightTest.talking(PlanAndNightTest.toStage(5), 6).site());
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+    assertThat(drill.pass(120).ledger().fleet().vmsLeft()).isEqualTo(5);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("chatter");
   }
 }

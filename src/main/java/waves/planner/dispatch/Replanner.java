@@ -13,6 +13,7 @@ import waves.planner.Amendment;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
+import waves.planner.Goal;
 import waves.planner.HallTraffic;
 import waves.planner.Indexing;
 import waves.planner.LinkState;
@@ -136,6 +137,14 @@ final class Replanner {
     asked = true;
   }
 
+  /** The VM is back where it was, and has the goal that it had, so it is no new work. */
+  void reverted(String vm) {
+    if (isVeryLarge() && cluster.goal(vm) instanceof Goal goal) {
+      sidePlans.ask(vm, goal);
+    }
+    replan();
+  }
+
   /** Returns the new plan, if one has just come into force. */
   @Nullable Current review(double nowS) {
     Current fresh = arrived;
@@ -176,6 +185,9 @@ final class Replanner {
     for (SidePlans.Planned side : sidePlans.takeArrived()) {
       current.book.add(side.unit(), side.part().book());
       entries.add(queue.add(side));
+      // The links' forecast and their chatter need a main plan that has some work.
+      lacking |=
+          !side.unit().halls().isLocal() && !completing && current.plan.backlog().goals().isEmpty();
     }
     if (sideRevision != cluster.workRevision()) {
       sideRevision = cluster.workRevision();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
 import waves.planner.ClusterView;
 import waves.planner.Destinations;
+import waves.planner.Goal;
 import waves.planner.Indexing;
 import waves.planner.LinkState;
 import waves.planner.Plan;
@@ -67,10 +68,12 @@ final class SidePlans {
 
   /** Takes in what the ledger has asked for since the last call. */
   void follow() {
-    cluster.takeNewWork((vm, goal) -> {
-      planned.remove(vm);
-      unplanned.put(goal.drain(), vm);
-    });
+    cluster.takeNewWork(this::ask);
+  }
+
+  void ask(String vm, Goal goal) {
+    planned.remove(vm);
+    unplanned.put(goal.drain(), vm);
   }
 
   /** Whether some work has been left to the main plan since the last call. */
@@ -109,8 +112,8 @@ final class SidePlans {
   }
 
   /**
-   * The units of a plan that has just been made. Windows, and VMs that it gives no host, are the
-   * main plan's to judge.
+   * The units of a plan that has just been made. Windows, groups that could be split between halls,
+   * and VMs that it gives no host, are the main plan's to judge.
    */
   List<Planned> takeArrived() {
     if (!(arrived instanceof Part part)) {
@@ -123,6 +126,7 @@ final class SidePlans {
     List<Planned> units =
         part.plan.units().stream()
             .filter(unit -> unit.window().equals(SwitchWindow.ALWAYS))
+            .filter(unit -> !mayBeSplit(unit, part.plan.backlog()))
             .map(unit -> new Planned(unit, part))
             .toList();
     overflowed |=
@@ -131,6 +135,14 @@ final class SidePlans {
     part.plan.backlog().goals().keySet().forEach(planned::remove);
     units.forEach(one -> one.unit.vms().forEach(vm -> planned.put(vm.name(), one)));
     return units;
+  }
+
+  /** Only a plan that knows the traffic can tell whether the rest of the group could follow. */
+  private static boolean mayBeSplit(Unit unit, Backlog backlog) {
+    return unit.declared()
+        && !unit.split()
+        && !unit.halls().isLocal()
+        && backlog.controls().allowsStaging(backlog.site(), unit.name());
   }
 
   /**
@@ -165,8 +177,9 @@ final class SidePlans {
         .removeIf(one ->
             one.unit.vms().stream()
                 .allMatch(vm ->
-                    draft.byVm.get(vm.name()) instanceof QueueEntry entry
-                        && entry.unit.vms().contains(vm)
+                    (draft.homeless.containsKey(vm.name())
+                            || (draft.byVm.get(vm.name()) instanceof QueueEntry entry
+                                && entry.unit.vms().contains(vm)))
                         && Objects.equals(
                             main.backlog().goals().get(vm.name()),
                             one.part.plan.backlog().goals().get(vm.name()))));

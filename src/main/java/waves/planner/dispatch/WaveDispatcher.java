@@ -369,7 +369,7 @@ public final class WaveDispatcher implements Dispatcher {
       queue.crossed(name, member -> cluster.goal(member.name()) == null);
     }
     if (ending == Ending.REVERTED) {
-      replanner.replan();
+      replanner.reverted(name);
     } else if (ending == Ending.COMMITTED && migration != null) {
       groups.remove(migration);
     } else if (migration != null) {
