@@ -272,4 +272,3 @@ ended. The simulated client recorded the rack's true hosts, so the audit held th
 On 069f0a53 one of 2,000 fresh nights failed, one of 400 trials with drains, and that one of 400 with disks. The first two are not traced:
 
 - **1031238.** A group is blocked since a member's hypervisor died three times, though it could have moved.
-- **drains 1030361.** A VM began to move though, by the audit, it was cancelled or never asked for.

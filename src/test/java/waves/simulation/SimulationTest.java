@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
@@ -42,6 +43,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @MethodSource("seedsWithDrains")
+  @ValueSource(longs = 1030361) // Files put a deleted member of a group in another target hall.
   void andBesideChurnAndDrains(long seed) {
     assertThat(new Ordeal(Ordeal.Kind.DRAINS, seed, Policies.waves(Order.GRAPH)).run().failures())
         .as("see bench/faults --drains %d", seed)

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
@@ -16,6 +17,7 @@ import waves.control.proto.SplitState;
  * @param isCrossing moves have left it split, or would have if its awaited members ran
  * @param absentees the first in each hall
  * @param halls those in which its members run, if they are several
+ * @param seenHalls those of them in which more than files say so
  * @param claims those of host drains on any member, oldest first
  */
 record GroupState(
@@ -24,10 +26,11 @@ record GroupState(
     boolean isCrossing,
     List<Absentee> absentees,
     Set<String> halls,
+    Set<String> seenHalls,
     List<Claim> claims) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   static final GroupState WHOLE =
-      new GroupState(null, false, false, List.of(), Set.of(), List.of());
+      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
@@ -57,10 +60,17 @@ record GroupState(
         : absentees.stream().filter(one -> left.test(one.hall())).findFirst().orElse(null);
   }
 
-  /** A group lands in one hall, so it joins a member that runs in one of those allowed. */
+  /**
+   * A group lands in one hall, so it joins a member that runs in one of those allowed. One that is
+   * seen to run comes first.
+   */
   List<String> narrow(List<String> allowed) {
     return halls.isEmpty()
         ? allowed
-        : allowed.stream().filter(halls::contains).findFirst().map(List::of).orElse(allowed);
+        : Stream.of(seenHalls, halls)
+            .flatMap(known -> allowed.stream().filter(known::contains))
+            .findFirst()
+            .map(List::of)
+            .orElse(allowed);
   }
 }

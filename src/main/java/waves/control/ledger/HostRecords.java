@@ -129,6 +129,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     for (String vm : record.getSeenList()) {
       if (fleet.residents(host.name()).contains(vm)) {
         fleet.observe(vm, row -> row.setHost(host.name()).setSeen(true).clearPresumed());
+        fleet.groups().followRequests(fleet.get(vm).group());
       }
     }
     if (record.getImagesCount() > 0 && agent.getIncarnation() == record.getIncarnation()) {

@@ -197,10 +197,14 @@ final class Splits {
     members.forEach(vm -> cancelled.addAll(vm.request().getCancelledDrainsList()));
     Map<String, Absentee> absentees = new TreeMap<>();
     Set<String> halls = new TreeSet<>();
+    Set<String> seenHalls = new TreeSet<>();
     Set<Claim> claims = new TreeSet<>(comparingLong(Claim::drain).thenComparing(Claim::crosses));
     for (VmState vm : members) {
       if (vm.present()) {
         halls.add(vm.host().hall());
+        if (vm.confirmed()) {
+          seenHalls.add(vm.host().hall());
+        }
         claims.addAll(fleet.hostDrains().claims(vm.host(), cancelled));
       } else if (vm.keepsPlace()) {
         absentees.merge(
@@ -225,6 +229,7 @@ final class Splits {
         isCrossing,
         List.copyOf(absentees.values()),
         halls.size() > 1 ? halls : Set.of(),
+        halls.size() > 1 ? seenHalls : Set.of(),
         List.copyOf(claims));
   }
 
