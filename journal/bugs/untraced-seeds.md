@@ -266,7 +266,7 @@ On 2135ab92, none of 2,000 fresh nights failed, two of 500 trials with drains di
   and blocked. The members that only the drain asks for end with no goal, which the audit calls a dropped request. `GroupState.narrow` should pass over
   such halls, but a group would then commit from two halls at once, which nothing has tried.
 
-So is **disks 1030239 of 069f0a53**, where the record is wrong and the product right. A rack was drained while the files lacked one of its hosts, and that drain
+So are **disks 1030239 of 069f0a53** and **drains 1030534 of 57564e29**, where the record is wrong and the product right. A rack was drained while the files lacked one of its hosts, and that drain
 ended. The simulated client recorded the rack's true hosts, so the audit held the other host to be out for good.
 
 On 069f0a53 one of 2,000 fresh nights failed, one of 400 trials with drains, and that one of 400 with disks. The first two are not traced:
