@@ -248,7 +248,7 @@ Seeds below 1,010,000 are of a489fa1d, and the others of 1d9d1c8a. Of 5,000 nigh
 | drains 1000396 | A drain sent a split group to the hall of its other member, all of which was being emptied. That member lost its own goal, and waited for ever. | It keeps that goal. | `ScriptedNightsTest.aDrainDoesNotKeep…` |
 | disks 1000171, 1010213 | A group turned back with a member that had been booted across. Its disk was planned onto a host that the ledger closes to it, every 11 s for an hour. | The plan for seeds knows those hosts. | `SeedingTest.aGroupThatWasFoundSplit…` |
 | disks 1000346, 1010441 | A split group waited 200 s for a disk that needs 27, since seeds took only what moves left, and in their usual turn. | Its seeds go first, and before moves that are neither split nor pressed by a window. Holding back new moves instead would idle large links. | `SeedingTest.theDiskOfASplitGroup…` |
-| disks 1000415 | A group was unblocked 13 s before the simulator gave the night up. | Such a night goes on for ten more minutes, once. | the seed, on its own commit |
+| disks 1000415 | A group was unblocked 13 s before the simulator gave the night up. | Such a night goes on for ten more minutes, once. | none: [the seed still fails](../changed-checkers.md) |
 | drains 1000594 | A tenant deleted a guest 20 ms before the reader of events was compared with the hall. | The comparison waits a second after churn. | likewise |
 | drains 1010384 | Churn created a guest on a host with no power. The excuse of afa5dce5 had hidden that. | Another host takes it. | `ScriptedNightsTest.noVmIsCreated…` |
 | disks 1010409 | A group's hall had no host left for three members, and the fourth's seed kept it from the other target. The first guess, that seeds of late VMs held the room, was wrong. | Such a seed is placed again with its group. | `SeedingTest.aSeedDoesNotTie…` |
