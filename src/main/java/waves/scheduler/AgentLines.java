@@ -100,7 +100,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   @Override
   public void opened(Connection<ToAgent> connection) {
     String host = connection.peer().name();
-    loop.post(() -> {
+    loop.postFromAgent(() -> {
       if (connection.closeIfRevoked(revoked)) {
         return;
       }
@@ -125,7 +125,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
       return;
     }
     String host = connection.peer().name();
-    loop.post(() -> {
+    loop.postFromAgent(() -> {
       if (connection.equals(byHost.get(host))) {
         listener.received(host, message);
       }
@@ -136,7 +136,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   public void closed(Connection<ToAgent> connection, IOException cause) {
     String host = connection.peer().name();
     EventLog.info("agent_lost", "host", host, "cause", cause.toString());
-    loop.post(() -> forget(connection));
+    loop.postFromAgent(() -> forget(connection));
   }
 
   private void forget(Connection<ToAgent> connection) {

@@ -2,10 +2,11 @@ package waves.scheduler;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  */
 final class Loop implements AutoCloseable {
   static final int MAX_QUEUED_EVENTS = 8192;
+  static final int MAX_QUEUED_OF_AGENTS = 2048;
 
   /** How many events may be handled while the timer is due. */
   private static final int BATCH = 128;
@@ -27,7 +29,9 @@ final class Loop implements AutoCloseable {
   /** The clock may be stepped, so no wait is long. */
   private static final double LONGEST_WAIT_S = 0.05;
 
-  private final BlockingQueue<Runnable> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
+  private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+  private final Semaphore room = new Semaphore(MAX_QUEUED_EVENTS);
+  private final Semaphore agentsRoom = new Semaphore(MAX_QUEUED_OF_AGENTS);
   private final DoubleSupplier clockS;
   private final LongConsumer busyNanos;
   private final Consumer<Throwable> failed;
@@ -47,17 +51,28 @@ final class Loop implements AutoCloseable {
 
   /** From another thread. Waits for room, which holds the caller's own source back. */
   void post(Runnable event) {
-    boolean interrupted = false;
-    for (boolean queued = false; !queued && !stopped; ) {
-      try {
-        queued = events.offer(event, 100, TimeUnit.MILLISECONDS);
-      } catch (InterruptedException e) {
-        interrupted = true;
-      }
+    post(event, room);
+  }
+
+  /**
+   * The wait has no timeout. Thousands of threads that each woke to try again would take the
+   * queue's lock from the loop, which could then never catch up.
+   */
+  private void post(Runnable event, Semaphore share) {
+    share.acquireUninterruptibly();
+    if (stopped) {
+      share.release();
+    } else {
+      events.add(() -> {
+        share.release();
+        event.run();
+      });
     }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
+  }
+
+  /** As {@link #post}. Agents have their own room, so the log never waits in line with them all. */
+  void postFromAgent(Runnable event) {
+    post(event, agentsRoom);
   }
 
   /** From another thread. Runs the work after all that was posted before, and waits for it. */
@@ -91,6 +106,9 @@ final class Loop implements AutoCloseable {
   @Override
   public void close() {
     stopped = true;
+    // Each thread that waits for room passes this on to the next.
+    room.release();
+    agentsRoom.release();
   }
 
   private void run(DoubleConsumer wake) {
@@ -117,7 +135,7 @@ final class Loop implements AutoCloseable {
         }
       }
     } catch (Throwable e) {
-      stopped = true;
+      close();
       failed.accept(e);
     }
   }
