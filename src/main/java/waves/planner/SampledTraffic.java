@@ -20,4 +20,10 @@ public interface SampledTraffic {
   default boolean coversTheHall() {
     return false;
   }
+
+  /** Pays for the first answers on this thread, so that the leader's own gets them at once. */
+  default void workOut() {
+    unseenBytesPerSAVm();
+    coversTheHall();
+  }
 }

@@ -72,6 +72,7 @@ final class OrderReview {
   }
 
   private static Verdict judge(Plan plan, Backlog now, SampledTraffic traffic) {
+    traffic.workOut();
     Site site = now.site();
     Map<String, Double> ends = ends(plan, now);
     double planned = meanChatter(plan.backlog().site().traffic(), ends);

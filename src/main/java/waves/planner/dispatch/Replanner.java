@@ -281,6 +281,9 @@ final class Replanner {
             current == null || revised ? Set.of() : current.plan.missedWindows());
     cluster.background(
         () -> {
+          if (sampled != null) {
+            sampled.workOut();
+          }
           Backlog now = Indexing.withinStorage(backlog.get().withCompressions(compressions.get()));
           Map<String, Writes> known = writes.get();
           Plan plan =

@@ -10,6 +10,7 @@ import waves.planner.Backlog;
 import waves.planner.ClusterView;
 import waves.planner.Controls;
 import waves.planner.Goal;
+import waves.planner.SampledTraffic;
 import waves.site.Evacuation;
 import waves.site.HallPair;
 import waves.site.Hop;
@@ -40,6 +41,8 @@ public final class StillClusterView implements ClusterView {
 
   public Controls controls = Controls.NONE;
   public double carriedBytes;
+  @Nullable SampledTraffic sampled;
+  boolean inBackground;
   private final Site site;
 
   public StillClusterView() {
@@ -142,6 +145,14 @@ public final class StillClusterView implements ClusterView {
 
   @Override
   public <T> void background(Supplier<T> work, Consumer<T> then) {
-    then.accept(work.get());
+    inBackground = true;
+    T result = work.get();
+    inBackground = false;
+    then.accept(result);
+  }
+
+  @Override
+  public @Nullable SampledTraffic sampledTraffic() {
+    return sampled;
   }
 }
