@@ -174,6 +174,7 @@ public final class Leader {
   }
 
   public void applied(long term, Entry entry, Ledger.Applied applied, double nowS) {
+    leases.watchClock(nowS);
     followRevision(entry.getCommand().hasDrain() || entry.getCommand().hasSteerDrain());
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
     seeder.seeds().follow(ledger.transfers().changed(), nowS);
@@ -287,6 +288,7 @@ public final class Leader {
   }
 
   public void received(String host, ToScheduler message, double nowS) {
+    leases.watchClock(nowS);
     switch (message.getBodyCase()) {
       case JOIN -> {
         if (!losses.holdsJoinOf(host)) {

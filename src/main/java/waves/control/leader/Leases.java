@@ -108,8 +108,8 @@ final class Leases {
   }
 
   /**
-   * Takes the time of each round. A clock that has leapt cannot be told from a leader that was
-   * frozen, so a long gap between rounds does not count towards the end of any lease.
+   * Takes the time of each round and event. A clock that has leapt cannot be told from a leader
+   * that was frozen, so a long gap between two does not count towards the end of any lease.
    */
   void watchClock(double nowS) {
     double gapS = nowS - seenAtS;
