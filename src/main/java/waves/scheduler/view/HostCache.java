@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import waves.control.leader.LeaderView;
@@ -36,6 +37,8 @@ final class HostCache {
 
   /** Hosts that a change in the log alone could give a stray, rid of one, or cease to call off. */
   private final Set<String> watched = new HashSet<>();
+
+  private final Map<Integer, HostFacts> withholding = new TreeMap<>();
 
   /** {@code earlier} are this term's facts for the inventory before, and serve where they fit. */
   HostCache(LeaderView view, List<HostFacts> earlier) {
@@ -82,6 +85,11 @@ final class HostCache {
   /** The hosts whose agent the leader does not hear. The set never changes. */
   Set<String> silent() {
     return silent;
+  }
+
+  /** The hosts on which some VM's autostart is left off, in the inventory's order. */
+  List<HostFacts> withholding() {
+    return List.copyOf(withholding.values());
   }
 
   /** The first of the hosts that the inventory lacks, and that answer or may hold a guest. */
@@ -190,6 +198,9 @@ final class HostCache {
 
   private void watchIfNeeded(HostFacts host) {
     Listing listing = host.listing();
+    withholding.compute(
+        requireNonNull(places.get(host.host().name())),
+        (_, _) -> listing != null && listing.getWithheldCount() > 0 ? host : null);
     if (host.agent().getOff()
         || !host.strays().isEmpty()
         || host.found() > 0

@@ -12,6 +12,7 @@ import waves.planner.Waits;
 /**
  * What the leader has heard and forecast, as opposed to what the log holds.
  *
+ * @param withholding at least those hosts on which some VM's autostart is left off
  * @param silent hosts whose agent the leader does not hear
  * @param unlisted hosts that the inventory lacks, and that it hears or that may hold a guest
  */
@@ -19,6 +20,7 @@ record LeaderFacts(
     Outlook outlook,
     Waits waits,
     List<HostFacts> hosts,
+    List<HostFacts> withholding,
     Set<String> silent,
     List<String> unlisted) {
   static final LeaderFacts NONE =
@@ -26,12 +28,13 @@ record LeaderFacts(
           new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), Map.of(), List.of()),
           Waits.NONE,
           List.of(),
+          List.of(),
           Set.of(),
           List.of());
 
   /** With no forecast, and no agent silent. */
   static LeaderFacts of(List<HostFacts> hosts) {
-    return new LeaderFacts(NONE.outlook, Waits.NONE, hosts, Set.of(), List.of());
+    return new LeaderFacts(NONE.outlook, Waits.NONE, hosts, hosts, Set.of(), List.of());
   }
 
   /** A copy, for any thread. */

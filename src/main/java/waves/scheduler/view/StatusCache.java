@@ -89,6 +89,7 @@ public final class StatusCache {
         outlook,
         waits,
         hosts.facts(view.rackDoubts(), view.disksServed(), view.disksAtRisk()),
+        hosts.withholding(),
         hosts.silent(),
         hosts.unlisted());
   }

@@ -260,7 +260,7 @@ public final class StatusReader {
         splits,
         splitVms,
         new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms, leaderFacts.hosts()),
-        new Withheld(leaderFacts.hosts()),
+        new Withheld(leaderFacts.withholding()),
         view.impediments(),
         leaderFacts.waits(),
         Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId),

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState;
@@ -131,6 +132,13 @@ final class VmCounts {
       plain = queue(rows.queued(), vm);
     }
     enqueue(plain, bytes);
+  }
+
+  /** Counts more of them at once, after one that waited for no silent agent. */
+  void countLikeLastQueued(int vms, long bytes) {
+    Objects.requireNonNull(plain).vms += vms;
+    waitingVms += vms;
+    bytesLeft += bytes;
   }
 
   /** Notes the VMs of a host that does not answer, beside counting them by their states. */

@@ -2,6 +2,7 @@ package waves.scheduler.view;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
@@ -13,7 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
@@ -34,6 +37,12 @@ final class VmIndex {
   private VmTable vms = new VmTable();
   private String fromHall = "";
   private final Map<Long, Row> involved = new TreeMap<>();
+
+  /** Those of them that run in the hall and wait to leave it, and all the others. */
+  private final Map<Long, Row> queued = new TreeMap<>();
+
+  private final SortedMap<Long, Row> others = new TreeMap<>();
+  private long queuedBytes;
   private final Map<Long, VmState> drained = new TreeMap<>();
   private final Map<String, VmState> byName = new HashMap<>();
   private final ListMultimap<String, VmState> residents = ArrayListMultimap.create();
@@ -54,20 +63,40 @@ final class VmIndex {
             .collect(Collectors.toCollection(ArrayDeque::new));
     VmCounts tally = new VmCounts(rows);
 
-    involved.forEach((id, row) -> {
-      while (!notable.isEmpty() && notable.element().id() < id) {
-        tally.count(notable.remove());
-      }
-      if (!notable.isEmpty() && notable.element().id() == id) {
-        tally.count(notable.remove());
-      } else if (!row.plain) {
-        tally.count(row.vm);
-      } else if (row.state == State.WAITING) {
-        tally.countQueued(row.vm, row.bytes);
-      } else {
-        tally.countSettled(row.state, row.hall, row.bytes, row.switchedEpochMs);
-      }
-    });
+    // While no host is silent, the queued VMs wait alike, and the first stands for the rest.
+    boolean alike = rows.silent().isEmpty();
+    Set<Long> apart =
+        notable.stream().map(VmState::id).filter(queued::containsKey).collect(Collectors.toSet());
+    Row first =
+        alike ? Iterables.find(queued.values(), row -> !apart.contains(row.vm.id()), null) : null;
+    Consumer<Row> count =
+        row -> {
+          long id = row.vm.id();
+          while (!notable.isEmpty() && notable.element().id() < id) {
+            tally.count(notable.remove());
+          }
+          if (!notable.isEmpty() && notable.element().id() == id) {
+            tally.count(notable.remove());
+          } else if (!row.plain) {
+            tally.count(row.vm);
+          } else if (row.state == State.WAITING) {
+            tally.countQueued(row.vm, row.bytes);
+          } else {
+            tally.countSettled(row.state, row.hall, row.bytes, row.switchedEpochMs);
+          }
+        };
+    if (first == null) {
+      (alike ? others : involved).values().forEach(count);
+    } else {
+      others.headMap(first.vm.id()).values().forEach(count);
+      count.accept(first);
+      tally.countLikeLastQueued(
+          queued.size() - apart.size() - 1,
+          queuedBytes
+              - first.bytes
+              - apart.stream().mapToLong(id -> Objects.requireNonNull(queued.get(id)).bytes).sum());
+      others.tailMap(first.vm.id()).values().forEach(count);
+    }
     notable.forEach(tally::count);
     rows.silent().names().stream()
         .filter(residents::containsKey)
@@ -118,6 +147,9 @@ final class VmIndex {
     if (!hall.equals(fromHall)) {
       fromHall = hall;
       involved.clear();
+      queued.clear();
+      others.clear();
+      queuedBytes = 0;
       vms.forEach(this::involve);
     }
     follow(latest);
@@ -145,6 +177,8 @@ final class VmIndex {
     String host = vm.host().name();
     byName.remove(vm.name(), vm);
     involved.remove(vm.id());
+    others.remove(vm.id());
+    queuedBytes -= queued.remove(vm.id()) instanceof Row row ? row.bytes : 0;
     drained.remove(vm.id());
     residents.get(host).removeIf(other -> other == vm);
     unknown.remove(host, vm.missing() ? 1 : 0);
@@ -178,15 +212,21 @@ final class VmIndex {
         || vm.journey().getAttempts() > 0
         || (state != State.STAYING && !vm.deleted())) {
       boolean plain = vm.present() && vm.heldBy() == null && (inHall || state != State.WAITING);
-      involved.put(
-          vm.id(),
+      var row =
           new Row(
               vm,
               state,
               plain,
               vm.host().hall(),
               vm.vm().memoryBytes(),
-              vm.journey().getSwitchedEpochMs()));
+              vm.journey().getSwitchedEpochMs());
+      involved.put(vm.id(), row);
+      if (plain && state == State.WAITING) {
+        queued.put(vm.id(), row);
+        queuedBytes += row.bytes;
+      } else {
+        others.put(vm.id(), row);
+      }
     }
   }
 

@@ -114,6 +114,23 @@ class StatusCacheTest implements SchedulerEffects {
     assertThat(statusCache.reader(read(), 0).snapshot().status().hosts().off()).isEmpty();
   }
 
+  @Test
+  void whyTellsOfAnAutostartForAsLongAsItIsLeftOff() {
+    Site site = Generator.generate(new Recipe(60, 1, Set.of())).site();
+    Vm vm = site.vms().getFirst();
+    var statusCache = new StatusCache("s0");
+    core.becameLeader(1, 0);
+    survey(site, false);
+    core.connected(vm.host(), 0);
+    for (int seq = 1; seq <= 3; seq++) {
+      var listing = Listing.newBuilder().setAnswered(true).setSeq(seq);
+      listing.addAllWithheld(seq == 2 ? List.of(vm.name()) : List.of());
+      core.received(vm.host(), ToScheduler.newBuilder().setListing(listing).build(), 0);
+      assertThat(statusCache.reader(read(), 0).vm(vm.name()).reason().contains("autostart"))
+          .isEqualTo(seq == 2);
+    }
+  }
+
   private void survey(Site site, boolean prepared) {
     Command command = Command.newBuilder().setSurvey(Inventories.encode(site)).build();
     Intake intake = Objects.requireNonNull(Intake.of(command));

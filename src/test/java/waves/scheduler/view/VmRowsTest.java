@@ -207,6 +207,7 @@ class VmRowsTest {
       VmCounts kept = index.tally(VmTable.of(vms), rows);
       assertThat(kept.counts()).isEqualTo(fresh.counts());
       assertThat(kept.waiting()).isEqualTo(fresh.waiting());
+      assertThat(kept.bytesLeft).isEqualTo(fresh.bytesLeft);
       assertThat(kept.blocked).isEqualTo(fresh.blocked);
       int changed = random.nextInt(2);
       if (random.nextInt(4) == 0) {
