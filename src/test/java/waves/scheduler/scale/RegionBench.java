@@ -66,6 +66,7 @@ public final class RegionBench {
   private final Crowds crowds;
   private final ApiClient client;
   private final Transport raw;
+  private final Map<String, Transport> direct = new TreeMap<>();
   private final Queue<String> acknowledged = new ConcurrentLinkedQueue<>();
 
   /** The hosts that take no part in the night. */
@@ -89,6 +90,9 @@ public final class RegionBench {
       keepers.put(one.id(), new Keeper(one.id(), ground, launcher, site.links()));
     }
     ground.issue(site.hosts().stream().map(host -> Identity.agent(host.name())).toList());
+    for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
+      direct.put(one.id(), ground.transport(List.of(one)));
+    }
     client = ground.client();
     raw = ground.transport(ground.cluster().schedulers());
     client.status();
@@ -259,23 +263,25 @@ public final class RegionBench {
     return requireNonNull(keepers.get(id));
   }
 
+  /** Any scheduler serves metrics, so a slow leader's must be asked of it alone. */
+  private double loopS(String id) throws IOException {
+    return ScaleBench.metric(requireNonNull(direct.get(id)), LOOP_S);
+  }
+
   private void cores(String what, Callable<?> meanwhile) throws Exception {
     System.out.println(what);
     String id = client.status().leader();
     Keeper leader = keeper(id);
     Keeper follower = keeper(id.equals("s0") ? "s1" : "s0");
-    ScaleBench.get(raw, "/v1/status"); // Finds the leader, since any scheduler serves metrics.
     double leaderS = leader.cpuS();
     double followerS = follower.cpuS();
-    double loopS = ScaleBench.metric(raw, LOOP_S);
+    double loopS = loopS(id);
     double spanS = timeS(meanwhile);
     show(
         "  the leader",
         (leader.cpuS() - leaderS) / spanS,
         "cores, %.1f GiB; loop %.0f%%"
-            .formatted(
-                leader.residentMib() / 1024,
-                100 * (ScaleBench.metric(raw, LOOP_S) - loopS) / spanS));
+            .formatted(leader.residentMib() / 1024, 100 * (loopS(id) - loopS) / spanS));
     show(
         "  a follower",
         (follower.cpuS() - followerS) / spanS,
