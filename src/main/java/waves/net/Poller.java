@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  * a write for each keep-alive, and wakes no thread of its own.
  */
 final class Poller {
-  private static final int MOST_CONNECTIONS = 8_192;
+  /** Few enough that one thread keeps up while all of them are busy, as after a failover. */
+  private static final int MOST_CONNECTIONS = 1_024;
 
   /** Every connection's times are looked at together, and at most this often. */
   private static final long LEAST_SWEEP_GAP_MS = 100;
@@ -58,7 +59,9 @@ final class Poller {
       while (true) {
         long waitMs = sweepAtMs == Long.MAX_VALUE ? 0 : Math.max(1, sweepAtMs - nowMs());
         selector.select(key -> ((Connection<?>) key.attachment()).turn(selector, true), waitMs);
-        for (Connection<?> next = stirred.poll(); next != null; next = stirred.poll()) {
+        // Later ones wait for the next pass, or steady writes would leave nothing read.
+        for (int due = stirred.size(); due > 0; due--) {
+          Connection<?> next = stirred.remove();
           next.turn(selector, false);
           sweepAtMs = Math.min(sweepAtMs, Math.max(next.dueAtMs(), nowMs() + LEAST_SWEEP_GAP_MS));
         }
