@@ -23,8 +23,11 @@ final class Loop implements AutoCloseable {
   static final int MAX_QUEUED_EVENTS = 8192;
   static final int MAX_QUEUED_OF_AGENTS = 2048;
 
-  /** How many events may be handled while the timer is due. */
+  /** How many events are handled between two looks at the clock. */
   private static final int BATCH = 128;
+
+  /** A backlog gets as long as the last round took, up to this, so slow rounds cannot starve it. */
+  private static final double LONGEST_CATCH_UP_S = 0.05;
 
   /** The clock may be stepped, so no wait is long. */
   private static final double LONGEST_WAIT_S = 0.05;
@@ -113,22 +116,27 @@ final class Loop implements AutoCloseable {
 
   private void run(DoubleConsumer wake) {
     List<Runnable> batch = new ArrayList<>(BATCH);
+    double roundS = 0;
     try {
       while (!stopped) {
         double waitS = Math.clamp(wakeAtS - clockS.getAsDouble(), 0, LONGEST_WAIT_S);
         Runnable first = events.poll((long) (waitS * 1e9), TimeUnit.NANOSECONDS);
         long began = System.nanoTime();
         if (first != null) {
+          double untilS = clockS.getAsDouble() + Math.min(roundS, LONGEST_CATCH_UP_S);
           batch.add(first);
-          events.drainTo(batch, BATCH - 1);
-          batch.forEach(Runnable::run);
-          batch.clear();
+          do {
+            events.drainTo(batch, BATCH - batch.size());
+            batch.forEach(Runnable::run);
+            batch.clear();
+          } while (events.size() >= BATCH && clockS.getAsDouble() < untilS);
         }
         double nowS = clockS.getAsDouble();
         boolean due = nowS >= wakeAtS;
         if (due) {
           wakeAtS = Double.POSITIVE_INFINITY;
           wake.accept(nowS);
+          roundS = clockS.getAsDouble() - nowS;
         }
         if (due || first != null) {
           busyNanos.accept(System.nanoTime() - began);

@@ -1,8 +1,10 @@
 package waves.scheduler;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -14,7 +16,8 @@ import org.junit.jupiter.api.Timeout;
 final class LoopTest {
   private static final int AGENTS = Loop.MAX_QUEUED_EVENTS + 1_000;
 
-  private final Loop loop = new Loop(() -> 0, _ -> {}, _ -> {});
+  private final AtomicInteger clockS = new AtomicInteger();
+  private final Loop loop = new Loop(clockS::get, _ -> {}, _ -> {});
   private final AtomicInteger heard = new AtomicInteger();
   private List<Thread> agents = List.of();
 
@@ -46,6 +49,20 @@ final class LoopTest {
     joinAgents();
     assertEquals(AGENTS, loop.call(heard::get));
     assertEquals(Loop.MAX_QUEUED_OF_AGENTS, heardBefore.get());
+  }
+
+  @Test
+  void aBacklogIsWorkedOffAfterASlowRound() {
+    var heardBySecondRound = new CompletableFuture<Integer>();
+    loop.wakeAt(0);
+    loop.start(nowS -> {
+      if (clockS.incrementAndGet() == 1) {
+        loop.wakeAt(nowS);
+      } else {
+        heardBySecondRound.complete(heard.get());
+      }
+    });
+    assertTrue(heardBySecondRound.join() >= Loop.MAX_QUEUED_OF_AGENTS);
   }
 
   @Test
