@@ -28,6 +28,9 @@ final class Sampler {
   private static final double FIRST_ROUND_S = 15;
   private static final double LEAST_PER_S = 200;
 
+  /** More answers than this would hold up the reports by which moves keep their leases. */
+  private static final double MOST_PER_S_AMONG_MOVES = 2_000;
+
   /** Each guest is sampled this often in a night, within these bounds on the gap. */
   private static final double ROUNDS_A_NIGHT = 35;
 
@@ -220,13 +223,15 @@ final class Sampler {
   }
 
   /** Hands over the orders that are due. */
-  void tick(List<Sampling> into, double nowS) {
+  void tick(List<Sampling> into, boolean amongMoves, double nowS) {
     double spanS = Math.min(1, nowS - tickedAtS);
     if (spanS >= 0.25) {
       tickedAtS = nowS;
       sortSome();
       int all = strangers.size() + round.size();
-      int most = (int) Math.ceil(spanS * Math.max(LEAST_PER_S, all / FIRST_ROUND_S));
+      double perS = Math.max(LEAST_PER_S, all / FIRST_ROUND_S);
+      int most =
+          (int) Math.ceil(spanS * (amongMoves ? Math.min(perS, MOST_PER_S_AMONG_MOVES) : perS));
       meet(most, nowS);
       meetAgain(most, nowS);
 

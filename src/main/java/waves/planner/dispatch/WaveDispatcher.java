@@ -170,7 +170,7 @@ public final class WaveDispatcher implements Dispatcher {
       admissionsDue = false;
       directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), cluster, nowS));
     }
-    sampler.tick(directives.samples, nowS);
+    sampler.tick(directives.samples, !moves.isEmpty(), nowS);
     sampler.drainCompressionOrders(directives.compressionSamples);
     return directives;
   }

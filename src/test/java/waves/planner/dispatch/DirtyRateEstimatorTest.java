@@ -35,7 +35,7 @@ class DirtyRateEstimatorTest {
     List<Sampling> orders = new ArrayList<>();
     sampler.refresh(estimator, -1, nowS);
     Writes writes = truth;
-    for (sampler.tick(orders, nowS); !orders.isEmpty(); sampler.tick(orders, nowS)) {
+    for (sampler.tick(orders, false, nowS); !orders.isEmpty(); sampler.tick(orders, false, nowS)) {
       double windowS = orders.removeFirst().windowS();
       double half = writes.dirtyAfter(windowS / 2);
       writes = windowS > DirtyRateEstimator.LONG_S ? later : writes;
