@@ -135,4 +135,4 @@ answers polls but not appends. A scheduler that applies nothing for 60 s while e
 error is queued, so that a hung disk holds up no thread that logs.
 
 A Raft message may have 8 MiB. A frame to or from an agent may have 1 MiB, and 4 MiB may wait to be sent; past either, the
-connection closes. Once 8,192 events wait for the decision loop, agents are read no further.
+connection closes. Once 2,048 of their events wait for the decision loop, agents are read no further.
