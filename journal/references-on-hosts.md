@@ -103,3 +103,16 @@ At first strace stayed on the destination's agent through the switchover, and tw
 
 The table for 100 GiB of data took 5.8 s to load. Reading the first slots of 128 entries ahead cut that to 2.1 s.
 Pages go whole until it is loaded, so a guest with a terabyte loses much of its gain. Storing the finished table would cure that.
+
+## A damaged index
+
+An index whose entries were garbled, or that had lost one disk's file, was still called made. Only its share fell.
+
+| design | why not, or why |
+| --- | --- |
+| One checksum of the file | Not built. A seed rewrites entries while a sample reads them, so a sound index would often look damaged. |
+| Compare some entries with the disk | Not built. It cannot tell damage from a guest's writes, and the store may be across a link. |
+| **Seven bits of checksum in each entry, and a count of entries that only rises** | It needs no lock and no more space. The count shows a hole that a power cut left. One garbled entry in 128 passes, and costs one reference. |
+
+A tally beside the files shows a lost one. The guest's own list of disks would not do, since a seed indexes only those that move.
+Nothing looked at a finished index again, so a preparation now samples each guest every 15 minutes, which reads its index.

@@ -94,6 +94,15 @@ final class ReferencesTest {
   }
 
   @Test
+  void aLostIndexIsNoticedAndMadeAgainWithNoCommand() {
+    Drill drill = prepared(hall(2, 20_000), 40);
+    assertThat(drill.simulation.halls.indexed.remove("vm0")).isTrue();
+    drill.pass(1000);
+    assertThat(drill.simulation.halls.indexed).contains("vm0");
+    assertThat(indexes(drill).indexed()).isEqualTo(2);
+  }
+
+  @Test
   void seedingIndexesOnTheWay() {
     Drill drill = new Drill(hall(4, 0, vm -> vm.withStore(""))).evacuate();
     assertThat(drill.finish().referredShare()).isGreaterThan(0.45);

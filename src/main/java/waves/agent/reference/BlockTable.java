@@ -67,7 +67,9 @@ public final class BlockTable implements AutoCloseable {
     return loaded.getNow(false);
   }
 
-  /** Returns, once it is loaded, whether it has disks and each was read to its end. */
+  /**
+   * Returns, once it is loaded, whether it has all its disks, each read to its end and undamaged.
+   */
   public boolean awaitComplete() {
     return loaded.join() && complete;
   }
@@ -81,9 +83,10 @@ public final class BlockTable implements AutoCloseable {
     try {
       disks.complete(
           indexes.disks(vm).stream().filter(wanted).limit(BlockAddress.MOST_DISKS).toList());
+      complete = indexes.hasAllDisks(vm);
       var blocks = new long[1];
       for (String disk : disks.join()) {
-        IndexFile.read(indexes.file(vm, disk), (_, _) -> blocks[0]++);
+        complete &= IndexFile.read(indexes.file(vm, disk), (_, _) -> blocks[0]++);
         IndexFile.State state = IndexFile.state(indexes.file(vm, disk));
         complete &= state.isComplete();
         preparation = Math.min(preparation, state.preparation());

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 import static waves.agent.reference.BlockAddress.SECTOR_BYTES;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,15 +20,19 @@ import java.util.zip.CRC32C;
 
 /**
  * The index of one disk: a {@link State}, the length that the file had then, and eight bytes for
- * each 4 KiB of the disk, which hold the fingerprint of the block that begins there and its sector
- * among those eight. The file is as sparse as the disk. It is never synced, since a wrong entry
- * only makes a reference miss.
+ * each 4 KiB of the disk, which hold the fingerprint of the block that begins there, its sector
+ * among those eight, and a checksum. The file is as sparse as the disk. It is never synced, since a
+ * wrong entry only makes a reference miss.
  */
 final class IndexFile implements Closeable {
   private static final long SECTOR_MASK = PAGE_BYTES / SECTOR_BYTES - 1;
   private static final long OF_ZEROS = checksums(ByteBuffer.allocate(PAGE_BYTES), 0);
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
-  private static final int STATE_BYTES = 5 * Long.BYTES;
+
+  /** A {@link BlockTable} uses none of these bits of a fingerprint. */
+  private static final long CHECKSUM_MASK = 0xffL << 28;
+
+  private static final int STATE_BYTES = 6 * Long.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** An index never takes the last of its file system, which the host needs more. */
@@ -42,13 +47,14 @@ final class IndexFile implements Closeable {
    * @param passBytes the data that this pass has read
    * @param wholeBytes the data that the last whole pass read, or -1 if there has been none
    * @param preparation the one that ordered the pass, or 0 for a seed
+   * @param entries how many have been written, of which the file never has fewer
    */
-  record State(long position, long passBytes, long wholeBytes, long preparation) {
-    static final State NONE = new State(0, 0, -1, 0);
+  record State(long position, long passBytes, long wholeBytes, long preparation, long entries) {
+    static final State NONE = new State(0, 0, -1, 0, 0);
 
     /** Disks change, so each preparation begins afresh. */
     State within(long current) {
-      return preparation == current ? this : new State(0, 0, -1, current);
+      return preparation == current ? this : new State(0, 0, -1, current, entries);
     }
 
     boolean isComplete() {
@@ -94,7 +100,16 @@ final class IndexFile implements Closeable {
    */
   static long fingerprint(ByteBuffer bytes, int at) {
     long mixed = (checksums(bytes, at) ^ OF_ZEROS) * GOLDEN_RATIO;
-    return (mixed ^ (mixed >>> Integer.SIZE)) & ~SECTOR_MASK;
+    return (mixed ^ (mixed >>> Integer.SIZE)) & ~(SECTOR_MASK | CHECKSUM_MASK);
+  }
+
+  /** The entry with its checksum. That is never 0, so a hole in the file is no entry. */
+  private static long sealed(long entry, long slot) {
+    long rest = entry & ~CHECKSUM_MASK;
+    return rest
+        | ((((rest + slot) * GOLDEN_RATIO) >>> Long.numberOfLeadingZeros(CHECKSUM_MASK))
+            & CHECKSUM_MASK)
+        | Long.lowestOneBit(CHECKSUM_MASK);
   }
 
   private static long checksums(ByteBuffer bytes, int at) {
@@ -111,7 +126,13 @@ final class IndexFile implements Closeable {
       var fields = ByteBuffer.allocate(STATE_BYTES);
       stored.read(fields);
       fields.rewind();
-      var state = new State(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
+      var state =
+          new State(
+              fields.getLong(),
+              fields.getLong(),
+              fields.getLong(),
+              fields.getLong(),
+              fields.getLong());
       long fileBytes = fields.getLong();
       return state.position >= 0 && fileBytes >= STATE_BYTES && fileBytes <= stored.size()
           ? state
@@ -121,20 +142,30 @@ final class IndexFile implements Closeable {
     }
   }
 
-  static void read(Path path, Entries entries) throws IOException {
+  /** Returns whether no entry is garbled or lost. Another thread may be writing the file. */
+  @CanIgnoreReturnValue
+  static boolean read(Path path, Entries entries) throws IOException {
+    long unseen = state(path).entries;
+    boolean garbled = false;
     try (FileChannel stored = FileChannel.open(path).position(STATE_BYTES)) {
       var buffer = ByteBuffer.allocate(BUFFER_BYTES);
       long offset = 0;
       while (offset < BlockAddress.MOST_DISK_BYTES && stored.read(buffer) > 0) {
         for (buffer.flip(); buffer.remaining() >= Long.BYTES; offset += PAGE_BYTES) {
           long entry = buffer.getLong();
-          if ((entry & ~SECTOR_MASK) != 0) {
-            entries.take(entry & ~SECTOR_MASK, offset + (entry & SECTOR_MASK) * SECTOR_BYTES);
+          long fingerprint = entry & ~(SECTOR_MASK | CHECKSUM_MASK);
+          if (entry != 0) {
+            unseen--;
+            garbled |= entry != sealed(entry, offset / PAGE_BYTES);
+          }
+          if (fingerprint != 0) {
+            entries.take(fingerprint, offset + (entry & SECTOR_MASK) * SECTOR_BYTES);
           }
         }
         buffer.compact();
       }
     }
+    return !garbled && unseen <= 0;
   }
 
   State state() {
@@ -165,7 +196,7 @@ final class IndexFile implements Closeable {
       flush();
       firstSlot = slot;
     }
-    entries.putLong(fingerprint | (offset / SECTOR_BYTES & SECTOR_MASK));
+    entries.putLong(sealed(fingerprint | (offset / SECTOR_BYTES & SECTOR_MASK), slot));
   }
 
   /** All the data of a range has been added. It counts if the pass had come to that range. */
@@ -174,17 +205,26 @@ final class IndexFile implements Closeable {
       long passBytes = state.passBytes + dataBytes;
       state =
           to < sizeBytes
-              ? new State(to, passBytes, state.wholeBytes, state.preparation)
-              : new State(0, 0, passBytes, state.preparation);
+              ? new State(to, passBytes, state.wholeBytes, state.preparation, state.entries)
+              : new State(0, 0, passBytes, state.preparation, state.entries);
       flush();
       var fields = ByteBuffer.allocate(STATE_BYTES).putLong(state.position);
       fields.putLong(state.passBytes).putLong(state.wholeBytes).putLong(state.preparation);
+      fields.putLong(state.entries);
       write(fileSystem, file, fields.putLong(Math.max(STATE_BYTES, file.size())).flip(), 0);
     }
   }
 
   private void flush() throws IOException {
-    write(fileSystem, file, entries.flip(), STATE_BYTES + firstSlot * Long.BYTES);
+    long at = STATE_BYTES + firstSlot * Long.BYTES;
+    var replaced = ByteBuffer.allocate(entries.position());
+    file.read(replaced, at);
+    long count = state.entries;
+    for (replaced.clear(); replaced.hasRemaining(); ) {
+      count += replaced.getLong() == 0 ? 1 : 0;
+    }
+    write(fileSystem, file, entries.flip(), at);
+    state = new State(state.position, state.passBytes, state.wholeBytes, state.preparation, count);
     entries.clear();
   }
 

@@ -113,6 +113,9 @@ final class IndexJob {
     var own = new Indexes(host.indexFolder());
     Indexes target = asked.getDisksCount() == 0 || asked.getFetch() ? own : onStore(asked);
     Map<String, Disk> disks = disks(asked);
+    for (String disk : target.disks(vm)) {
+      var _ = mayRead() && target.deleteIfDamaged(vm, disk);
+    }
     Map<String, State> found = new LinkedHashMap<>();
     for (String disk : disks.keySet()) {
       found.put(disk, IndexFile.state(target.file(vm, disk)).within(asked.getPreparation()));
@@ -131,6 +134,7 @@ final class IndexJob {
     for (String disk : disks.keySet()) {
       FileChannel.open(target.fileToWrite(vm, disk), CREATE, WRITE).close();
     }
+    target.tallyDisks(vm);
     for (var disk : disks.entrySet()) {
       if (!(asked.getFetch()
           ? fetch(vm, disk.getKey(), onStore(asked), own)
@@ -204,7 +208,11 @@ final class IndexJob {
         return false;
       }
     }
-    reached(name, IndexFile.state(Files.move(part, to.file(vm, name), ATOMIC_MOVE)));
+    Path fetched = Files.move(part, to.file(vm, name), ATOMIC_MOVE);
+    if (to.deleteIfDamaged(vm, name)) {
+      throw new IOException("the index from %s arrived damaged".formatted(from.file(vm, name)));
+    }
+    reached(name, IndexFile.state(fetched));
     return true;
   }
 

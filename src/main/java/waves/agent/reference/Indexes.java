@@ -13,10 +13,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 
 /** The folder of a host's indexes, with a folder for each VM and a file for each of its disks. */
 public record Indexes(Path folder) {
   private static final String SUFFIX = ".index";
+
+  /** The file beside a VM's indexes that has one byte for each, so that a lost one is missed. */
+  private static final String TALLY = "tally";
 
   /** The disks of which at least a part is indexed. */
   List<String> disks(String vm) throws IOException {
@@ -32,7 +36,38 @@ public record Indexes(Path folder) {
 
   IndexFile open(String vm, String disk, Partitions.Reader reader, long sizeBytes, long preparation)
       throws IOException {
-    return new IndexFile(fileToWrite(vm, disk), reader, sizeBytes, preparation);
+    var index = new IndexFile(fileToWrite(vm, disk), reader, sizeBytes, preparation);
+    try {
+      if (hasAllDisks(vm)) {
+        tallyDisks(vm);
+      }
+      return index;
+    } catch (IOException e) {
+      index.close();
+      throw e;
+    }
+  }
+
+  /** Notes that the VM's index consists of the files that it has now. */
+  void tallyDisks(String vm) throws IOException {
+    Files.write(folderOf(vm).resolve(TALLY), new byte[disks(vm).size()]);
+  }
+
+  boolean hasAllDisks(String vm) throws IOException {
+    return folderOf(vm).resolve(TALLY).toFile().length() <= disks(vm).size();
+  }
+
+  /** Returns whether the disk's file was damaged, and so is deleted. */
+  boolean deleteIfDamaged(String vm, String disk) throws IOException {
+    Path file = file(vm, disk);
+    if (Files.size(file) == 0
+        || (!IndexFile.state(file).equals(IndexFile.State.NONE)
+            && IndexFile.read(file, (_, _) -> {}))) {
+      return false;
+    }
+    LoggerFactory.getLogger(Indexes.class).warn("deleting a damaged index vm={} file={}", vm, file);
+    Files.delete(file);
+    return true;
   }
 
   /** Fingerprints tell something of a disk, so only the agent's user may read them. */

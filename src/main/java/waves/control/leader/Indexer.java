@@ -67,6 +67,12 @@ final class Indexer {
 
   private static final double LONGEST_REST_S = 600;
 
+  /** Each indexed guest is sampled once in this many rounds, which shows a damaged index. */
+  private static final int ROUNDS_PER_CHECK = 900;
+
+  private static final Index DAMAGED =
+      new Index(0, null, "it was lost or damaged, and a preparation makes it again");
+
   /** Finished indexes cross the links on this share of the room that nothing is leased. */
   private static final double FETCH_SHARE = 0.1;
 
@@ -141,6 +147,7 @@ final class Indexer {
   private final Map<Supply, Deque<String>> queues = new LinkedHashMap<>();
 
   private double roundAtS;
+  private int round;
   private double sortAtS = Session.LONG_AGO;
 
   Indexer(
@@ -196,6 +203,7 @@ final class Indexer {
       entry(vm).index = new Index(0, found.getOnDisk() * (1 - found.getEmpty()), "");
     } else if (entries.get(vm) instanceof Entry entry && entry.index.onDisk() != null) {
       entries.remove(vm);
+      entry(vm).index = found == null ? DAMAGED : Index.UNSTARTED;
     }
   }
 
@@ -266,7 +274,21 @@ final class Indexer {
       }
       queues.forEach((supply, queue) -> begin(supply, queue, nowS));
       queues.values().removeIf(Deque::isEmpty);
+      checkSome();
     }
+  }
+
+  private void checkSome() {
+    round = (round + 1) % ROUNDS_PER_CHECK;
+    entries.forEach((name, entry) -> {
+      if (Math.floorMod(HashCommon.murmurHash3(name.hashCode()), ROUNDS_PER_CHECK) == round
+          && entry.index.onDisk() != null
+          && ledger.attempts().ofVm(name).isEmpty()
+          && ledger.fleet().find(name) instanceof VmState vm
+          && IndexFacts.wantsIndex(vm, ledger.fleet().site(), ledger.diskRules())) {
+        sample(name, vm.host().name());
+      }
+    });
   }
 
   private boolean lacksIndex(VmState vm) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -125,11 +127,17 @@ final class IndexTest {
   }
 
   @Test
-  void anIndexThatWasCutShortOrWipedIsMadeAgain() throws IOException {
+  void anIndexThatWasCutShortWipedOrGarbledIsMadeAgain() throws IOException {
     Path file = new Indexes(host.indexFolder()).file(MemoryHost.VM, MemoryHost.DISK);
     var _ = host.index(MemoryHost.order());
     byte[] whole = Files.readAllBytes(file);
-    for (byte[] left : List.of(Arrays.copyOf(whole, 1000), new byte[whole.length])) {
+    byte[] garbled = whole.clone();
+    System.arraycopy(MadeStream.noise(random, 64), 0, garbled, 2000, 64);
+    byte[] holed = whole.clone();
+    Arrays.fill(holed, 4096, 8192, (byte) 0);
+    byte[] lengthened = Bytes.concat(whole, MadeStream.noise(random, 64));
+    for (byte[] left :
+        List.of(Arrays.copyOf(whole, 1000), new byte[whole.length], garbled, holed, lengthened)) {
       Files.write(file, left);
       try (BlockTable table = host.table()) {
         assertThat(table.awaitComplete()).isFalse();
@@ -137,6 +145,35 @@ final class IndexTest {
       assertThat(host.index(MemoryHost.order()).getComplete()).isTrue();
       assertFinds(host, 0, 8000);
     }
+  }
+
+  @Test
+  void anIndexThatLostOneDiskOfTwoIsNotWhole() throws IOException {
+    var indexes = new Indexes(host.indexFolder());
+    var _ = host.index(MemoryHost.order());
+    try (IndexFile second = indexes.open(MemoryHost.VM, "second", host::read, DISK_BYTES, 0)) {
+      second.passed(0, DISK_BYTES, 0);
+    }
+    Files.delete(indexes.file(MemoryHost.VM, MemoryHost.DISK));
+    try (BlockTable table = host.table()) {
+      assertThat(table.awaitComplete()).isFalse();
+    }
+    assertThat(host.index(MemoryHost.order()).getComplete()).isTrue();
+    assertFinds(host, 0, 8000);
+  }
+
+  @Test
+  void anIndexThatIsGarbledOnItsStoreFailsItsFetchAndIsMadeAgain() throws IOException {
+    IndexDisks.Builder order =
+        MemoryHost.order()
+            .addDisks(GuestDisk.newBuilder().setName(MemoryHost.DISK).setStore("store"));
+    var _ = host.index(order);
+    Path stored = new Indexes(folder.resolve("store")).file(MemoryHost.VM, MemoryHost.DISK);
+    Files.write(stored, MadeStream.noise(random, 64), StandardOpenOption.APPEND);
+    assertThat(host.index(order.setFetch(true)).getFailure()).contains("damaged");
+    assertThat(host.index(order.setFetch(false)).getComplete()).isTrue();
+    assertThat(host.index(order.setFetch(true)).getComplete()).isTrue();
+    assertFinds(host, 0, 8000);
   }
 
   @Test
