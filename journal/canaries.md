@@ -38,5 +38,20 @@ and a missing VLAN could cut off any number. Now the log has three results, and 
 A guest counts on each of its subnets. At first its whole set of them named its network, so 24 silent guests of one /24, each with a /64
 of its own, all went. A guest that passes frees only those that have all its subnets, since it may have answered on any one.
 
-A subnet is a guess at a VLAN. One that spans several /24s can lose two silent guests in each. A trunk that only some hosts lack is missed
+A trunk that only some hosts lack is missed
 until a guest that can be checked meets it. An unchecked guest is never held itself, so that it can move back.
+
+## Guests with no address, and VLANs of many subnets
+
+A subnet was the only name for a network. So nothing bounded guests with no `ips`, which is what `survey --write-site` writes,
+and a VLAN could lose two silent guests in each /24. Only the last two of these were built.
+
+| design | why not, or why |
+| --- | --- |
+| Name networks by the definition in place of subnets | One pass would speak for all tenants of a bridge whose guests set their own tags. Both bounds now apply. |
+| Ask a guest agent for addresses | A tenant would choose what its host probes, and could vouch for a VLAN with an address that is not on it. |
+| **The host's ARP table** | It works under both drivers, but only where the host has an address on the guest's VLAN and has spoken with it. |
+| **Count all guests that may share a VLAN** | Definitions tell guests apart where they can. Otherwise all count together, but only until a guest of their own subnet passes, so a night with some silent guests does not stop. |
+
+The price is where VLANs are unknown: two guests of wholly silent subnets leave one place, so each further subnet's first guest goes alone,
+and one failure then blocks the unproved subnets until `waves resume`. A bridge's name is taken to mean one VLAN on all hosts.

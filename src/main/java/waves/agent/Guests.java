@@ -18,6 +18,7 @@ import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Recovery;
@@ -133,13 +134,17 @@ final class Guests {
         .build();
   }
 
-  /** Addresses only help to order the night, so a guest is listed even if they cannot be had. */
+  /** A guest is listed even if its addresses or its definition cannot be had. */
   private Guest withAddresses(waves.agent.hypervisor.Guest guest) {
     Guest.Builder listed = toWire(guest).toBuilder();
     try {
       if (listed.getState() == GuestState.RUNNING
           && machinery.monitoring() instanceof Monitoring monitoring) {
         monitoring.addresses(guest.vm()).forEach(text -> listed.addAddresses(Addresses.key(text)));
+      }
+      if (listed.getState() == GuestState.RUNNING
+          && hypervisor.capability(HostParts.class).orElse(null) instanceof HostParts parts) {
+        listed.mergeFrom(parts.usedBy(guest.vm()));
       }
     } catch (IOException e) {
       LOG.debug("no addresses vm={}", guest.vm(), e);
@@ -165,12 +170,23 @@ final class Guests {
         failure -> LOG.warn("cannot say what guests need cause=\"{}\"", failure.toString()));
   }
 
+  private List<String> learnAddresses(String vm) {
+    try {
+      return machinery.monitoring() instanceof Monitoring monitoring
+          ? Neighbours.OWN.addressesOf(monitoring.addresses(vm))
+          : List.of();
+    } catch (IOException e) {
+      LOG.debug("no addresses vm={}", vm, e);
+      return List.of();
+    }
+  }
+
   void expectSending(Attempt attempt) {
     if (attempt.hasCheck()) {
       commands.inOrder(
           attempt.getVm(),
           () -> {
-            if (!checks.before(attempt)) {
+            if (!checks.before(attempt, () -> learnAddresses(attempt.getVm()))) {
               loop.post((core, _) -> core.unprobed(attempt.getId()));
             }
           },

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,17 +62,24 @@ public final class HealthChecks {
 
   /**
    * Notes what the guest answers while it still runs here, and returns whether it can be checked.
+   *
+   * @param learnt the addresses at which this host knows the guest, for one that the site gives
+   *     none
    */
-  boolean before(Attempt attempt) {
-    List<Target> targets = targets(attempt);
+  boolean before(Attempt attempt, Supplier<List<String>> learnt) {
+    List<String> stated = attempt.getCheck().getAddressesList();
+    Supplier<List<String>> addresses = stated.isEmpty() ? learnt : () -> stated;
+    List<Target> targets = targets(addresses.get());
     targets.removeAll(silent(targets));
+    // A probe can show that a learnt address has passed to another machine.
+    targets.retainAll(targets(addresses.get()));
     passedBefore.put(attempt.getId(), targets);
     return canCheck(attempt);
   }
 
-  private List<Target> targets(Attempt attempt) {
+  private List<Target> targets(List<String> addresses) {
     List<Target> targets = new ArrayList<>();
-    for (String address : attempt.getCheck().getAddressesList()) {
+    for (String address : addresses) {
       for (HealthProbe probe : probes) {
         if (probe instanceof HealthProbe.OfAddress built && InetAddresses.isInetAddress(address)) {
           targets.add(new Target(built, InetAddresses.forString(address)));
@@ -98,7 +106,7 @@ public final class HealthChecks {
       String failure = failure(attempt);
       return new Result(failure.isEmpty(), failure);
     }
-    List<Target> targets = targets(attempt);
+    List<Target> targets = targets(attempt.getCheck().getAddressesList());
     long addresses = addresses(targets);
     targets.removeAll(silent(targets));
     return new Result(addresses > 0 && addresses(targets) == addresses, "");

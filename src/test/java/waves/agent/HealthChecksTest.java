@@ -33,14 +33,39 @@ class HealthChecksTest {
     HealthChecks checks;
     try (var guest = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       checks = checks("tcp:" + guest.getLocalPort());
-      assertThat(checks.before(MOVE)).isTrue();
+      assertThat(checks.before(MOVE, List::of)).isTrue();
       assertThat(checks.after(MOVE).passed()).isTrue();
     }
     assertThat(checks.after(MOVE).failure())
         .matches("127.0.0.1 no longer answers TCP port \\d+ from a");
 
-    assertThat(checks.before(MOVE)).isFalse();
+    assertThat(checks.before(MOVE, List::of)).isFalse();
     assertThat(checks.after(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
+  }
+
+  @Test
+  void aGuestWithNoStatedAddressIsProbedWhereItsHostKnowsIt(@TempDir Path folder)
+      throws IOException {
+    Path table =
+        Files.writeString(
+            folder.resolve("arp"),
+            """
+            IP address  HW type  Flags  HW address         Mask  Device
+            127.0.0.1   0x1      0x2    52:54:00:00:00:01  *     br0
+            127.0.0.2   0x1      0x2    52:54:00:00:00:02  *     br0
+            127.0.0.3   0x1      0x2    52:54:00:00:00:01  *     virbr0
+            """);
+    List<String> learnt = new Neighbours(table).addressesOf(List.of("52:54:00:00:00:01"));
+    assertThat(learnt).containsExactly("127.0.0.1");
+    Attempt bare = MOVE.toBuilder().setCheck(CheckTarget.getDefaultInstance()).build();
+    HealthChecks checks;
+    try (var guest = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      checks = checks("tcp:" + guest.getLocalPort());
+      assertThat(checks.before(bare, List.of(learnt, List.<String>of()).iterator()::next))
+          .isFalse();
+      assertThat(checks.before(bare, () -> learnt)).isTrue();
+    }
+    assertThat(checks.after(bare).failure()).contains("127.0.0.1 no longer answers");
   }
 
   @Test

@@ -3,7 +3,9 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -16,9 +18,11 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.Guest;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.SteerDrain;
+import waves.control.proto.VlanNames;
 import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
 import waves.planner.Goal;
@@ -37,6 +41,7 @@ class CanariesTest implements Parts {
 
   private final List<Check> running = new ArrayList<>();
   private final List<String> landed = new ArrayList<>();
+  private final Map<String, Guest> definitions = new HashMap<>();
   private Drill drill = new Drill(Drill.hall(VMS), this);
   private IntPredicate cutOff = _ -> false;
   private Predicate<String> silent = _ -> false;
@@ -59,6 +64,25 @@ class CanariesTest implements Parts {
               && attempt.getSource().equals(name)
               && args.getLast() == Outcome.LANDED) {
             check(drill.simulation.halls.host(name), attempt, passOn);
+            return true;
+          }
+          if (method.equals("list")
+              && !definitions.isEmpty()
+              && effects instanceof SimulatedHost host) {
+            host.node.after(
+                0.001,
+                () ->
+                    host.tell(agent ->
+                        agent.listed(
+                            host.hypervisor.list().stream()
+                                .map(guest ->
+                                    guest.toBuilder()
+                                        .mergeFrom(
+                                            definitions.getOrDefault(
+                                                guest.getVm(), Guest.getDefaultInstance()))
+                                        .build())
+                                .toList(),
+                            host.node.nowS())));
             return true;
           }
           if (method.equals("startSending")
@@ -171,6 +195,44 @@ class CanariesTest implements Parts {
     assertThat(report)
         .hasSize(VMS)
         .allMatch(row -> row.reason().contains("unchecked") == isOdd(row.vm()));
+  }
+
+  @Test
+  void silentGuestsWithNoAddressAreBoundedAndTheReasonSaysWhatIsUnknown() {
+    silent = _ -> true;
+    evacuate(_ -> List.of());
+    assertThat(landed).hasSize(2);
+    assertThat(status().blocked())
+        .isNotEmpty()
+        .allMatch(vm -> vm.reason().contains("its host cannot tell"));
+
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    pass(200);
+    assertThat(landed).hasSize(VMS);
+  }
+
+  @Test
+  void aMissingVlanOfManySubnetsCutsOffThree() {
+    silent = CanariesTest::isOdd;
+    cutOff = _ -> true;
+    evacuate(vm -> List.of("10.0.%s.1".formatted(vm.substring(2))));
+    assertThat(landed).hasSize(3);
+  }
+
+  @Test
+  void definitionsTellWhichSilentGuestsOnePassSpeaksFor() {
+    for (int i = 0; i < VMS; i++) {
+      definitions.put(
+          "vm" + i,
+          Guest.newBuilder().setVlans(VlanNames.newBuilder().addNames("br" + i % 2)).build());
+    }
+    silent = vm -> !vm.equals("vm8");
+    evacuate(vm -> silent.test(vm) ? List.of() : List.of("10.0.0.8"));
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
+    pass(100);
+
+    assertThat(landed).hasSize(VMS / 2 + 2).filteredOn(CanariesTest::isOdd).hasSize(2);
+    assertThat(status().blocked()).isNotEmpty().allMatch(vm -> vm.reason().contains("of br1 that"));
   }
 
   @Test

@@ -233,6 +233,13 @@ final class LibvirtGuest implements DrivenGuest {
         .toList();
   }
 
+  waves.control.proto.Guest usedParts() throws IOException {
+    Element definition = Xml.parse(client().xml(requireRunning(), 0));
+    var used = waves.control.proto.Guest.newBuilder();
+    Cards.vlans(definition).ifPresent(used::setVlans);
+    return used.build();
+  }
+
   List<Disk> disks() throws IOException {
     List<Disk> disks = new ArrayList<>();
     if (active() instanceof Domain domain) {

@@ -31,6 +31,7 @@ import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
@@ -48,6 +49,7 @@ import waves.site.Json;
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
 final class LibvirtHost extends DrivenHost
     implements Bookings,
+        HostParts,
         Compatibility,
         Storage,
         Handshake,
@@ -188,6 +190,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public List<Disk> disks(String vm) throws IOException {
     return of(vm).disks();
+  }
+
+  @Override
+  public waves.control.proto.Guest usedBy(String vm) throws IOException {
+    return of(vm).usedParts();
   }
 
   @Override

@@ -2,9 +2,13 @@ package waves.control.leader;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import waves.control.ledger.FailedChecks;
+import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Networks;
+import waves.control.ledger.Vlans;
+import waves.control.ledger.VmState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.site.Subnets;
@@ -29,20 +33,28 @@ record Canaries(Ledger ledger, Collection<Flight> flights) {
   }
 
   private boolean hasPlace(Flight flight, List<Flight> unit, List<Flight> awaited) {
-    return Subnets.of(flight.vm).stream()
-        .allMatch(network -> hasPlace(flight, network, unit, awaited));
-  }
-
-  private boolean hasPlace(Flight flight, String network, List<Flight> unit, List<Flight> awaited) {
     boolean unprobed = UnprovedNetworks.isUnprobed(flight, flights);
-    long places =
-        Networks.places(ledger, flight.vm, network, flight.destination().hall(), unprobed);
-    long ahead = countOn(network, awaited);
-    return ahead == 0 ? places > 0 : ahead + countOn(network, unit) <= places;
+    String hall = flight.destination().hall();
+    Fleet fleet = ledger.fleet();
+    VmState vm = fleet.get(flight.vm.name());
+    return fit(
+            new Vlans(fleet, hall).places(vm, unprobed),
+            unit,
+            awaited,
+            mate -> Vlans.mayShare(vm, fleet.get(mate.vm.name())))
+        && Subnets.of(flight.vm).stream()
+            .allMatch(network ->
+                fit(
+                    Networks.places(ledger, flight.vm, network, hall, unprobed),
+                    unit,
+                    awaited,
+                    mate -> Subnets.of(mate.vm).contains(network)));
   }
 
-  private static long countOn(String network, List<Flight> some) {
-    return some.stream().filter(flight -> Subnets.of(flight.vm).contains(network)).count();
+  private static boolean fit(
+      long places, List<Flight> unit, List<Flight> awaited, Predicate<Flight> counts) {
+    long ahead = awaited.stream().filter(counts).count();
+    return ahead == 0 ? places > 0 : ahead + unit.stream().filter(counts).count() <= places;
   }
 
   /** A move that waits for a failed host would hold up all others for as long. */

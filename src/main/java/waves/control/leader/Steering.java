@@ -10,6 +10,7 @@ import waves.control.ledger.VmState;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Entry;
+import waves.control.proto.Guest;
 import waves.control.proto.Sample;
 import waves.control.proto.SampleCompression;
 import waves.control.proto.ToAgent;
@@ -146,9 +147,16 @@ final class Steering {
       // The log cannot take a listing in until that host's earlier moves are settled.
       if (!source.lacks(tracked.name())) {
         long bootBytes = source.bootBytes(tracked.name());
+        Admitted.Builder move = Admitted.newBuilder();
+        if (ledger.agent(tracked.host().name()).getChecksGuests()) {
+          source
+              .listed(tracked.name())
+              .filter(Guest::hasVlans)
+              .map(Guest::getVlans)
+              .ifPresent(move::setVlans);
+        }
         admit.addMoves(
-            Admitted.newBuilder()
-                .setAttempt(ledger.attempts().lastId() + 1 + admit.getMovesCount())
+            move.setAttempt(ledger.attempts().lastId() + 1 + admit.getMovesCount())
                 .setVm(admission.vm())
                 .setDestination(admission.destination())
                 .setStaged(admission.staged())

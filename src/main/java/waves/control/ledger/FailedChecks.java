@@ -62,7 +62,7 @@ public final class FailedChecks {
     }
     return vms.isEmpty()
         ? ""
-        : "`--verify ping` and `tcp` cannot check VMs with no `ips` in vms.csv: %,d, such as %s"
+        : "`--verify ping` and `tcp` cannot check VMs with no `ips` in vms.csv: %,d, such as %s, unless their hosts' ARP tables have them"
             .formatted(vms.size(), Collections.min(vms));
   }
 
@@ -78,6 +78,8 @@ public final class FailedChecks {
               ? Check.PASSED
               : attempt.hasCheck() ? Check.UNCHECKED : Check.NO_CHECK;
       fleet.observe(attempt.getVm(), row -> row.clearFailedCheck().setCheck(result));
+      new Vlans(fleet, fleet.host(attempt.getDestination()).hall())
+          .checked(fleet.get(attempt.getVm()));
       return;
     }
     String reason = Ascii.truncate(failure, MOST_REASON_CHARS, "...");

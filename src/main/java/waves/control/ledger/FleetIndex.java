@@ -44,10 +44,11 @@ final class FleetIndex {
   /** By when the wait for them ends. */
   final TreeMultimap<Long, String> awaited = TreeMultimap.create();
 
-  /** By {@link Subnets#of network}, the VMs whose last move was to be checked. */
+  /** By {@link Subnets#of subnet} and by VLAN, the VMs whose last move was to be checked. */
   final SetMultimap<String, String> checkedOn = TreeMultimap.create();
 
   final Set<String> unchecked = new TreeSet<>();
+  final Set<String> unproved = new TreeSet<>();
   final Set<String> missing = new TreeSet<>();
   final Set<String> unwell = new TreeSet<>();
   final Set<String> withDisks = new TreeSet<>();
@@ -158,8 +159,12 @@ final class FleetIndex {
       for (String network : Subnets.of(vm.listed())) {
         list(checkedOn.get(network), name, in && vm.present());
       }
+      for (String vlan : vm.observed().getVlans().getNamesList()) {
+        list(checkedOn.get(vlan), name, in && vm.present());
+      }
     }
     list(unchecked, name, in && vm.present() && vm.observed().getCheck() == Check.UNCHECKED);
+    list(unproved, name, in && vm.present() && vm.observed().getUnproved());
     list(unwell, name, in && vm.present() && vm.observed().hasFailedCheck());
     list(owingPrograms, name, in && vm.present() && vm.observed().getProgramOwed());
   }

@@ -76,6 +76,9 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
             .setStaged(staged);
     if (ledger.agent(attempt.getSource()).getChecksGuests()) {
       attempt.getCheckBuilder().addAllAddresses(tracked.vm().ips());
+      fleet.observe(
+          tracked.name(),
+          move.hasVlans() ? row -> row.setVlans(move.getVlans()) : row -> row.clearVlans());
     }
     put(enlist(attempt));
     told.ofMove(Kind.ADMITTED, changed.getLast(), "");
@@ -416,6 +419,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
                   row ->
                       row.setProgramOwed(agent.getHasResumeProgram())
                           .clearProgramFailure()
+                          .clearUnproved()
                           .setCheck(attempt.hasCheck() ? Check.AWAITED : Check.NO_CHECK));
         }
       }

@@ -14,9 +14,15 @@ public final class Networks {
 
   /** The VM's networks that have no place left. */
   public static List<String> full(Ledger ledger, Vm vm, String hall, boolean unprobed) {
-    return Subnets.of(vm).stream()
-        .filter(network -> places(ledger, vm, network, hall, unprobed) <= 0)
-        .toList();
+    List<String> subnets =
+        Subnets.of(vm).stream()
+            .filter(network -> places(ledger, vm, network, hall, unprobed) <= 0)
+            .toList();
+    return subnets.isEmpty()
+            && ledger.fleet().find(vm.name()) instanceof VmState state
+            && new Vlans(ledger.fleet(), hall).places(state, unprobed) <= 0
+        ? Vlans.words(state)
+        : subnets;
   }
 
   /**
