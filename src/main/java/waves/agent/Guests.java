@@ -113,6 +113,9 @@ final class Guests {
       facts.addAllServesAt(volumes.ownAddresses()).addAllShutOff(new TreeSet<>(storage.shutOff()));
     }
     hypervisor.capability(DiskMoves.class).ifPresent(moves -> facts.mergeFrom(moves.folders()));
+    if (hypervisor.capability(HostParts.class).orElse(null) instanceof HostParts parts) {
+      facts.putAllDedicated(parts.offered().amounts());
+    }
     return facts.build();
   }
 

@@ -15,6 +15,7 @@ import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.FoundHosts.FoundGuest;
 import waves.scheduler.api.FoundHosts.FoundHost;
 import waves.site.BadInput;
+import waves.site.Dedicated;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.HostDisks;
@@ -25,6 +26,7 @@ import waves.site.SiteCheck;
 import waves.site.Units;
 import waves.site.Vm;
 import waves.site.VmDisks;
+import waves.site.VmRules;
 
 /** Makes a site of what the agents report, and says what it had to assume. */
 final class FoundSite {
@@ -55,7 +57,6 @@ final class FoundSite {
         "One vCPU is assumed, unless a cloud knows better, for each paused guest of",
         notes);
     Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
-    List<Host> hosts = found.hosts().stream().map(FoundSite::host).toList();
     List<Vm> vms = new ArrayList<>();
     Map<String, String> hostByVm = new HashMap<>();
     for (FoundHost host : found.hosts()) {
@@ -68,6 +69,12 @@ final class FoundSite {
         vms.add(vm(guest, host, limits));
       }
     }
+    Set<String> used = new TreeSet<>();
+    vms.forEach(vm -> used.addAll(vm.rules().dedicated().amounts().keySet()));
+    List<Host> hosts =
+        found.hosts().stream()
+            .map(host -> host(host).withDedicated(Dedicated.parse(host.dedicated()).stating(used)))
+            .toList();
     return SiteCheck.require(
         new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
   }
@@ -99,6 +106,7 @@ final class FoundSite {
             null,
             List.of())
         .withUuid(guest.uuid())
+        .withRules(VmRules.NONE.withDedicated(Dedicated.parse(guest.dedicated())))
         .withDisks(VmDisks.UNSTATED.withBytes(guest.localDiskBytes()));
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
+import waves.site.Dedicated;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -48,6 +49,7 @@ final class HostCapacity {
   private long freeBytes;
   private double freeVcpus;
   private double freeDiskBytes;
+  private Dedicated freeDedicated;
 
   HostCapacity(int number, Host host, double vcpusPerCore, boolean open, Rack rack) {
     this.number = number;
@@ -58,6 +60,7 @@ final class HostCapacity {
     freeBytes = host.memoryBytes();
     freeVcpus = vcpus;
     freeDiskBytes = host.disks().spaceBytes();
+    freeDedicated = host.dedicated();
   }
 
   int rackNumber() {
@@ -91,7 +94,18 @@ final class HostCapacity {
   boolean hasRoom(Vm vm) {
     return vm.memoryBytes() <= freeBytes
         && vm.vcpus() <= freeVcpus + VCPU_ROUNDING
-        && diskLack(vm, 0) == 0;
+        && diskLack(vm, 0) == 0
+        && dedicatedLack(vm, null, null) == 0;
+  }
+
+  private double dedicatedLack(Vm vm, @Nullable Vm leaving, @Nullable Vm coming) {
+    Dedicated free = freeDedicated;
+    if (free.isEmpty()) {
+      return 0;
+    }
+    free = leaving == null ? free : free.less(leaving.rules().dedicated(), -1);
+    free = coming == null ? free : free.less(coming.rules().dedicated(), 1);
+    return free.lack(vm.rules().dedicated());
   }
 
   /** The share of the VM's local disks for which there is no space, once so much more is free. */
@@ -105,6 +119,7 @@ final class HostCapacity {
         && vm.memoryBytes() <= freeBytes + leaving.memoryBytes()
         && vm.vcpus() <= freeVcpus + leaving.vcpus() + VCPU_ROUNDING
         && diskLack(vm, leaving.disks().localBytes()) == 0
+        && dedicatedLack(vm, leaving, null) == 0
         && breaches(vm, leaving, null) == 0;
   }
 
@@ -178,6 +193,7 @@ final class HostCapacity {
     return Math.max(0, bytes) / vm.memoryBytes()
         + Math.max(0, cpus) / Math.max(1, vm.vcpus())
         + diskLack(vm, freedDiskBytes)
+        + dedicatedLack(vm, leaving, coming)
         + 2 * breaches(vm, leaving, coming);
   }
 
@@ -196,6 +212,7 @@ final class HostCapacity {
     freeBytes -= sign * vm.memoryBytes();
     freeVcpus -= sign * vm.vcpus();
     freeDiskBytes -= (double) (sign * vm.disks().localBytes());
+    freeDedicated = freeDedicated.less(vm.rules().dedicated(), sign);
     list(vm.spreadGroup(), vm, sign);
     String group = vm.rules().softSpreadGroup();
     if (!group.isEmpty()) {

@@ -69,6 +69,9 @@ final class NoRoom {
           ", with %,.0f GiB of local disks beside any that are set aside"
               .formatted(Math.ceil(misfit.disks().localBytes() / Units.GIB));
     }
+    if (!misfit.rules().dedicated().isEmpty()) {
+      size += ", with dedicated " + misfit.rules().dedicated();
+    }
     if (capacities.isEmpty()) {
       return "%s has no host that takes new VMs; add one".formatted(hall);
     }
@@ -109,6 +112,7 @@ final class NoRoom {
   private boolean couldHold(Host host, Vm vm) {
     return host.memoryBytes() >= vm.memoryBytes()
         && host.disks().spaceBytes() >= (double) vm.disks().localBytes()
+        && host.dedicated().lack(vm.rules().dedicated()) == 0
         && Constraint.broken(vm, host, List.of()) == null
         && host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
   }

@@ -1,6 +1,7 @@
 package waves.planner;
 
 import java.util.List;
+import waves.site.Dedicated;
 import waves.site.Vm;
 
 /** All that decides whether a VM fits a host. */
@@ -8,6 +9,7 @@ record Shape(
     long memoryBytes,
     double vcpus,
     long diskBytes,
+    Dedicated dedicated,
     String spreadGroup,
     List<String> needs,
     List<String> ownHosts,
@@ -17,6 +19,7 @@ record Shape(
         vm.memoryBytes(),
         vm.vcpus(),
         vm.disks().localBytes(),
+        vm.rules().dedicated(),
         vm.spreadGroup(),
         vm.rules().needs(),
         vm.rules().ownHosts(),

@@ -16,6 +16,7 @@ import waves.control.proto.Listing;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.FoundHosts.FoundGuest;
 import waves.scheduler.api.FoundHosts.FoundHost;
+import waves.site.Dedicated;
 
 /** What each connected agent has said of its machine. Its methods are for the loop. */
 final class HostDescriptions {
@@ -50,6 +51,7 @@ final class HostDescriptions {
                 host.getCores(),
                 host.getPortBytesPerS(),
                 diskBytes(listing),
+                Dedicated.of(listing.getDedicatedMap()).toString(),
                 listing.getGuestsList().stream()
                     .filter(guest -> guest.getState() != GuestState.INCOMING)
                     .map(HostDescriptions::found)
@@ -67,7 +69,8 @@ final class HostDescriptions {
         guest.getUuid(),
         guest.getMemoryBytes(),
         guest.getVcpus(),
-        localBytes(guest));
+        localBytes(guest),
+        Dedicated.of(guest.getDedicatedMap()).toString());
   }
 
   private static long diskBytes(Listing listing) {

@@ -20,7 +20,8 @@ public record Host(
     double migrationBytesPerS,
     double migrationCores,
     List<String> labels,
-    HostDisks disks) {
+    HostDisks disks,
+    Dedicated dedicated) {
 
   /** The label of a host whose guests a control plane manages. */
   public static final String MANAGED = "waves-managed";
@@ -50,7 +51,8 @@ public record Host(
         migrationBytesPerS,
         Limits.USUAL_MIGRATION_CORES,
         List.of(),
-        HostDisks.UNSTATED);
+        HostDisks.UNSTATED,
+        Dedicated.NONE);
   }
 
   /** Whether its guests, listed or not, may leave only under a booking. */
@@ -60,21 +62,49 @@ public record Host(
 
   public Host withMemory(long bytes) {
     return new Host(
-        name, hall, rack, bytes, cores, migrationBytesPerS, migrationCores, labels, disks);
+        name,
+        hall,
+        rack,
+        bytes,
+        cores,
+        migrationBytesPerS,
+        migrationCores,
+        labels,
+        disks,
+        dedicated);
   }
 
   public Host withCores(double count) {
     return new Host(
-        name, hall, rack, memoryBytes, count, migrationBytesPerS, migrationCores, labels, disks);
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        count,
+        migrationBytesPerS,
+        migrationCores,
+        labels,
+        disks,
+        dedicated);
   }
 
   public Host withMigrationCores(double spare) {
-    return new Host(name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels, disks);
+    return new Host(
+        name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels, disks, dedicated);
   }
 
   public Host withLabels(List<String> offered) {
     return new Host(
-        name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, offered, disks);
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        cores,
+        migrationBytesPerS,
+        migrationCores,
+        offered,
+        disks,
+        dedicated);
   }
 
   /** The same host, with no more than this space for guests' disks. */
@@ -91,16 +121,43 @@ public record Host(
     long bytes = Math.max(1, memoryBytes - vms.stream().mapToLong(Vm::memoryBytes).sum());
     double left =
         Math.max(1e-6, cores - vms.stream().mapToDouble(Vm::vcpus).sum() / limits.vcpusPerCore());
+    Dedicated free = dedicated;
+    for (Vm vm : vms) {
+      free = free.less(vm.rules().dedicated(), 1);
+    }
     return new Host(
-            name, hall, rack, bytes, left, migrationBytesPerS, migrationCores, labels, disks)
+            name, hall, rack, bytes, left, migrationBytesPerS, migrationCores, labels, disks, free)
         .withDiskSpace(
             disks.spaceBytes()
                 - vms.stream().mapToDouble(vm -> (double) vm.disks().localBytes()).sum());
   }
 
+  public Host withDedicated(Dedicated own) {
+    return new Host(
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        cores,
+        migrationBytesPerS,
+        migrationCores,
+        labels,
+        disks,
+        own);
+  }
+
   public Host withDisks(HostDisks own) {
     return new Host(
-        name, hall, rack, memoryBytes, cores, migrationBytesPerS, migrationCores, labels, own);
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        cores,
+        migrationBytesPerS,
+        migrationCores,
+        labels,
+        own,
+        dedicated);
   }
 
   /** The same host, with no more than the rate that the map has for it. */
@@ -117,7 +174,8 @@ public record Host(
             Math.min(bytesPerS, migrationBytesPerS),
             migrationCores,
             labels,
-            disks);
+            disks,
+            dedicated);
   }
 
   /** Names the rack apart from any rack of the same name in another hall. */

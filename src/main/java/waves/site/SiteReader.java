@@ -32,7 +32,13 @@ public final class SiteReader {
   static final Table HOSTS =
       new Table(
           List.of("host", "hall", "rack", "memory_gib", "cores", "migration_gbps"),
-          List.of("migration_cores", "labels", "disk_gib", "disk_mb_s", "memory_overcommit"));
+          List.of(
+              "migration_cores",
+              "labels",
+              "disk_gib",
+              "disk_mb_s",
+              "memory_overcommit",
+              "dedicated"));
   static final Table VMS =
       new Table(
           List.of("vm", "host", "memory_gib", "vcpus"),
@@ -58,7 +64,8 @@ public final class SiteReader {
               "disk_gib",
               "disk_write_mb_s",
               "on_disk",
-              "packed_rest"));
+              "packed_rest",
+              "dedicated"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
@@ -266,7 +273,12 @@ public final class SiteReader {
         row.number("migration_cores", defaults.migrationCores()),
         words(row, "labels"),
         new HostDisks(
-            diskBytes == null ? null : Math.round(diskBytes), row.optional("disk_mb_s", MB)));
+            diskBytes == null ? null : Math.round(diskBytes), row.optional("disk_mb_s", MB)),
+        dedicated(row));
+  }
+
+  private static Dedicated dedicated(Row row) {
+    return row.parsed("dedicated", Dedicated::parse, Dedicated.NONE);
   }
 
   private static double overcommit(Row row) {
@@ -308,11 +320,12 @@ public final class SiteReader {
             row.optional("on_disk", 1),
             row.optional("packed_rest", 1)),
         new VmRules(
-            words(row, "needs"),
-            row.parsed("spread_by", SiteReader::byRack, false),
-            row.text("soft_spread_group"),
-            moment(row, "not_before"),
-            moment(row, "not_after")),
+                words(row, "needs"),
+                row.parsed("spread_by", SiteReader::byRack, false),
+                row.text("soft_spread_group"),
+                moment(row, "not_before"),
+                moment(row, "not_after"))
+            .withDedicated(dedicated(row)),
         row.text("uuid").toLowerCase(Locale.ROOT),
         new VmDisks(
             row.text("store"),

@@ -43,7 +43,8 @@ public final class SiteWriter {
         String.join(" ", host.labels()),
         host.disks().bytes() instanceof Long bytes ? bytes / GIB : "",
         host.disks().bytesPerS() instanceof Double rate ? rate / MB : "",
-        "");
+        "",
+        host.dedicated().toString());
   }
 
   private static List<?> cells(Vm vm, Limits defaults) {
@@ -73,6 +74,7 @@ public final class SiteWriter {
         vm.disks().bytes() == 0 ? "" : vm.disks().bytes() / GIB,
         vm.disks().writeBytesPerS() instanceof Double rate ? rate / MB : "",
         Objects.requireNonNullElse(vm.compression().onDisk(), ""),
-        Objects.requireNonNullElse(vm.compression().packedRest(), ""));
+        Objects.requireNonNullElse(vm.compression().packedRest(), ""),
+        vm.rules().dedicated().toString());
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownHosts those that it began an evacuation on, and has left. It ran there, whatever their
  *     labels say
  * @param emptiedHosts those that were asked to be empty after it was asked back
+ * @param dedicated what it must have to itself on its host
  */
 public record VmRules(
     List<String> needs,
@@ -22,7 +23,8 @@ public record VmRules(
     @Nullable Moment notBefore,
     @Nullable Moment notAfter,
     List<String> ownHosts,
-    List<String> emptiedHosts) {
+    List<String> emptiedHosts,
+    Dedicated dedicated) {
   public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
 
   /** As the operator's files give them. */
@@ -32,7 +34,15 @@ public record VmRules(
       String softSpreadGroup,
       @Nullable Moment notBefore,
       @Nullable Moment notAfter) {
-    this(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, List.of(), List.of());
+    this(
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        List.of(),
+        List.of(),
+        Dedicated.NONE);
   }
 
   public boolean hasWindow() {
@@ -40,20 +50,28 @@ public record VmRules(
   }
 
   public VmRules withPlacement(List<String> labels, boolean byRack, String softGroup) {
-    return new VmRules(labels, byRack, softGroup, notBefore, notAfter, ownHosts, emptiedHosts);
+    return new VmRules(
+        labels, byRack, softGroup, notBefore, notAfter, ownHosts, emptiedHosts, dedicated);
   }
 
   public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
-    return new VmRules(needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts, emptiedHosts);
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts, emptiedHosts, dedicated);
   }
 
   VmRules withOwnHosts(List<String> hosts) {
     return new VmRules(
-        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts, emptiedHosts);
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts, emptiedHosts, dedicated);
+  }
+
+  public VmRules withDedicated(Dedicated own) {
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, emptiedHosts, own);
   }
 
   public VmRules withEmptiedHosts(List<String> hosts) {
-    return new VmRules(needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, hosts);
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, hosts, dedicated);
   }
 
   /** Whether its window ends at a date and time that has passed. */

@@ -76,6 +76,25 @@ class PlanCommandTest {
   }
 
   @Test
+  void dedicatedPartsAreAddedUp() throws IOException {
+    write("10m", "", QUIET);
+    Files.writeString(
+        site.resolve("vms.csv"),
+        "vm,host,memory_gib,vcpus,dedicated\nx,a1,4,2,cpus=2\ny,a1,4,2,cpus=2\nz,b1,4,2,cpus=2\n");
+    String hosts =
+        "host,hall,rack,memory_gib,cores,migration_gbps,dedicated\n"
+            + "a1,a,r,128,8,25,\n"
+            + "b1,b,r,128,8,25,";
+    Files.writeString(site.resolve("hosts.csv"), hosts + "cpus=6");
+    assertThat(plan()).isZero();
+    Files.writeString(site.resolve("hosts.csv"), hosts + "cpus=5");
+    assertThat(plan()).isEqualTo(3);
+    assertThat(json().get("blocked").toString()).containsOnlyOnce("with dedicated cpus=2");
+    Files.writeString(site.resolve("hosts.csv"), hosts + "cpus=-1");
+    assertThat(plan()).isEqualTo(2);
+  }
+
+  @Test
   void aFolderWithNoSiteIsStatus2() {
     assertThat(plan()).isEqualTo(2);
   }

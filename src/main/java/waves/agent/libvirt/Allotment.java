@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.site.Dedicated;
 
 /**
  * The parts of a host that a guest has to itself.
@@ -41,6 +42,12 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     boolean covers(Pool other) {
       return pageKib == other.pageKib
           && (nodes.isEmpty() || (!other.nodes.isEmpty() && nodes.containsAll(other.nodes)));
+    }
+
+    /** Its name among {@link Dedicated} amounts, if it has at most one node. */
+    String key() {
+      return (nodes.isEmpty() ? "" : "node" + nodes.first() + "_")
+          + (pageKib > 0 ? "huge" + pageKib + "k_mib" : "mib");
     }
 
     String words() {
@@ -65,6 +72,21 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     }
     memory.removeIf(pool -> pool.pageKib == 0 && pool.nodes.isEmpty());
     return new Allotment(cpus.size() <= vcpus ? cpus : new TreeSet<>(), memory);
+  }
+
+  /** What the plan adds up. Memory that may lie on several nodes counts on none of them. */
+  Dedicated counted(Topology host) throws IOException {
+    if (!holdsAny()) {
+      return Dedicated.NONE;
+    }
+    Map<String, Long> amounts = host.countCpus(cpus);
+    for (Pool pool : drawnOn()) {
+      if (pool.nodes.size() <= 1) {
+        amounts.put(pool.key(), Math.ceilDiv(kibIn(pool), 1024));
+      }
+    }
+    amounts.values().removeIf(amount -> amount == 0);
+    return Dedicated.of(amounts);
   }
 
   boolean holdsAny() {
@@ -93,7 +115,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
    * there is no room.
    */
   Map<Integer, Integer> fit(Topology host, Collection<Allotment> others) throws IOException {
-    for (Pool pool : memory) {
+    for (Pool pool : drawnOn()) {
       long freeKib =
           host.sizeKib(pool) - others.stream().mapToLong(other -> other.kibIn(pool)).sum();
       if (freeKib < kibIn(pool)) {
@@ -134,6 +156,15 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
                 .join(named.stream().map(cpu -> instead.getOrDefault(cpu, cpu)).sorted().toList()));
       }
     }
+  }
+
+  /** The huge pages of a node are among the whole host's too. */
+  private List<Pool> drawnOn() {
+    List<Pool> pools = new ArrayList<>(memory);
+    memory.stream()
+        .filter(pool -> pool.pageKib > 0)
+        .forEach(pool -> pools.add(new Pool(pool.pageKib, new TreeSet<>(), pool.kib)));
+    return pools;
   }
 
   private long kibIn(Pool pool) {

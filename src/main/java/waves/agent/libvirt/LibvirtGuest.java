@@ -237,7 +237,7 @@ final class LibvirtGuest implements DrivenGuest {
     Element definition = Xml.parse(client().xml(requireRunning(), 0));
     var used = waves.control.proto.Guest.newBuilder();
     Cards.vlans(definition).ifPresent(used::setVlans);
-    return used.build();
+    return used.putAllDedicated(Allotment.of(definition).counted(Topology.OWN).amounts()).build();
   }
 
   List<Disk> disks() throws IOException {

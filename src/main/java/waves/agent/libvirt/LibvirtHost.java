@@ -44,6 +44,7 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.agent.storage.Disk;
 import waves.control.proto.Booking;
 import waves.control.proto.OfferState;
+import waves.site.Dedicated;
 import waves.site.Json;
 
 /** The domains of one libvirt daemon. One that is only defined is no guest. */
@@ -195,6 +196,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public waves.control.proto.Guest usedBy(String vm) throws IOException {
     return of(vm).usedParts();
+  }
+
+  @Override
+  public Dedicated offered() throws IOException {
+    return Topology.OWN.offered();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import waves.site.Dedicated;
 
 /** A host's CPUs, NUMA nodes and huge pages, as its {@code /sys} shows them. */
 record Topology(Path sys) {
@@ -39,7 +40,7 @@ record Topology(Path sys) {
   /** The CPUs of that one's node, or all if the host lacks it. */
   Set<Integer> near(int cpu) throws IOException {
     for (int node : nodes()) {
-      Set<Integer> own = numbers(read(NODES + "node" + node + "/cpulist", ""));
+      Set<Integer> own = cpusOf(node);
       if (own.contains(cpu)) {
         return own;
       }
@@ -62,6 +63,40 @@ record Topology(Path sys) {
     List<Integer> sorted = new ArrayList<>(new TreeSet<>(cpus));
     sorted.sort(Comparator.comparing(cpu -> -cores.getOrDefault(cpu, cpu)));
     return sorted;
+  }
+
+  /** All that guests could have to themselves, used or not. */
+  Dedicated offered() throws IOException {
+    Map<String, Long> amounts = countCpus(guestCpus());
+    List<SortedSet<Integer>> places = new ArrayList<>(List.of(new TreeSet<>()));
+    nodes().forEach(node -> places.add(new TreeSet<>(Set.of(node))));
+    List<Long> pageSizesKib = new ArrayList<>(List.of(0L));
+    if (sys.resolve("kernel/mm/hugepages").toFile().list() instanceof String[] sizes) {
+      for (String size : sizes) {
+        pageSizesKib.add(Long.valueOf(size.replaceAll("\\D", "")));
+      }
+    }
+    for (long pageKib : pageSizesKib) {
+      for (SortedSet<Integer> place : places) {
+        var pool = new Allotment.Pool(pageKib, place, 0);
+        amounts.put(pool.key(), sizeKib(pool) >> 10);
+      }
+    }
+    amounts.values().removeIf(amount -> amount == 0);
+    return Dedicated.of(amounts);
+  }
+
+  /** How many these are in all, and on each node. */
+  Map<String, Long> countCpus(Set<Integer> some) throws IOException {
+    Map<String, Long> counts = new HashMap<>(Map.of("cpus", (long) some.size()));
+    for (int node : nodes()) {
+      counts.put("node" + node + "_cpus", cpusOf(node).stream().filter(some::contains).count());
+    }
+    return counts;
+  }
+
+  private Set<Integer> cpusOf(int node) throws IOException {
+    return numbers(read(NODES + "node" + node + "/cpulist", read(CPUS + "online", "0")));
   }
 
   /** All the memory that a pool has, used or not. */

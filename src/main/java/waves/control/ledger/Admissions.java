@@ -16,6 +16,7 @@ import waves.planner.DiskMove;
 import waves.planner.Goal;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
+import waves.site.Dedicated;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.LinkPath;
@@ -78,7 +79,8 @@ public final class Admissions {
   }
 
   /**
-   * Whether the host has memory and cores for the VM, whose own copy there is not counted twice.
+   * Whether the host has memory, cores and dedicated parts for the VM, whose own copy there is not
+   * counted twice.
    */
   static boolean hasRoom(Ledger ledger, VmState tracked, Host host) {
     Fleet fleet = ledger.fleet();
@@ -102,7 +104,11 @@ public final class Admissions {
         .forEach(claimant -> others.add(claimant.vm()));
     // Sums of fractions depend on their order, and replay on these sums.
     others.addFirst(tracked.vm());
-    return holds(ledger.usable(host), fleet.site().limits(), others);
+    Limits limits = fleet.site().limits();
+    Dedicated wanted = tracked.vm().rules().dedicated();
+    return holds(ledger.usable(host), limits, others)
+        && (wanted.isEmpty()
+            || host.beside(others.subList(1, others.size()), limits).dedicated().lack(wanted) == 0);
   }
 
   /** The VMs for which only a booking keeps room on the host, ahead of this one. */

@@ -17,6 +17,7 @@ import waves.control.proto.MomentSpec;
 import waves.control.proto.StoreSpec;
 import waves.control.proto.VmSpec;
 import waves.site.CompressionPolicy;
+import waves.site.Dedicated;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.GivenPath;
@@ -115,7 +116,8 @@ public final class Inventories {
         .setCores(host.cores())
         .setMigrationBytesPerS(host.migrationBytesPerS())
         .setMigrationCores(host.migrationCores())
-        .addAllLabels(host.labels());
+        .addAllLabels(host.labels())
+        .setDedicated(host.dedicated().toString());
   }
 
   static VmSpec encode(Vm vm) {
@@ -133,6 +135,7 @@ public final class Inventories {
             .addAllIps(vm.ips())
             .setNoCompression(!vm.compression().allowed())
             .addAllNeeds(vm.rules().needs())
+            .setDedicated(vm.rules().dedicated().toString())
             .setSpreadByRack(vm.rules().spreadByRack())
             .setSoftSpreadGroup(vm.rules().softSpreadGroup())
             .setUuid(vm.uuid())
@@ -240,7 +243,8 @@ public final class Inventories {
         List.copyOf(in.getLabelsList()),
         new HostDisks(
             in.hasDiskBytes() ? in.getDiskBytes() : null,
-            in.hasDiskBytesPerS() ? in.getDiskBytesPerS() : null));
+            in.hasDiskBytesPerS() ? in.getDiskBytesPerS() : null),
+        Dedicated.parse(in.getDedicated()));
   }
 
   static Vm decode(VmSpec in) {
@@ -264,11 +268,12 @@ public final class Inventories {
             in.hasOnDisk() ? in.getOnDisk() : null,
             in.hasPackedRest() ? in.getPackedRest() : null),
         new VmRules(
-            List.copyOf(in.getNeedsList()),
-            in.getSpreadByRack(),
-            in.getSoftSpreadGroup(),
-            decode(in.getNotBefore()),
-            decode(in.getNotAfter())),
+                List.copyOf(in.getNeedsList()),
+                in.getSpreadByRack(),
+                in.getSoftSpreadGroup(),
+                decode(in.getNotBefore()),
+                decode(in.getNotAfter()))
+            .withDedicated(Dedicated.parse(in.getDedicated())),
         in.getUuid(),
         new VmDisks(
             in.getStore(),

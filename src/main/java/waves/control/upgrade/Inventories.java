@@ -11,6 +11,7 @@ import waves.control.upgrade.proto.LinkSpec;
 import waves.control.upgrade.proto.MomentSpec;
 import waves.control.upgrade.proto.VmSpec;
 import waves.site.CompressionPolicy;
+import waves.site.Dedicated;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
@@ -120,7 +121,8 @@ final class Inventories {
         in.getMigrationBytesPerS(),
         in.hasMigrationCores() ? in.getMigrationCores() : defaults.migrationCores(),
         List.copyOf(in.getLabelsList()),
-        HostDisks.UNSTATED);
+        HostDisks.UNSTATED,
+        Dedicated.NONE);
   }
 
   static Vm decode(VmSpec in) {

@@ -15,6 +15,7 @@ public record FoundHosts(List<FoundHost> hosts, List<String> unheard) {
    * @param portBytesPerS 0 if its port does not tell its speed
    * @param diskBytes its room for local disks, those of its guests included; 0 if it has no folder
    *     for them
+   * @param dedicated its CPUs, huge pages and NUMA memory, as the column of that name has them
    */
   public record FoundHost(
       String host,
@@ -24,9 +25,15 @@ public record FoundHosts(List<FoundHost> hosts, List<String> unheard) {
       double cores,
       double portBytesPerS,
       long diskBytes,
+      String dedicated,
       List<FoundGuest> guests) {}
 
   /** A guest that is not merely arriving. Its UUID may be empty. */
   public record FoundGuest(
-      String vm, String uuid, long memoryBytes, double vcpus, long localDiskBytes) {}
+      String vm,
+      String uuid,
+      long memoryBytes,
+      double vcpus,
+      long localDiskBytes,
+      String dedicated) {}
 }

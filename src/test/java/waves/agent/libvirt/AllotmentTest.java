@@ -2,11 +2,13 @@ package waves.agent.libvirt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +93,32 @@ final class AllotmentTest {
     assertThatIOException()
         .isThrownBy(() -> fit(large, large))
         .withMessageContaining("1024 MiB of memory on NUMA node 1");
+  }
+
+  @Test
+  void thePlansSumsAgreeWithTheDestination() throws IOException {
+    var host = new Topology(sys);
+    List<Allotment> kinds = new ArrayList<>();
+    for (int gib = 1; gib <= 3; gib++) {
+      for (String rest :
+          List.of(
+              HUGE,
+              HUGE + BOUND.formatted("strict", 0),
+              BOUND.formatted("strict", 0),
+              BOUND.formatted("strict", 1),
+              "<vcpu cpuset='0-1'>2</vcpu>",
+              "<vcpu cpuset='0-1,4'>3</vcpu>",
+              "<vcpu cpuset='2-3,6'>3</vcpu>")) {
+        kinds.add(Allotment.of(domain(gib, rest)));
+      }
+    }
+    for (Allotment there : kinds) {
+      for (Allotment coming : kinds) {
+        assertThat(host.offered().less(there.counted(host), 1).lack(coming.counted(host)) == 0)
+            .as("%s beside %s", coming, there)
+            .isEqualTo(catchIOException(() -> fit(coming, there)) == null);
+      }
+    }
   }
 
   private Map<Integer, Integer> fit(Allotment wanted, Allotment... others) throws IOException {

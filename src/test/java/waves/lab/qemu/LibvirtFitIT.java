@@ -31,6 +31,7 @@ import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.Storage;
@@ -293,6 +294,10 @@ final class LibvirtFitIT {
     attempt++;
     for (String vm : vms) {
       boot(vm, "<features>", "<vcpu %s>1</vcpu><features>".formatted(pin));
+      HostParts parts = source.capability(HostParts.class).orElseThrow();
+      assertThat(parts.usedBy(vm).getDedicatedMap()).containsEntry("cpus", 1L);
+      assertThat(parts.offered().amounts().keySet())
+          .containsAll(parts.usedBy(vm).getDedicatedMap().keySet());
       assertThat(objections(terms(vm))).isEmpty();
       var _ = handshake(destination).prepare(vm, attempt, handshake(source).describe(vm));
     }
