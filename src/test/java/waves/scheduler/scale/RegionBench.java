@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -42,6 +41,7 @@ import waves.scheduler.api.Replica;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Transport;
 import waves.scheduler.raft.ReplicaHealth;
+import waves.scheduler.scale.RegionPart.Step;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -52,17 +52,13 @@ import waves.site.Vm;
  */
 public final class RegionBench {
   private static final int ROLLING_DRAINS = 25;
-  private static final int CHURN_A_SECOND = 30;
   private static final String LOOP_S = "waves_loop_turns_seconds_sum";
-  private static final int BURST = 500;
-  private static final int BURST_EVERY_S = 50;
-  private static final int MOST_CUT_OFF = 5_000;
 
   /** Links count as full from this share of their budgets. */
   private static final double FULL = 0.9;
 
   private final Site site;
-  private final Map<String, Keeper> keepers = new TreeMap<>();
+  private final RegionPart here;
   private final Crowds crowds;
   private final ApiClient client;
   private final Transport raw;
@@ -77,44 +73,85 @@ public final class RegionBench {
   /** For each second since it was last shown, the tenths of the budgets that were leased. */
   private final Queue<Long> tenths = new ConcurrentLinkedQueue<>();
 
-  private RegionBench(Ground ground, String launcher, BigHall hall) throws IOException {
-    site = hall.world().site();
-    others =
-        site.hosts().stream()
-            .filter(host ->
-                !host.hall().equals(site.evacuation().from())
-                    && !site.evacuation().targets().contains(host.hall()))
-            .toList();
+  private long acknowledgedEpochMs;
+
+  private RegionBench(Ground ground, RegionPart here) throws IOException {
+    this.here = here;
+    site = here.site();
+    crowds = here.crowds();
+    others = here.others();
     budgetBytesPerS = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
-    for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
-      keepers.put(one.id(), new Keeper(one.id(), ground, launcher, site.links()));
-    }
-    ground.issue(site.hosts().stream().map(host -> Identity.agent(host.name())).toList());
     for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
       direct.put(one.id(), ground.transport(List.of(one)));
     }
     client = ground.client();
     raw = ground.transport(ground.cluster().schedulers());
-    client.status();
-    crowds = new Crowds(ground, hall, site.hosts().size());
   }
 
-  /** Arguments: a scratch folder, the launcher, and the VMs of the hall. */
+  /**
+   * Arguments: a scratch folder, the launcher, the VMs of the hall, and a shrink that is ignored.
+   * Across machines also their addresses, the authority's folder, and this machine. The first three
+   * have the schedulers, the last measures, and those between have the agents.
+   */
   public static void main(String[] args) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((_, e) -> ScaleBench.fail(e));
-    new RegionBench(
-            Ground.onLoopback(Path.of(args[0])), args[1], new BigHall(Integer.parseInt(args[2]), 1))
-        .run();
+    Path folder = Path.of(args[0]);
+    var hall = new BigHall(Integer.parseInt(args[2]), 1);
+    Site site = hall.world().site();
+    boolean alone = args.length == 4;
+    List<String> machines = alone ? List.of() : List.of(args[4].split(","));
+    Ground ground =
+        alone
+            ? Ground.onLoopback(folder)
+            : Ground.across(machines.subList(0, 3), Path.of(args[5]), folder);
+    Map<String, Keeper> keepers = new TreeMap<>();
+    for (ClusterFile.Scheduler one : ground.cluster().schedulers()) {
+      if (alone || one.api().host().equals(args[6])) {
+        keepers.put(one.id(), new Keeper(one.id(), ground, args[1], site.links()));
+      }
+    }
+    var crowds = new Crowds(site.hosts().size());
+    boolean measures = alone || machines.getLast().equals(args[6]);
+    if (alone || (keepers.isEmpty() && !measures)) {
+      ground.issue(site.hosts().stream().map(host -> Identity.agent(host.name())).toList());
+    }
+    ApiClient client = ground.client();
+    client.status();
+    if (alone) {
+      crowds.start(ground, hall);
+    } else if (measures) {
+      crowds.listen(args[6]);
+    } else if (keepers.isEmpty()) {
+      List<String> homes = machines.subList(3, machines.size() - 1);
+      crowds.startFor(
+          machines.getLast(), ground, hall, i -> homes.get(i % homes.size()).equals(args[6]));
+    }
+    var here = new RegionPart(site, keepers, crowds);
+    if (measures) {
+      new RegionBench(ground, here).run();
+    } else {
+      here.followTimetable(client);
+    }
     System.exit(0);
+  }
+
+  /** Takes the step, or waits until the other machines take it. */
+  private void take(Step step, String leader) throws Exception {
+    approach(step, 0);
+    here.take(step, leader);
+  }
+
+  private void approach(Step step, double earlyS) throws InterruptedException {
+    if (here.keepers().isEmpty()) {
+      step.await(acknowledgedEpochMs, earlyS);
+    }
   }
 
   private void run() throws Exception {
     System.out.printf(
         "%,d VMs, %,d flows, %,d agents%n",
         site.vms().size(), site.traffic().size(), site.hosts().size());
-    for (String id : keepers.keySet()) {
-      untilS(() -> isWhole(id));
-    }
+    awaitAllWhole();
     sleep(PHASE_S / 4);
     cores("idle agents", () -> sleep(PHASE_S / 3));
     show("first survey: acknowledged", timeS(() -> note(client.survey(site))), "s");
@@ -122,7 +159,7 @@ public final class RegionBench {
         "  then until every host is checked",
         untilS(() -> sleep(0.5) && client.measurements().uncheckedHosts() == 0),
         "s");
-    keep(this::churn);
+    keep(here::churn);
     keep(this::roll);
     sleep(PHASE_S);
     show("evacuate: acknowledged", timeS(() -> note(client.evacuate(site))), "s");
@@ -134,6 +171,7 @@ public final class RegionBench {
     page();
     urgentDrains();
     laterSurveys();
+    acknowledgedEpochMs = requireNonNull(client.status().acknowledgedEpochMs());
     cutOff();
     faults();
     Set<String> logged = client.actions().stream().map(Action::id).collect(toSet());
@@ -152,7 +190,7 @@ public final class RegionBench {
     }
   }
 
-  private static void keep(Callable<?> work) {
+  static void keep(Callable<?> work) {
     Thread.ofPlatform()
         .daemon()
         .start(() -> {
@@ -162,21 +200,6 @@ public final class RegionBench {
             ScaleBench.fail(e);
           }
         });
-  }
-
-  /** A third of it comes in bursts, and a tenth of the hosts have half of it. */
-  private Void churn() throws Exception {
-    var random = new Random(1);
-    List<Host> hosts = new ArrayList<>(site.hosts());
-    Collections.shuffle(hosts, random);
-    int steady = CHURN_A_SECOND * BURST_EVERY_S - BURST;
-    while (true) {
-      for (int i = 0; i < steady + BURST; i++) {
-        crowds.order(
-            "churn", hosts.get((int) (hosts.size() * Math.pow(random.nextDouble(), 3.3))).name());
-        sleep(i < steady ? (double) BURST_EVERY_S / steady : 0);
-      }
-    }
   }
 
   /**
@@ -259,33 +282,28 @@ public final class RegionBench {
     }
   }
 
-  private Keeper keeper(String id) {
-    return requireNonNull(keepers.get(id));
+  /** Any scheduler serves metrics, so a slow leader's must be asked of it alone. */
+  private double metric(String id, String name) throws IOException {
+    return ScaleBench.metric(requireNonNull(direct.get(id)), name);
   }
 
-  /** Any scheduler serves metrics, so a slow leader's must be asked of it alone. */
-  private double loopS(String id) throws IOException {
-    return ScaleBench.metric(requireNonNull(direct.get(id)), LOOP_S);
+  private double cpuS(String id) throws IOException {
+    return metric(id, "process_cpu_time_ns_total") / 1e9;
   }
 
   private void cores(String what, Callable<?> meanwhile) throws Exception {
     System.out.println(what);
-    String id = client.status().leader();
-    Keeper leader = keeper(id);
-    Keeper follower = keeper(id.equals("s0") ? "s1" : "s0");
-    double leaderS = leader.cpuS();
-    double followerS = follower.cpuS();
-    double loopS = loopS(id);
+    String leader = client.status().leader();
+    String follower = leader.equals("s0") ? "s1" : "s0";
+    double leaderS = cpuS(leader);
+    double followerS = cpuS(follower);
+    double loopS = metric(leader, LOOP_S);
     double spanS = timeS(meanwhile);
     show(
         "  the leader",
-        (leader.cpuS() - leaderS) / spanS,
-        "cores, %.1f GiB; loop %.0f%%"
-            .formatted(leader.residentMib() / 1024, 100 * (loopS(id) - loopS) / spanS));
-    show(
-        "  a follower",
-        (follower.cpuS() - followerS) / spanS,
-        "cores, %.1f GiB".formatted(follower.residentMib() / 1024));
+        (cpuS(leader) - leaderS) / spanS,
+        "cores; loop %.0f%%".formatted(100 * (metric(leader, LOOP_S) - loopS) / spanS));
+    show("  a follower", (cpuS(follower) - followerS) / spanS, "cores");
   }
 
   private boolean reads() throws Exception {
@@ -340,7 +358,7 @@ public final class RegionBench {
     List<Double> tookS = new ArrayList<>();
     long endNanos = System.nanoTime() + Math.round(PHASE_S * 1e9);
     for (int turn = 0; System.nanoTime() < endNanos && sleep(0.1); turn++) {
-      List<HostStatus> kind = byKind.get(turn % 2 == 0);
+      List<HostStatus> kind = byKind.keySet().size() < 2 ? occupied : byKind.get(turn % 2 == 0);
       String host = kind.get(random.nextInt(kind.size())).host();
       if (crowds.firstByteNanos(host) == null) {
         long askedNanos = System.nanoTime();
@@ -372,55 +390,42 @@ public final class RegionBench {
   }
 
   private void cutOff() throws Exception {
-    List<Host> cut = others.subList(0, Math.min(MOST_CUT_OFF, others.size() / 2));
-    for (Host host : cut) {
-      crowds.order("cut", host.name());
-    }
+    String leader = client.status().leader();
+    take(Step.CUT, leader);
     sleep(5);
     show(
-        "%,d agents come back".formatted(cut.size()),
+        "%,d agents come back".formatted(here.cutOff().size()),
         timeS(() -> {
-          for (Host host : cut) {
-            crowds.order("heal", host.name());
-          }
+          take(Step.HEAL, leader);
           return untilS(
               () -> sleep(0.2) && client.status().hosts().connected() == site.hosts().size());
         }),
         "s");
-    for (String id : keepers.keySet()) {
+    awaitAllWhole();
+    show("  pauses", crowds.takePausesS());
+  }
+
+  private void awaitAllWhole() throws Exception {
+    for (String id : direct.keySet()) {
       untilS(() -> isWhole(id));
     }
-    show("  pauses", crowds.takePausesS());
   }
 
   private void faults() throws Exception {
     String leader = client.status().leader();
-    for (String id : Sets.difference(keepers.keySet(), Set.of(leader))) {
-      keeper(id).restart("first");
+    var followers = Sets.difference(direct.keySet(), Set.of(leader)).iterator();
+    for (Step step : List.of(Step.RESTART_ONE, Step.RESTART_OTHER)) {
+      String id = followers.next();
+      take(step, leader);
       show("a follower restarts", untilS(() -> isWhole(id)), "s");
     }
     show("  pauses", crowds.takePausesS());
-    Keeper frozen = keeper(client.status().leader());
-    linkTimeLost(
-        "leader frozen for 5 s",
-        () -> {
-          frozen.signal("STOP");
-          sleep(5);
-          frozen.signal("CONT");
-          return true;
-        });
-    for (String id : keepers.keySet()) {
-      untilS(() -> isWhole(id));
-    }
-    String killed = client.status().leader();
-    linkTimeLost(
-        "leader killed",
-        () -> {
-          keeper(killed).cutPower();
-          return true;
-        });
+    linkTimeLost("leader frozen for 5 s", Step.FREEZE);
+    awaitAllWhole();
+    String killed = linkTimeLost("leader killed", Step.KILL);
+    approach(Step.REFILL, 0);
     crowds.takePausesS();
-    keeper(killed).restart("second");
+    take(Step.REFILL, killed);
     show("it votes on an empty disk, with all agents", untilS(() -> isWhole(killed)), "s");
     show("  pauses", crowds.takePausesS());
   }
@@ -432,15 +437,26 @@ public final class RegionBench {
     return System.nanoTime() <= endNanos;
   }
 
-  /** Against the rate just before. It says so if the links had not filled again by the end. */
-  private void linkTimeLost(String what, Callable<?> fault) throws Exception {
-    awaitFull();
+  /**
+   * Shows the loss against the rate just before, and says so if the links had not filled again by
+   * the end. Returns the leader that the fault struck.
+   */
+  private String linkTimeLost(String what, Step fault) throws Exception {
+    if (!here.keepers().isEmpty()) {
+      awaitFull();
+    }
+    approach(fault, 8);
+    String leader = client.status().leader();
     showLinks();
+    approach(fault, 5);
     double before = crowds.leasedBytes();
     double beforeS = timeS(() -> sleep(5));
     double bytes = crowds.leasedBytes();
     long beganNanos = System.nanoTime();
-    fault.call();
+    take(fault, leader);
+    if (fault == Step.FREEZE) {
+      approach(fault, -5);
+    }
     sleep(PHASE_S / 2);
     String end = awaitFull() ? "full again" : "NOT full again, so more was lost";
     double spanS = (System.nanoTime() - beganNanos) / 1e9;
@@ -450,5 +466,6 @@ public final class RegionBench {
         "s; %.0f%% leased before; %s"
             .formatted(100 * (bytes - before) / beforeS / budgetBytesPerS, end));
     showLinks();
+    return leader;
   }
 }
