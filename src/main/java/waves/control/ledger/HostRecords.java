@@ -148,6 +148,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
         presences.noteDisks(guest);
       }
     }
+    boolean touched = ChurnReach.touchesAnAttempt(ledger, record);
     for (String vm : record.getGoneList()) {
       if (fleet.residents(host.name()).contains(vm) && Census.isAtRest(ledger, vm, host.name())) {
         presences.vanished(fleet.get(vm));
@@ -164,7 +165,8 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     if (record.hasExcessBytes()) {
       ledger.setExcessBytes(host.name(), record.getExcessBytes());
     }
-    if (record.hasExcessBytes() || record.getFoundCount() + record.getGoneCount() > 0) {
+    if ((record.hasExcessBytes() || record.getFoundCount() + record.getGoneCount() > 0)
+        && (touched || ChurnReach.touchesAnAttempt(ledger, record))) {
       moves.abortUnwanted("a VM has come or gone on " + host.name());
     }
   }
