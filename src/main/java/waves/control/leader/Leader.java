@@ -175,7 +175,11 @@ public final class Leader {
 
   public void applied(long term, Entry entry, Ledger.Applied applied, double nowS) {
     leases.watchClock(nowS);
-    followRevision(entry.getCommand().hasDrain() || entry.getCommand().hasSteerDrain());
+    followRevision(
+        entry.getCommand().hasDrain()
+            || entry.getCommand().hasSteerDrain()
+            || entry.hasReconcile()
+            || entry.hasCommit());
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
     seeder.seeds().follow(ledger.transfers().changed(), nowS);
     bookings.follow(nowS);
@@ -213,8 +217,8 @@ public final class Leader {
     }
   }
 
-  /** {@code ofDrain} if a drain was asked for or steered, which says nothing of any guest. */
-  private void followRevision(boolean ofDrain) {
+  /** {@code local} if the entry says nothing of the guests of hosts that it does not name. */
+  private void followRevision(boolean local) {
     if (revision == ledger.revision() || !ledger.hasInventory()) {
       return;
     }
@@ -224,7 +228,7 @@ public final class Leader {
     if (rulesRevision != ledger.rulesRevision()) {
       rulesRevision = ledger.rulesRevision();
       leases.configure(fleet, ledger.controls());
-      if (!ofDrain) {
+      if (!local) {
         registry.checkAll();
       }
     }
