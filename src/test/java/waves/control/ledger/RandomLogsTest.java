@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
@@ -43,6 +44,21 @@ class RandomLogsTest {
         .collect(toSet());
   }
 
+  /** The open attempts that a rule forbids, or whose destinations lack the room. */
+  private static Set<Long> unsoundAttempts(Ledger ledger) {
+    Set<Long> unsound = new HashSet<>();
+    for (Attempt attempt : ledger.attempts().undecided()) {
+      VmState vm = ledger.fleet().get(attempt.getVm());
+      Host to = ledger.fleet().host(attempt.getDestination());
+      if (vm.heldBy() != null
+          || !Admissions.isWanted(ledger, vm, to, attempt.getStaged())
+          || !Admissions.hasRoom(ledger, vm, to)) {
+        unsound.add(attempt.getId());
+      }
+    }
+    return unsound;
+  }
+
   private static void replayTwice(long seed, boolean drains) {
     var ledger = new Ledger();
     var restored = new Ledger();
@@ -58,9 +74,14 @@ class RandomLogsTest {
       }
       Snapshot before = Snapshots.take(ledger);
       boolean endsAWait = ledger.hasInventory() && ledger.fleet().hasSpentWait(entry.getEpochMs());
+      Set<Long> unsound = unsoundAttempts(ledger);
       Ledger.Applied applied = ledger.apply(entry, intake);
       assertThat(applied.faults()).as("seed %d", seed).isEmpty();
       assertThat(Invariants.ofAll(ledger)).as("seed %d, %s", seed, entry).isEmpty();
+      if (!endsAWait
+          && entry.getReconcile().getFoundCount() + entry.getReconcile().getGoneCount() > 0) {
+        assertThat(unsoundAttempts(ledger)).as("seed %d, %s", seed, entry).isSubsetOf(unsound);
+      }
       if (entry.hasCommand() || entry.hasReconcile()) {
         // Only a drain's hosts stay closed whatever else is asked for, and a tenant may boot
         // anywhere.
