@@ -37,7 +37,7 @@ final class Flights {
   /** Only its source can tell a new leader when a guest stopped. */
   private static final double SOURCE_AWAITED_S = 1;
 
-  final Habits habits = new Habits();
+  final HypervisorTimes hypervisorTimes = new HypervisorTimes();
 
   /** VMs whose latest attempt was ordered a throttle, and aborted. */
   private final Set<String> lastThrottled = new HashSet<>();
@@ -195,7 +195,7 @@ final class Flights {
               flight.sender.host.equals(session.host)
                   ? hearSource(flight, report, part, settle, nowS)
                   : hearDestination(flight, part, settle, nowS));
-      habits.note(flight, before, nowS);
+      hypervisorTimes.note(flight, before, nowS);
     }
     if (settle.getAttemptsCount() > 0) {
       settle.setHost(session.host).setIncarnation(session.incarnation);

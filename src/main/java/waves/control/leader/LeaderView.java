@@ -118,8 +118,8 @@ public final class LeaderView {
     return registry.flows.latest(ledger.fleet().site());
   }
 
-  public Habits habits() {
-    return flights.habits;
+  public HypervisorTimes hypervisorTimes() {
+    return flights.hypervisorTimes;
   }
 
   public double nowS() {

@@ -36,7 +36,7 @@ final class Explainer {
   private final Rooms rooms;
   private final ChatterGuards chatter;
 
-  private final Struggles struggles;
+  private final InterruptedCopies interruptedCopies;
 
   Explainer(
       ClusterView cluster,
@@ -45,8 +45,8 @@ final class Explainer {
       CommitGroups groups,
       Rooms rooms,
       ChatterGuards chatter,
-      Struggles struggles) {
-    this.struggles = struggles;
+      InterruptedCopies interruptedCopies) {
+    this.interruptedCopies = interruptedCopies;
 
     this.chatter = chatter;
     this.cluster = cluster;
@@ -68,7 +68,7 @@ final class Explainer {
           .forEach(
               entry -> bandwidth.of(entry.unit.halls()).length.block(entry.unit.vms(), blocked));
       groups.all().forEach(group -> group.paths().length.block(group.vms(), blocked));
-      struggles.block(blocked);
+      interruptedCopies.block(blocked);
       blockMatesOfRetreats(blocked);
     }
     Map<String, Double> endsS = new HashMap<>(requestsS);

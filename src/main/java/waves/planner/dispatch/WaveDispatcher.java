@@ -62,7 +62,7 @@ public final class WaveDispatcher implements Dispatcher {
   private final MoveQueue queue = new MoveQueue();
   private final PlannedHostRates hostRates = new PlannedHostRates();
   private final CriticalPaths criticalPaths;
-  private final Struggles struggles = new Struggles();
+  private final InterruptedCopies interruptedCopies = new InterruptedCopies();
   private final HallReview halls;
 
   private final AdmissionWindow admissions = new AdmissionWindow();
@@ -112,7 +112,7 @@ public final class WaveDispatcher implements Dispatcher {
             rates.vacancies());
 
     replanner = new Replanner(cluster, sampler, rooms, chatter, queue, groups, rearrange);
-    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, struggles);
+    explainer = new Explainer(cluster, replanner, queue, groups, rooms, chatter, interruptedCopies);
   }
 
   @Override
@@ -196,7 +196,7 @@ public final class WaveDispatcher implements Dispatcher {
       }
     }
     if (fresh.revised()) {
-      struggles.forget();
+      interruptedCopies.forget();
     }
     windows.adopt(fresh.plan(), fresh.revised(), nowS);
     // What the plan thinks too fast is looked at now, so that status can say so early.
@@ -234,7 +234,7 @@ public final class WaveDispatcher implements Dispatcher {
               && !group.isSplit()
               && group.paths().length.isTooLongFor(splits.due(group)));
       Convergence.Failure failure = group.convergence().review(group.first().room(), nowS);
-      struggles.review(group, nowS);
+      interruptedCopies.review(group, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
         abandon(group, failure.reason(), failure.futile(), nowS);
@@ -358,7 +358,7 @@ public final class WaveDispatcher implements Dispatcher {
     Migration migration = groups.of(name);
     Vm vm = cluster.vm(name);
     if (ending != Ending.ABORTED && vm != null) {
-      struggles.end(name);
+      interruptedCopies.end(name);
       replanner.landed(vm);
       if (migration == null || !migration.halls().isLocal()) {
         chatter.crossed(vm, nowS);

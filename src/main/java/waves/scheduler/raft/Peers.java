@@ -43,7 +43,7 @@ final class Peers implements AutoCloseable {
   private final PeerHealth peerHealth;
   private final Monitor pace = new Monitor();
   private final Monitor.Guard hurried = pace.newGuard(this::isHurried);
-  private final Kinship kinship;
+  private final LineageCheck lineageCheck;
   private final SharedRevocations revocations;
 
   /** The cluster file's entries, but for ids that have left the cluster since the start. */
@@ -67,9 +67,9 @@ final class Peers implements AutoCloseable {
       Guard guard,
       Elections elections,
       PeerHealth peerHealth,
-      Kinship kinship,
+      LineageCheck lineageCheck,
       SharedRevocations revocations) {
-    this.kinship = kinship;
+    this.lineageCheck = lineageCheck;
     this.revocations = revocations;
     this.elections = elections;
     this.peerHealth = peerHealth;
@@ -154,7 +154,7 @@ final class Peers implements AutoCloseable {
 
   private void answer(Poll poll, StreamObserver<Report> reply) {
     String sender = poll.getSender();
-    if (kinship.takesPoll(sender, poll.getLineage())) {
+    if (lineageCheck.takesPoll(sender, poll.getLineage())) {
       synchronized (this) {
         refusedTerm = Math.max(refusedTerm, poll.getRefusedTerm());
       }
@@ -170,7 +170,7 @@ final class Peers implements AutoCloseable {
                       .setApiAddress(own.api().toString())
                       .setIdIsTaken(
                           answering.contains(sender)
-                              && kinship.isOtherDisk(sender, poll.getLineage()));
+                              && lineageCheck.isOtherDisk(sender, poll.getLineage()));
               revocations.tell(poll, full);
               reply.onNext(full.build());
               reply.onCompleted();
@@ -188,7 +188,7 @@ final class Peers implements AutoCloseable {
             Poll.newBuilder()
                 .setRefusedTerm(guard.refusedTerm())
                 .setSender(config.id())
-                .setLineage(kinship.own())
+                .setLineage(lineageCheck.own())
                 .setRevokedDigest(revocations.digest())
                 .build());
     if (report.getIdIsTaken()) {
@@ -196,7 +196,7 @@ final class Peers implements AutoCloseable {
     } else {
       takenSinceMs.remove(id);
     }
-    if (!kinship.takesReport(id, report)) {
+    if (!lineageCheck.takesReport(id, report)) {
       throw Status.UNAVAILABLE
           .withDescription("its disk is another cluster's, or has been replaced")
           .asException();
@@ -230,7 +230,7 @@ final class Peers implements AutoCloseable {
           peerHealth.answered(id, report, askedMs, PeerHealth.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);
-          kinship.sealIfComplete();
+          lineageCheck.sealIfComplete();
           noteAddresses(id, link.address(), report);
           if (lost) {
             LOG.info("scheduler {} answers again", id);

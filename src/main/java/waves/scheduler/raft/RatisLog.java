@@ -48,7 +48,7 @@ public final class RatisLog implements ReplicatedLog {
   private final Elections elections;
   private final MarkFile mark;
   private final Guard guard;
-  private final Kinship kinship;
+  private final LineageCheck lineageCheck;
   private final SharedRevocations revocations;
   private final Peers peers;
   private final Delivery delivery;
@@ -78,7 +78,7 @@ public final class RatisLog implements ReplicatedLog {
     mark = new MarkFile(config.runtimeFolder(), id);
     var identity = new DiskIdentity(id, folder);
     guard = new Guard(id, raft, mark, identity, this::fail);
-    kinship = new Kinship(id, folder, raft, identity, guard, this::fail);
+    lineageCheck = new LineageCheck(id, folder, raft, identity, guard, this::fail);
     revocations = new SharedRevocations(listener, config.credentials(), folder);
     this.listener = listener;
     delivery = new Delivery(listener, raft);
@@ -90,7 +90,7 @@ public final class RatisLog implements ReplicatedLog {
     var newcomers = new Newcomers(raft);
     var intake = new Intake(raft, snapshots, newcomers, machine::installing);
     elections = new Elections(id, raft, guard, peerHealth, tenure, intake);
-    peers = new Peers(config, guard, elections, peerHealth, kinship, revocations);
+    peers = new Peers(config, guard, elections, peerHealth, lineageCheck, revocations);
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
@@ -152,7 +152,7 @@ public final class RatisLog implements ReplicatedLog {
     }
     guard.checkDisk();
     // A replica with no peers has already met all of them.
-    kinship.sealIfComplete();
+    lineageCheck.sealIfComplete();
   }
 
   @Override
@@ -178,7 +178,7 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public Map<String, Long> diskGenerations() {
     return Maps.toMap(
-        raft.members().keySet(), member -> Lineages.generation(kinship.own(), member));
+        raft.members().keySet(), member -> Lineages.generation(lineageCheck.own(), member));
   }
 
   @Override
@@ -318,7 +318,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private ReplicaHealth health(State state, String detail, List<String> waitingFor) {
-    Set<String> strangers = kinship.strangers();
+    Set<String> strangers = lineageCheck.strangers();
     return new ReplicaHealth(
         state,
         strangers.isEmpty() || state == State.STOPPED
@@ -377,9 +377,9 @@ public final class RatisLog implements ReplicatedLog {
         caughtUpOnce = true;
         listener.caughtUp();
       }
-      if (caughtUpOnce && !named && kinship.own().getSealed()) {
+      if (caughtUpOnce && !named && lineageCheck.own().getSealed()) {
         named = true;
-        listener.foundersAre(kinship.own().getFoundersList());
+        listener.foundersAre(lineageCheck.own().getFoundersList());
       }
       String detail = health.detail();
       if (!detail.equals(lastDetail)) {

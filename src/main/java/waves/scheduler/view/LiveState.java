@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.leader.Habits;
+import waves.control.leader.HypervisorTimes;
 import waves.control.leader.LeaderView;
 import waves.control.leader.SeedFacts;
 import waves.control.ledger.Ledger;
@@ -24,7 +24,7 @@ record LiveState(
     List<LeaderView.Unsettled> unsettled,
     List<LeaderView.LinkLeases> links,
     Map<String, Double> slowHosts,
-    Habits habits,
+    HypervisorTimes hypervisorTimes,
     Impediments impediments,
     IntSupplier relisting,
     Supplier<SeedFacts> seeds) {
@@ -38,7 +38,7 @@ record LiveState(
         view.unsettled(),
         view.links(),
         view.slowHosts(),
-        view.habits(),
+        view.hypervisorTimes(),
         view.impediments(),
         view::relisting,
         view::seeds);
@@ -60,7 +60,7 @@ record LiveState(
         unsettled,
         List.of(),
         Map.of(),
-        new Habits(),
+        new HypervisorTimes(),
         Impediments.NONE,
         () -> 0,
         () -> SeedFacts.of(ledger));

@@ -137,8 +137,8 @@ public final class StatusReader {
     Supplier<Map<String, Compression>> packed = dispatcher.measuredCompression();
     int outdated = dispatcher.outdatedGuests();
     double emptyShare = dispatcher.emptyShare();
-    double startS = view.habits().startS();
-    double sweepS = view.habits().sweepS();
+    double startS = view.hypervisorTimes().startS();
+    double sweepS = view.hypervisorTimes().sweepS();
     String hall = ledger.fleet().site().evacuation().from();
     List<Status.LinkStatus> links = links();
     int unchecked = view.relisting().getAsInt();

@@ -61,19 +61,19 @@ class FlightTest {
 
   @Test
   void habitsAreTheMedianStartAndTheLatestUnthrottledSweep() {
-    var habits = new Habits();
+    var hypervisorTimes = new HypervisorTimes();
     for (double readyAtS : new double[] {0.1, 5, 0.2}) {
       Flight flight = flight();
       flight.hearSource(AttemptReport.newBuilder().setAttempt(1).setStep(Step.ASSIGNED).build(), 0);
       flight.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.PREPARED).build());
-      habits.note(flight, Stage.PREPARING, readyAtS);
+      hypervisorTimes.note(flight, Stage.PREPARING, readyAtS);
       boolean throttled = readyAtS == 0.2;
       flight.pace = new Pace(1000, 0, 20, throttled);
       flight.hearSource(copying(throttled ? 0 : 1, 20), 9);
-      habits.note(flight, Stage.STANDBY, 9);
+      hypervisorTimes.note(flight, Stage.STANDBY, 9);
     }
-    assertThat(habits.startS()).isEqualTo(0.2);
-    assertThat(habits.sweepS()).isEqualTo(1);
+    assertThat(hypervisorTimes.startS()).isEqualTo(0.2);
+    assertThat(hypervisorTimes.sweepS()).isEqualTo(1);
   }
 
   private static AttemptReport copying(double sweepS, double leftBytes) {

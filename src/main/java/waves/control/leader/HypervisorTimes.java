@@ -6,7 +6,7 @@ import java.util.Queue;
 import waves.planner.Move.Stage;
 
 /** What this leader has seen of the hosts' hypervisors, for plans to go by. */
-public final class Habits {
+public final class HypervisorTimes {
   private static final int REMEMBERED_STARTS = 15;
 
   private final Queue<Double> startsS = EvictingQueue.create(REMEMBERED_STARTS);

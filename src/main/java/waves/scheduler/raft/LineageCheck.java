@@ -13,7 +13,7 @@ import waves.scheduler.raft.wire.Report;
 /**
  * Judges each poll and report by its sender's {@link Lineage}, before anything else is believed.
  */
-final class Kinship {
+final class LineageCheck {
   /** Each claim costs an election, and two live machines with one id would make them in turn. */
   private static final long BETWEEN_CLAIMS_MS = 30_000;
 
@@ -32,7 +32,7 @@ final class Kinship {
 
   private long nextClaimMs = Long.MIN_VALUE;
 
-  Kinship(
+  LineageCheck(
       String self,
       Path folder,
       LocalRaft raft,

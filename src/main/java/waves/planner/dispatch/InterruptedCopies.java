@@ -8,7 +8,7 @@ import waves.planner.Obstacle;
  * The VMs whose copies have been interrupted again and again, and got nowhere. They go on trying,
  * since a longer calm may come, but are blocked for the operator until they have moved.
  */
-final class Struggles {
+final class InterruptedCopies {
   private final Map<String, Obstacle> byVm = new HashMap<>();
 
   void review(CommitGroup group, double nowS) {
