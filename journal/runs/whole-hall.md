@@ -158,3 +158,12 @@ and why this one left more is not known.
 ## Not measured
 
 - Power lost on a host's machine, or a skewed clock there: the stand-ins and their records would share the fault.
+
+## A compressed hall runs out of threads
+
+`waves lab run kestrel-real --shrink 10 --schedulers 5 --scale 256`, at a5b7a042, on a 32-core machine that other labs and builds shared. It had moved
+4,522 of 9,000 VMs in 544 s when a stand-in hypervisor could start no thread, which ended the run unaudited. The machine's `kernel.pid_max` is 32,768.
+
+The first guess was a thread lost with each move. A lab of 14 agents showed none: each had 24 threads before 123 moves, 30 just after, and 24 again 13 s later.
+The lab had reckoned with 20, so it began a run that had too little to spare. It now counts 25, and four more where memory is compressed.
+That the limit was `pid_max` is an inference from these counts.

@@ -23,7 +23,11 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
   private static final long STAND_IN_MIB = 200;
   private static final long LAUNCHER_MIB = 500;
   private static final long SCHEDULER_MIB_BESIDE_HEAP = 250;
-  private static final long AGENT_THREADS = 20;
+
+  /** An idle agent's own, and the one that serves it in its stand-in hypervisor. */
+  private static final long AGENT_THREADS = 25;
+
+  private static final long COMPRESSOR_THREADS = 4;
   private static final long SERVER_THREADS = 100;
   private static final double IDLE_AGENT_CORES = 0.005;
   private static final double SCHEDULER_CORES = 0.25;
@@ -82,7 +86,8 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
             + agents * AGENT_MIB
             + standIns * STAND_IN_MIB
             + schedulers * (plan.schedulerHeapMib() + SCHEDULER_MIB_BESIDE_HEAP),
-        agents * AGENT_THREADS + (1 + schedulers + standIns) * SERVER_THREADS,
+        agents * (AGENT_THREADS + (plan.world().packed() < 1 ? COMPRESSOR_THREADS : 0))
+            + (1 + schedulers + standIns) * SERVER_THREADS,
         1000 + layout.agents().size() * (plan.relaysControl() ? 2 * schedulers + 1 : 3));
   }
 
