@@ -18,7 +18,8 @@ import waves.world.WorldReader;
 
 @Command(
     name = "demo",
-    description = "Empty a small hall on real processes, kill the leader on the way, and audit.")
+    description =
+        "Empty a small hall on real processes, with a drain and a dead leader on the way.")
 final class DemoCommand implements Callable<Integer> {
   private static final List<String> FILES =
       List.of(
@@ -29,7 +30,8 @@ final class DemoCommand implements Callable<Integer> {
           "lab/guests.csv",
           "lab/memory.csv",
           "lab/links.csv",
-          "lab/faults.csv");
+          "lab/faults.csv",
+          "lab/commands.csv");
 
   @Mixin Output output;
 

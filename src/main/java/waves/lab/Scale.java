@@ -44,7 +44,9 @@ final class Scale {
     this.marginS = marginS;
     links.addAll(site.crossings());
     boolean drains = !site.hasEvacuation() || !world.script().commands().isEmpty();
-    if (drains) {
+    // A drain stays within its hall unless it names another.
+    if (!site.hasEvacuation()
+        || world.script().commands().stream().anyMatch(line -> !line.text().contains("--to"))) {
       double portBytesPerS =
           site.hosts().stream().mapToDouble(Host::migrationBytesPerS).max().orElse(0);
       links.add(
