@@ -85,6 +85,31 @@ With one attempt, an unseeded move leaves the link idle for about 3 s: the comma
 To hide that last part, the seed would have to go on while an attempt is prepared. The last round's nine monitor commands still take 40 ms.
 From the commit to the resume takes about 100 ms, of which Finish and the resume are 25. The rest is the agent's own looks and notes.
 
+### Why a first attempt overruns
+
+One seeded move of 128 MiB was traced at a load average of 5, with every call to libvirt timed. It took one attempt and 4.2 s, and paused for 184 ms.
+
+| ms after the source has the order | step |
+| --- | --- |
+| 0 to 11 | the round of disks that is under way ends |
+| 11 to 51 | the last looks at the guest, the latches and the note |
+| 51 to 63 | the stop and **the final copy** |
+| 63 to 95 | the definition is handed over |
+| 95 to 135 | the last round, with nine monitor commands, and the flush |
+| 135 to 147 | the source checks that nothing has changed |
+| 147 to 177 | the commit |
+| 177 to 238 | the destination's looks, Finish and the resume |
+
+The leader predicts only the final copy and the travel, and gives up after about 215 of the 300 ms. But the final copy is 12 of the 147 ms.
+Most of the rest is some 40 calls to libvirt, one after another, and the agent's work between them. So a host that is half as slow again would
+overrun, which fits the failures at loads of 45 to 63. No failing attempt was traced.
+
+Nothing was changed. Two things are untried. The first 51 ms count against the time to be ready, though the guest still runs. And the last round
+waits for the definition's 32 ms, though QEMU has given the disks up by then.
+
+In two more runs of `bench/disks time`, begun at load averages of 5 and 34, `virsh` took 26.6 and 26.6 s, an unseeded move 29.1 and 28.1,
+and a seeded one 8.3 and 4.1. Their attempts were not counted.
+
 ## Left
 
 - A destination's agent that dies in an attempt cannot know whether somebody booted the copy meanwhile, so the whole disk is checked by hashes.

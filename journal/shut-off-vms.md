@@ -11,3 +11,31 @@ Three designs were weighed by reading the code. None was built.
 
 The second is the most promising. Any of them also changes when a rack is safe and whether a hall fits, so the ledger, the plan and the audit
 must know such VMs first. Without that, a rack could be called safe and then be woken.
+
+## A second reading
+
+The code was read again, against two firm needs: such a VM is never started, and its owner may start it at any step. **Nothing was built**,
+and nothing below has been tried or modelled.
+
+Those needs rule the second design out. The first would show a shut-off VM as present to every rule about groups, reboots and leftover
+definitions. That leaves the third, which reuses less of the seeds than the table says:
+
+| part | what it assumes today | what a shut-off VM needs |
+| --- | --- | --- |
+| `DiskSender`, `Drive`, `Exports` | A running QEMU gives the formats, the obstacles, the bytes and the writes. The agent may be unable to read an image. | Another reader, such as `qemu-storage-daemon` with the definition's formats, and leave to read the images. |
+| a checkpoint | It is the name of a bitmap in that QEMU. | No bitmap sees a boot between two passes, so only a check by hashes proves a copy. |
+| `Listing.shut_off` | It holds names alone. | Each VM's UUID, disks and needs. |
+| `DiskRules`, `SeedPlacer` | The VM has a row in the ledger, and a goal. | Both, even if no file names it and it has never run. |
+| `Reception` | It checks a destination against the live domain, and starts a QEMU there. | The same checks from the stored definition alone. |
+| `Definitions` | Both hosts store the definition during an attempt, and a QEMU on each keeps `virsh start` out. | Nothing keeps it out, so the source must undefine before the destination defines. |
+
+The order that seems safe:
+
+1. Seed, with a reader that takes no lock, so that the owner's start succeeds.
+2. The source syncs the definition and its autostart to its own folder, and undefines the domain. If the domain is active then, it
+   defines it again and gives up.
+3. The copy is checked by hashes, and flushed. The destination syncs the definition to its own folder.
+4. The log commits. The destination defines the domain, and the source sets its images aside. After an abort the source defines it again.
+
+From step 2 to step 4 no host can start the VM, for as long as its disks take to read, or a failed node stays down. An NVRAM, a TPM's state,
+snapshots and a saved image would each have to be copied or refused.
