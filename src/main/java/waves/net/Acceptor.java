@@ -1,7 +1,9 @@
 package waves.net;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
@@ -30,14 +32,21 @@ public final class Acceptor implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The descriptors that peers leave to the log and the API, up to a quarter of them all. */
+  private static final int SPARE_DESCRIPTORS = 1_024;
+
+  final int maxConnections;
   private final ServerSocket server;
-  private final int maxConnections;
   private final Set<Socket> open = ConcurrentHashMap.newKeySet();
   private HandshakeQueue handshakes;
 
   /** Binds the port. Peers wait in the backlog until {@link #start}. */
   public Acceptor(Address address, int maxConnections) throws IOException {
-    this.maxConnections = maxConnections;
+    long descriptors =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    this.maxConnections =
+        (int) Math.min(maxConnections, descriptors - Math.min(SPARE_DESCRIPTORS, descriptors / 4));
     handshakes = new HandshakeQueue(1, () -> false, () -> false);
     server = ServerSocketChannel.open().socket();
     try {
