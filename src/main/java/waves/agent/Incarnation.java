@@ -19,6 +19,7 @@ import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.References;
 import waves.agent.reference.Indexer;
 import waves.agent.stream.Route;
@@ -457,6 +458,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   public void joined() {
     seeds.joined();
     guests.settleEarlierArrivals();
+    machinery
+        .hypervisor()
+        .capability(Leftovers.class)
+        .ifPresent(driver -> new ForgottenArrivals(driver, machinery).clear());
     watches.add(autostarts.watch());
   }
 

@@ -191,6 +191,24 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     notes.forget(vm, attempt);
   }
 
+  /** See {@link waves.agent.hypervisor.Leftovers#dropUnused}. */
+  void dropUnused() throws IOException {
+    Domain domain = libvirt.find(vm).orElse(null);
+    Label label = domain == null ? null : new Definitions(libvirt).label(domain).orElse(null);
+    if (domain == null || label == null || !label.isUnused()) {
+      return;
+    }
+    if (notes.read(vm, label.attempt()).filter(Note::neverRan).isEmpty()) {
+      LOG.warn("left the definition of a forgotten move, which may have run here vm={}", vm);
+    } else if (domain.isActive()
+        && libvirt.state(domain) != State.RUNNING
+        && owns(domain, label.attempt())) {
+      throw new IOException("the stopped copy of " + vm + " is still here");
+    } else {
+      settle(label.attempt(), Ending.TURNED_BACK);
+    }
+  }
+
   /**
    * A label with no note has outlived a reboot. A note with no label has outlived a redefinition.
    *

@@ -60,6 +60,11 @@ record Definitions(Libvirt libvirt) {
       return owed.starts() && (origin == Origin.SENT || resumed);
     }
 
+    /** It came with a guest that is not known to have run here. */
+    boolean isUnused() {
+      return !resumed && origin != Origin.SENT && origin != Origin.WITHHELD;
+    }
+
     boolean isOf(long other) {
       return attempt == other || attempt == ANY_ATTEMPT;
     }

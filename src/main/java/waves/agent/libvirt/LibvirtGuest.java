@@ -622,6 +622,17 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
+  void dropUnused() throws IOException {
+    jobs.lock();
+    try {
+      if (latestReception == null) { // Otherwise a new move has taken the definition over.
+        custody().dropUnused();
+      }
+    } finally {
+      jobs.unlock();
+    }
+  }
+
   void withholdAutostart(long attempt) throws IOException {
     jobs.lock();
     try {

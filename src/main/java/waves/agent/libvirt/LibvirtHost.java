@@ -33,6 +33,7 @@ import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
@@ -56,6 +57,7 @@ final class LibvirtHost extends DrivenHost
         Handshake,
         Autostarts,
         LateEdits,
+        Leftovers,
         QemuDiskMoves.Qemus {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
@@ -335,6 +337,16 @@ final class LibvirtHost extends DrivenHost
   @Override
   public void reviewAutostart(String vm, boolean belongsHere) throws IOException {
     of(vm).reviewAutostart(belongsHere);
+  }
+
+  @Override
+  public Set<String> unusedDefinitions() throws IOException {
+    return labels(Label::isUnused).keySet();
+  }
+
+  @Override
+  public void dropUnused(String vm) throws IOException {
+    of(vm).dropUnused();
   }
 
   private Map<String, Label> labels(Predicate<Label> wanted) throws IOException {

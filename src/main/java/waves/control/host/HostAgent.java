@@ -107,6 +107,11 @@ public final class HostAgent {
     return sides.get(attempt) != null;
   }
 
+  /** Whether the log has a move of the VM with this host, or had the VM here at the join. */
+  public boolean knowsOf(String vm) {
+    return hasAttemptOf(vm) || guestsAtJoin.contains(vm);
+  }
+
   public boolean hasAttemptOf(String vm) {
     return sides.hasAttemptOf(vm);
   }

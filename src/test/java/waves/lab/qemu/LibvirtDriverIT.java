@@ -50,6 +50,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Autostart;
 import waves.agent.libvirt.Checkpoints;
@@ -774,6 +775,42 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(definition(SOURCE)).isEqualTo("manual");
     autostarts(source).reviewAutostart(VM, true);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void theDefinitionOfACopyThatNoLogWillSettleIsDropped() throws IOException {
+    Leftovers leftovers = forgetAnArrival();
+    leftovers.dropUnused(VM);
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+    assertThat(leftovers(source).unusedDefinitions()).isEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aForgottenDefinitionThatSomebodyHasStartedStaysForGood() throws IOException {
+    Leftovers leftovers = forgetAnArrival();
+    administer(SOURCE, Libvirt::destroy);
+    traps.release(VM);
+    administer(DESTINATION, Libvirt::start);
+    leftovers.dropUnused(VM);
+    administer(DESTINATION, Libvirt::destroy);
+    leftovers.dropUnused(VM);
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+  }
+
+  private Leftovers forgetAnArrival() throws IOException {
+    shakeHands(source, destination);
+    destination.close();
+    destination = attach(DESTINATION, () -> {});
+    await().atMost(LIMIT).until(() -> states(destination).isEmpty());
+    assertThat(leftovers(destination).unusedDefinitions()).containsExactly(VM);
+    return leftovers(destination);
+  }
+
+  private static Leftovers leftovers(Hypervisor host) {
+    return host.capability(Leftovers.class).orElseThrow();
   }
 
   /** Any later call could time out on the busy QEMU, and libvirt would then resume the guest. */
