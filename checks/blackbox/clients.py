@@ -69,6 +69,23 @@ def end_drain(name):
     return {"steer_drain": {"name": name, "end": True}}, ["drain", "--end", name]
 
 
+def prepare(on):
+    return {"set_preparing": on}, ["prepare"] + ["--end"] * (not on)
+
+
+def prepare_and_watch():
+    body, words = prepare(True)
+    return body, words + ["--watch"]
+
+
+def delete_disks(vms):
+    return {"delete_set_aside": {"vms": vms}}, ["disks", "--delete", ",".join(vms)]
+
+
+def delete_all_disks():
+    return {"delete_set_aside": {"everything": True}}, ["disks", "--delete-all"]
+
+
 def schedule(start, deadline):
     return ({"set_schedule": {"start_epoch_ms": start * 1000, "deadline_epoch_ms": deadline * 1000}},
             ["schedule", "--start", when(start), "--deadline", when(deadline)])

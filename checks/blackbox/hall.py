@@ -41,6 +41,26 @@ class Vm(NamedTuple):
     not_after: int | str = ""
 
 
+class Disk(NamedTuple):
+    """It is local unless it names a store. `cached` is the share of its guest's memory that equals its blocks."""
+    gib: float | str = ""
+    store: str = ""
+    write_mb_s: float = 5
+    packed: float = 1
+    cached: float = 0
+
+
+class Store(NamedTuple):
+    hall: str
+    rack: str
+    moves_to: str = ""
+    read_mb_s: float = 0
+
+    def setting(self, name):
+        optional = "".join(f", {key}: {value}" for key in ("moves_to", "read_mb_s") if (value := getattr(self, key)))
+        return f"  - {{name: {name}, hall: {self.hall}, racks: [{self.rack}]{optional}}}\n"
+
+
 class LabFault(NamedTuple):
     """A row of lab/faults.csv."""
     at_s: float
@@ -77,6 +97,7 @@ class Hall(NamedTuple):
 
     `halls` has the one to empty, and then its targets.
     `flows` are rows of lab/traffic.csv, of which the operator's files say nothing.
+    `disks` are by VM, and `disk_gib` and `disk_mb_s` by host.
     """
     vms: dict = VMS
     hosts: tuple = HOSTS
@@ -90,6 +111,10 @@ class Hall(NamedTuple):
     compression: bool = True
     links: dict = LINKS
     paths: dict = {}
+    disks: dict = {}
+    stores: dict = {}
+    disk_gib: dict = {}
+    disk_mb_s: dict = {}
 
     def unit(self, vm):
         """The VMs that a command on this one acts on."""
@@ -126,16 +151,21 @@ class Hall(NamedTuple):
             f"links:\n{links}migration_share: {self.share}\nrack_uplink_gbps: 100\nstream_gbps: {STREAM_GBPS}\n"
             f"max_downtime_ms: {PAUSE_LIMIT_S * 1000:.0f}\nmax_throttle_pct: 50\nmax_split_s: {self.split_limit_s}\n"
             "vcpus_per_core: 4\n" + "compression: true\n" * self.compression +
+            "stores:\n" * bool(self.stores) + "".join(store.setting(name) for name, store in self.stores.items()) +
             f"evacuate: {{from: {self.halls[0]}, to: {targets}, within: {WITHIN_S}s}}\n")
-        table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps,labels",
-              [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25, self.labels.get(host, ""))
-               for host in self.hosts])
+        table("hosts.csv", "host,hall,rack,memory_gib,cores,migration_gbps,labels,disk_gib,disk_mb_s",
+              [(host, HALL_OF[host], RACK_OF[host], HOST_GIB, 16, 25, self.labels.get(host, ""),
+                self.disk_gib.get(host, ""), self.disk_mb_s.get(host, "")) for host in self.hosts])
         born = {name: vm for name, vm in self.vms.items() if name not in self.unborn}
         table("vms.csv", "vm,vcpus,host,memory_gib,affinity_group,spread_group,max_throttle_pct,dirty_mb_s,hot_gib,"
-              "cold_move_reason,needs,spread_by,not_before,not_after,compress",
-              [(name, 1, *vm, "no" if name == SECRETIVE else "") for name, vm in born.items()])
-        table("lab/memory.csv", "vm,core_mb_s,at_s,packed",
-              [(name, CORE_MB_S, *spell) for name in born for spell in spells(name)])
+              "cold_move_reason,needs,spread_by,not_before,not_after,compress,disk_gib,store",
+              [(name, 1, *vm, "no" if name == SECRETIVE else "", *self.disks.get(name, Disk())[:2])
+               for name, vm in born.items()])
+        table("lab/memory.csv", "vm,core_mb_s,on_disk,at_s,packed",
+              [(name, CORE_MB_S, self.disks.get(name, Disk()).cached or "", *spell)
+               for name in born for spell in spells(name)])
+        table("lab/disks.csv", "vm,write_mb_s,hot_gib,packed",
+              [(name, disk.write_mb_s, disk.gib / 8, disk.packed) for name, disk in self.disks.items()])
         table("lab/traffic.csv", "from,to,mbps", self.flows)
         table("lab/links.csv", "link,at_s,gbps,tenant_gbps",
               [("north", 0, 10, 2), ("north", 15, 10, 7), ("north", 40, 10, 2), ("south", 0, 5, 2)])

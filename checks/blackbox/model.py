@@ -28,6 +28,7 @@ def replay(h):
     now = {"paused": False, "cordoned": set(), "excluded": set(), "staging": set(), "share": hall.SHARE, "budgets": {},
            "due": {vm: {None} for vm in h.vms}, "halls": h.hall.halls, "evacuation": 1, "drains": {},
            "acknowledged": None, "start": None, "deadline": None, "windows": {}, "compression": True,
+           "preparing": False,
            "limits": {name: (hall.PAUSE_LIMIT_S, vm.throttle_pct / 100) for name, vm in h.vms.items()}}
     found = [now]
     for action in h.log:
@@ -53,6 +54,8 @@ def apply(h, now, command, at_ms):
     source, *targets = now["halls"]
     if kind == "set_paused":
         now["paused"] = body
+    elif kind == "set_preparing":
+        now["preparing"] = body
     elif kind == "set_budget":
         now["budgets"].pop(body["link"], None)
         if "bytes_per_s" in body:

@@ -31,7 +31,7 @@ def deny_death(h):
     next(vm for vm in h.staged("restarted", "/v1/vms")["body"] if vm["vm"] in h.deaths).update(state="MOVED")
 
 
-@item("gone", revive, deny_death, only=CHURN)
+@item("gone", revive, deny_death, only=CHURN + ["disks"])
 def gone(h):
     """A guest that has ended never runs again from some copy, leaves none behind, and is shown as gone."""
     for vm, died in h.deaths.items():

@@ -1,9 +1,10 @@
 """Items on drains of hosts, held against what the hypervisors saw."""
 from .. import hall
+from ..history import Unknown
 from ..item import item, unless
 from .guests import copies, forge
 
-DRAINS = ["drains"]
+DRAINS = ["drains", "disks"]
 
 
 def rows(h):
@@ -41,7 +42,10 @@ def empty_hosts(h):
 
 
 def rolling(h):
-    return next(command for command in h.sent("drain") if command["request"]["drain"]["at_once"])
+    for command in h.sent("drain"):
+        if command["request"]["drain"]["at_once"]:
+            return command
+    raise Unknown("no rolling drain was asked for")
 
 
 def empty_both_at_once(h):

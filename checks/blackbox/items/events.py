@@ -23,7 +23,7 @@ def hide_switchover(h):
 
 
 @item("events", misplace_last, hide_switchover, lambda h: followed(h)["lines"].pop(3),
-      only=["storm", "distant", "ruled", "snapshots", "machines"])
+      only=["storm", "distant", "ruled", "snapshots", "machines", "disks"])
 def events(h):
     lines = followed(h)["lines"]
     yield unless(followed(h)["alive"], lambda: "the reader ended by itself")
@@ -32,7 +32,7 @@ def events(h):
     yield unless(lines == followed(h)["again"], lambda: "read again after a restart, the events differ")
     believed = {line["vm"]: line["host"] for line in lines if line["vm"]}
     true = {event["vm"]: event["host"] for event in h.events("hypervisor", "Running")}
-    for vm, host in true.items():
+    for vm, host in (true | dict.fromkeys(h.deaths)).items():
         yield unless(believed.get(vm) == host, lambda: f"the events leave {vm} on {believed.get(vm)}, not on {host}")
     told = [(line["vm"], line["destination"]) for line in lines if line["event"] == "SWITCHOVER"]
     made = [(pause.vm, pause.host) for pause in h.switchovers]

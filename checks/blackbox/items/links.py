@@ -91,7 +91,8 @@ def ignore_lowering(h):
 
 
 @item("lowered-budget", ignore_lowering,
-      only=["storm", "five", "snapshots", "crashes", "steering", "churn", "distant", "return", "ruled", "machines"])
+      only=["storm", "five", "snapshots", "crashes", "steering", "churn", "distant", "return", "ruled", "machines",
+            "disks"])
 def lowered_budget(h):
     return windows(h, lambda link, began: lowered(h, link, began))
 
@@ -173,7 +174,7 @@ def leak(back):
 
 
 @item("leases-lapse", leak(False), leak(True),
-      only=["storm", "five", "snapshots", "crashes", "staged", "distant", "ruled"])
+      only=["storm", "five", "snapshots", "crashes", "staged", "distant", "ruled", "disks"])
 def leases_lapse(h):
     """Not one byte, in either direction."""
     for link, back in itertools.product(h.hall.links, (False, True)):

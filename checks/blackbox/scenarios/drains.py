@@ -22,10 +22,10 @@ def await_empty(client, name):
     return empty[0]
 
 
-def watch(night):
-    client = night.client("drains-viewer")
+def watch(night, what):
+    client = night.client(f"{what}-viewer")
     while not night.over.wait(0.1):
-        night.cluster.http(client.replica(), "/v1/drains", who="viewer:eve")
+        night.cluster.http(client.replica(), f"/v1/{what}", who="viewer:eve")
 
 
 def play(night):
@@ -34,7 +34,7 @@ def play(night):
     operator.command(clients.survey(night.cluster.site, HALL))
     for link in HALL.links:
         caller.command(clients.budget(link, 0.4))
-    with meanwhile(night.over, *night.viewers(), lambda: watch(night),
+    with meanwhile(night.over, *night.viewers(), lambda: watch(night, "drains"),
                    lambda: night.damage.on_schedulers(night.random("schedulers")),
                    lambda: night.damage.on_agents(night.random("agents"))):
         operator.evacuate()
