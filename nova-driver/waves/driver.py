@@ -134,6 +134,13 @@ class WavesDriver(driver.LibvirtDriver):
         else:
             self._to_boot.add(instance.name)
 
+    def restore(self, instance: Any) -> None:
+        """It must not refuse a guest that may have left, since Nova reclaims a server whose restore has failed."""
+        if _stays(instance):
+            super().restore(instance)
+        else:
+            self._to_boot.add(instance.name)
+
     def power_off(self, instance: Any, *args: Any, **kwargs: Any) -> None:
         """Nova takes a guest that has left for stopped. A rebuild, resize or shelve would go on to take its disks."""
         if instance.task_state != task_states.SOFT_DELETING:

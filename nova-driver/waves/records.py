@@ -4,7 +4,7 @@ from typing import Any
 
 import nova.context
 from nova import baserpc, exception, objects
-from nova.compute import rpcapi, task_states
+from nova.compute import power_state, rpcapi, task_states, vm_states
 from nova.objects.base import NovaObject
 from oslo_log import log
 
@@ -30,7 +30,7 @@ class Records:
     """What Nova, Placement and Neutron hold of one migration whose outcome is known."""
 
     def __init__(self, manager: Any, saved: dict[str, Any], landed: bool, to_boot: bool) -> None:
-        """`to_boot` says that the host has rebooted, and Nova was kept from booting the guest again."""
+        """`to_boot` says that Nova was kept from booting the guest again, after its host's reboot or a restore."""
         self._manager = manager
         self._saved = saved
         self._landed = landed
@@ -83,6 +83,7 @@ class Records:
         if instance.host != manager.host or objects.Migration.get_by_id(context, data.migration.id).status == outcome:
             manager._set_migration_status(data.migration, outcome)
             manager._delete_allocation_after_move(context, instance, data.migration)
+            self._stop_if_soft_deleted(context, instance)
             return
         if instance.task_state != task_states.MIGRATING:
             # It was reset, and Nova's last steps insist on it. This fails until any other task has ended.
@@ -94,3 +95,11 @@ class Records:
         if self._to_boot:
             manager._resume_guests_state(context, instance, instance.get_network_info())
         manager._rollback_live_migration(context, instance, dest, data, 'cancelled', source_bdms=volumes)
+
+    def _stop_if_soft_deleted(self, context: Any, instance: Any) -> None:
+        """Nova sent a soft deletion to the host that its record then named, and never stops the guest elsewhere."""
+        if instance.vm_state == vm_states.SOFT_DELETED and instance.power_state != power_state.SHUTDOWN:
+            instance.task_state = task_states.SOFT_DELETING
+            instance.save(expected_vm_state=vm_states.SOFT_DELETED,
+                          expected_task_state=[None, task_states.SOFT_DELETING])
+            self._manager.compute_rpcapi.soft_delete_instance(context, instance)
