@@ -7,6 +7,7 @@ import stat
 from typing import Any
 
 import nova.conf
+import nova.exception
 import nova.privsep.path
 
 from .offer import FOLDER, Offer
@@ -37,11 +38,12 @@ def make_way(instance: Any, disk_info: str, host: str) -> None:
             share(instance.uuid)
 
 
-def make_readable(instance: Any) -> None:
+def make_readable(uuid: str) -> None:
     """Gives an agent's copies the mode of Nova's own images, which Nova reads while QEMU owns them."""
-    for image in _folder(instance.uuid).glob('disk*'):
+    for image in _folder(uuid).glob('disk*'):
         if not os.access(image, os.R_OK):
-            nova.privsep.path.chmod(str(image), 0o644)
+            with contextlib.suppress(nova.exception.FileNotFound):  # An abort takes the copy away.
+                nova.privsep.path.chmod(str(image), 0o644)
 
 
 def _folder(name: str) -> pathlib.Path:

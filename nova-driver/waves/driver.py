@@ -84,9 +84,14 @@ class WavesDriver(driver.LibvirtDriver):
 
     def post_live_migration_at_destination(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
         disks.share(instance.uuid)
-        disks.make_readable(instance)
+        disks.make_readable(instance.uuid)
         super().post_live_migration_at_destination(context, instance, *args, **kwargs)
         utils.spawn(plug_until_active, self._manager, instance)
+
+    def _get_instance_disk_info_from_config(self, guest_config: Any, block_device_info: Any) -> Any:
+        """Nova's count of resources reads every domain's disks, even if it has yet to record the guest's arrival."""
+        disks.make_readable(guest_config.uuid)
+        return super()._get_instance_disk_info_from_config(guest_config, block_device_info)
 
     def _follow(self, offer: Offer, migration: dict[str, Any], context: Any) -> None:
         def to_its_end() -> None:
