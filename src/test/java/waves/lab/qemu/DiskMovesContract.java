@@ -291,13 +291,18 @@ abstract class DiskMovesContract {
     assertWhole("b");
   }
 
-  @Test
-  void aCopyThatHasRunIsSetAsideAndNotSeededFrom() throws IOException {
+  /** Nova's rollback may delete the guest's folder before the agent there hears of the revert. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatHasRunIsSetAsideAndNotSeededFrom(boolean rolledBack) throws IOException {
     Attempt attempt = ready();
     leader.log(attempt, Outcome.COMMITTED);
     awaitStep("b", attempt, Step.DONE);
     human("b", "qemu-io -d virtio-disk1/virtio-backend \"write -P 99 20M 4k\"");
     kill("b");
+    if (rolledBack) {
+      MoreFiles.deleteRecursively(image("b", "raw").getParent());
+    }
     end(attempt, Outcome.REVERTED);
     io("raw", Path.of(setAside("b").getLast().getPath()), "read -P 99 20M 4k");
 
