@@ -31,6 +31,7 @@ public final class CloudRows {
   private final Multiset<String> uuids = HashMultiset.create();
   private final SequencedSet<String> deleted = new LinkedHashSet<>();
   private final Set<String> closed = new TreeSet<>();
+  private final Set<String> busy = new TreeSet<>();
   private CloudChanges latest = CloudChanges.getDefaultInstance();
   private long revision;
   private long planRevision;
@@ -54,6 +55,11 @@ public final class CloudRows {
   /** The hosts to which the control plane sends no guest. */
   public List<CloudHost> closed() {
     return closed.stream().map(hosts::get).toList();
+  }
+
+  /** The guests for which the control plane has a task under way. */
+  List<CloudVm> busy() {
+    return busy.stream().map(vms::get).toList();
   }
 
   /** Whether the VM needs a booking. Any guest on a host of the cloud may be one not listed yet. */
@@ -147,6 +153,7 @@ public final class CloudRows {
     for (CloudVm vm : changes.getVmsList()) {
       forget(vms.put(vm.getName(), vm));
       uuids.add(plain(vm.getUuid()));
+      FleetIndex.list(busy, vm.getName(), !vm.getTask().isEmpty());
     }
     for (String name : changes.getDeletedHostsList()) {
       hosts.remove(name);
@@ -167,6 +174,7 @@ public final class CloudRows {
   private void forget(@Nullable CloudVm old) {
     if (old != null) {
       uuids.remove(plain(old.getUuid()));
+      busy.remove(old.getName());
     }
   }
 

@@ -18,10 +18,14 @@ import waves.site.Host;
  * @param returning the first of the VMs that were asked back and may yet need a host, if any
  * @param groupByHost the hosts that are kept for a group's way back
  * @param drainByHost the hosts to which a host drain may send guests
+ * @param startingByHost the hosts on which a control plane is at work on a guest that does not run
  */
 public record Inbound(
-    @Nullable VmState returning, Map<String, String> groupByHost, Map<String, String> drainByHost) {
-  public static final Inbound NONE = new Inbound(null, Map.of(), Map.of());
+    @Nullable VmState returning,
+    Map<String, String> groupByHost,
+    Map<String, String> drainByHost,
+    Map<String, String> startingByHost) {
+  public static final Inbound NONE = new Inbound(null, Map.of(), Map.of(), Map.of());
 
   /**
    * A commit may yet be reverted, which renews its VM's request and splits a group that has
@@ -53,7 +57,12 @@ public record Inbound(
                   || (!vm.host().hall().equals(hall) && !vm.leftHost().isEmpty()))
           .forEach(vm -> groupByHost.put(vm.leftHost(), group));
     }
-    return new Inbound(returning, groupByHost, fleet.hostDrains().reserved(fleet.files()));
+    Map<String, String> startingByHost = new TreeMap<>();
+    fleet.cloud().busy().stream()
+        .filter(row -> !(fleet.find(row.getName()) instanceof VmState vm && vm.present()))
+        .forEach(row -> startingByHost.put(row.getHost(), row.getName()));
+    return new Inbound(
+        returning, groupByHost, fleet.hostDrains().reserved(fleet.files()), startingByHost);
   }
 
   /**

@@ -148,7 +148,8 @@ public record PowerOff(
             cordoned,
             drained,
             inbound.groupByHost().keySet(),
-            inbound.drainByHost().keySet())
+            inbound.drainByHost().keySet(),
+            inbound.startingByHost().keySet())
         .flatMap(Set::stream);
   }
 
@@ -171,6 +172,8 @@ public record PowerOff(
       return "group " + group + " may turn back";
     } else if (inbound.drainByHost().get(host.name()) instanceof String drain) {
       return "drain " + drain + " may send guests";
+    } else if (inbound.startingByHost().get(host.name()) instanceof String vm) {
+      return "the control plane may be starting " + vm;
     }
     return out ? null : hallReservation();
   }

@@ -79,6 +79,25 @@ class CloudRowsTest {
   }
 
   @Test
+  void aHostIsNotEmptyWhileTheCloudBuildsAServerThere() {
+    CloudChanges.Builder changes = server("new");
+    changes.getVmsBuilder(0).setTask("spawning").setHost("a1");
+    log(changes);
+    assertThat(stateWithNoGuests("a1")).isEqualTo(PowerOff.State.RESERVED);
+
+    changes.getVmsBuilder(0).clearTask();
+    log(changes);
+    assertThat(stateWithNoGuests("a1")).isEqualTo(PowerOff.State.EMPTY);
+  }
+
+  private PowerOff.State stateWithNoGuests(String host) {
+    var sight = new PowerOff.Sight(false, true, false, 0, "");
+    return PowerOff.of(fixture.ledger, false)
+        .judge(fixture.ledger.fleet().host(host), sight, 0, 0)
+        .state();
+  }
+
+  @Test
   void aHostHasNoMoreRoomThanTheCloudGivesIt() {
     log(host("b1", 3 * GIB, 8));
     assertThat(fixture.admit("lone", "b1", false)).isZero();

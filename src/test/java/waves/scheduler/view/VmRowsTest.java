@@ -224,6 +224,7 @@ class VmRowsTest {
           new Inbound(
               random.nextBoolean() ? null : vm("back", DESTINATION),
               random.nextBoolean() ? Map.of() : Map.of(SOURCE.name(), "g"),
+              Map.of(),
               Map.of());
       var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), false);
       HostRows.Sheet sheet = index.hosts(site, VmTable.of(vms), hosts, rule);
