@@ -8,4 +8,4 @@ that host and came back. The agent woke, acted on the old news that the guest ha
 **Fix.** After an arrival the driver plugs the guest's ports again, every 10 s for 15 minutes, until Neutron calls them active.
 
 **Test.** `checks/nova late-switch` freezes the switch agents while a guest leaves and returns. A frozen agent also sends no heartbeats, unlike the one
-that waited, so the lab's Neutron allows ten minutes between them.
+that waited, so the check writes them into Neutron's database meanwhile.
