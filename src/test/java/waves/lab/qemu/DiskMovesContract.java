@@ -301,7 +301,7 @@ abstract class DiskMovesContract {
     human("b", "qemu-io -d virtio-disk1/virtio-backend \"write -P 99 20M 4k\"");
     kill("b");
     if (rolledBack) {
-      MoreFiles.deleteRecursively(image("b", "raw").getParent());
+      MoreFiles.deleteRecursively(image("b", "raw").resolveSibling(""));
     }
     end(attempt, Outcome.REVERTED);
     io("raw", Path.of(setAside("b").getLast().getPath()), "read -P 99 20M 4k");
