@@ -32,7 +32,7 @@ message library's sleep was shortened. The steps are seen from outside, so a kil
 | commit | what it let through | now |
 | --- | --- | --- |
 | 82eef794 | The lab's Neutron allowed 600 s between heartbeats, in every part | It has its own 75 s. `late-switch` alone stands in for the heartbeats of its frozen agents, and `dead-switch` lets them run out |
-| a76ed394 | The tenant booted only once the hall was disabled | It boots at once, and `hall` also forces a boot on a host that has just been disabled. The tenant repeats a reboot that gets a 409, which Nova gives during any migration |
+| a76ed394 | The tenant booted only once the hall was disabled | It boots at once, and `late-boot` also forces a boot on a host that has just been disabled. The tenant repeats a reboot that gets a 409, which Nova gives during any migration |
 
 **Cost.** The driver uses private methods of Nova's compute manager, so each release of Nova must be tried with `checks/nova`. Ports are bound only
 after the landing is logged and settled. A flat or VLAN network does not wait for that, but a tunnelled one may.

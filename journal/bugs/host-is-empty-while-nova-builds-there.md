@@ -6,4 +6,4 @@ lists the guest until then. The host could be called safe to power off meanwhile
 **Fix.** A host is reserved while the cloud has a task under way there for a guest that does not run. The inventory lags by 2 s, and Nova names a
 server's host only once that host has taken the order, so the first moments of a build are still unseen.
 
-**Test.** `CloudRowsTest`. `checks/nova hall` sees such a late server leave with the rest.
+**Test.** `CloudRowsTest`. `checks/nova late-boot` sees such a late server leave with the rest.
