@@ -56,3 +56,17 @@ would be a record layer of our own.
 
 **A `stream_gbps` far above what a stream carries costs half the rate.** At 45, one series of four guests held 34 to 36 Gbps. In two others, three moves of four fell to about 15 after
 a second or so, as if one guest went at a time. The likely cause is that `HostRate` limits the host to what all four carried, and one stream is then leased all of that. It is not mended.
+
+## A ceiling for each stream, which was not kept
+
+A trace of the leases bore that cause out. Four guests of 1 GiB, on three cores of a busy machine, were each leased 45 Gbps. Within two seconds their host was limited to 7.7,
+and one stream held all of it. The guests then went one at a time.
+
+The cure that was tried gave each stream a ceiling in round one, while its host had other moves and no stream had carried 70% of `stream_gbps`. The ceiling was 6% above what
+the stream last carried, and rose by a fifth whenever it was filled. All four streams then kept a lease, and the host was never limited.
+
+But all four runs had a switchover aborted. In the one that was read, the guests became ready together and none met its pause limit. The one such run without the ceiling had no abort,
+though another case on those cores had four. It was never run on idle cores, so no gain was shown.
+
+A trace of streams of 2 Gbps under a budget of 5.6 gave two leads on the unfilled budget. The margin doubled twice, and the host was limited below the budget. Also the fourth guest had no rate
+for the first 4 s, and only two guests were left for the end. Those cores were themselves a limit, so neither lead is proved.
