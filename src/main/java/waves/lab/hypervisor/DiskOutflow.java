@@ -36,7 +36,6 @@ final class DiskOutflow implements DiskMoves.Outflow {
   private volatile long start = -1;
   private volatile long position;
   private volatile long flushed;
-  private volatile long seededAt = Long.MAX_VALUE;
 
   DiskOutflow(StandInDiskMoves disks, Transfer transfer, long attempt) {
     this.disks = disks;
@@ -52,6 +51,7 @@ final class DiskOutflow implements DiskMoves.Outflow {
   @Override
   public void heard(CopyState state) {
     flushed = state.getFilledTo();
+    disks.flushedTo().put(transfer.getId(), flushed);
     if (start < 0) {
       position = flushed;
       start = flushed;
@@ -62,16 +62,12 @@ final class DiskOutflow implements DiskMoves.Outflow {
   private void send() {
     try {
       DiskReading now = disks.read(transfer, DiskMoves.NO_ATTEMPT, 0);
-      seededAt = now.seeded() ? 0 : Long.MAX_VALUE;
       for (int pieces = 1; ; pieces++) {
         boolean stopped = memorySent.getCount() == 0;
         now = disks.read(transfer, stopped ? attempt : DiskMoves.NO_ATTEMPT, PIECE_BYTES);
         reading = now;
         boolean caughtUp = now.seeded() && now.remainingBytes() < PIECE_BYTES * now.scale();
         sendUpTo(now);
-        if (now.seeded() && seededAt == Long.MAX_VALUE) {
-          seededAt = position;
-        }
         if (stopped && now.remainingBytes() == 0) {
           stream.put(DiskRecord.END, piece.clear().putLong(position).flip());
           return;
@@ -116,7 +112,7 @@ final class DiskOutflow implements DiskMoves.Outflow {
             ? flushed
             : Math.max(start, position - stream.waitingBytes());
     return new DiskMoves.Backlog(
-        flushed >= seededAt ? Stage.SEEDED : Stage.SEEDING,
+        now.stage(flushed),
         now.remainingBytes() + (long) (now.scale() * (double) Math.max(0, now.position() - gone)),
         now.dirtyBytesPerS(),
         (long) (now.scale() * (double) (gone - start)));

@@ -45,6 +45,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> unanswered = new ConcurrentHashMap<>();
   private final Map<String, Instant> turnedAt = new ConcurrentHashMap<>();
+  private final Map<Long, Long> flushedTo = new ConcurrentHashMap<>();
   private volatile boolean detached;
 
   StandInClient(UnixDomainSocketAddress address, String host, Runnable onLost) throws IOException {
@@ -63,7 +64,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
       return Optional.of(kind.cast(references()));
     }
     return kind == DiskMoves.class && hasDisks
-        ? Optional.of(kind.cast(new StandInDiskMoves(this)))
+        ? Optional.of(kind.cast(new StandInDiskMoves(this, flushedTo)))
         : Hypervisor.super.capability(kind);
   }
 

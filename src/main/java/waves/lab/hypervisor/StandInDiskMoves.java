@@ -3,6 +3,8 @@ package waves.lab.hypervisor;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DiskMoves.Inflow;
@@ -17,10 +19,17 @@ import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
-import waves.control.proto.TransferReport.Stage;
 
-/** Moves the stand-in's disks, as real bytes at the lab's scale. */
-record StandInDiskMoves(StandInClient client) implements DiskMoves {
+/**
+ * Moves the stand-in's disks, as real bytes at the lab's scale.
+ *
+ * @param flushedTo by transfer, the position that its destination has last said it holds
+ */
+record StandInDiskMoves(StandInClient client, Map<Long, Long> flushedTo) implements DiskMoves {
+  StandInDiskMoves(StandInClient client) {
+    this(client, new ConcurrentHashMap<>());
+  }
+
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
     return Guest.parseFrom(client.call(Request.Verb.DISKS, vm, 0, 0, ByteString.EMPTY).body())
@@ -46,7 +55,10 @@ record StandInDiskMoves(StandInClient client) implements DiskMoves {
   public DiskMoves.Backlog backlog(Transfer transfer) throws IOException {
     DiskReading now = read(transfer, NO_ATTEMPT, 0);
     return new DiskMoves.Backlog(
-        now.seeded() ? Stage.SEEDED : Stage.SEEDING, now.remainingBytes(), now.dirtyBytesPerS(), 0);
+        now.stage(flushedTo.getOrDefault(transfer.getId(), 0L)),
+        now.remainingBytes(),
+        now.dirtyBytesPerS(),
+        0);
   }
 
   /** {@code stoppedBy} is the attempt that has stopped the guest, if one has. */

@@ -48,6 +48,7 @@ final class StandInDisks {
     final DiskCopyFlow flow;
     double readBytes;
     double readAtS;
+    long seededAt = -1;
 
     /** What the evidence has of that, which it is told each second. */
     double recordedBytes;
@@ -199,10 +200,13 @@ final class StandInDisks {
       source.recordedBytes = source.readBytes;
       source.recordedAtS = nowS;
     }
+    if (source.seededAt < 0 && flow.isSeeded()) {
+      source.seededAt = (long) (source.readBytes / scale);
+    }
     return new DiskReading(
             (long) (source.readBytes / scale),
             (long) flow.remainingBytes(),
-            flow.isSeeded(),
+            source.seededAt,
             flow.dirtyBytesPerS(),
             flow.packed(),
             scale)
