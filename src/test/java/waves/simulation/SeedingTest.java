@@ -90,6 +90,30 @@ final class SeedingTest {
   }
 
   @Test
+  void seedsGoOnThoughNoLeaderLastsTenSeconds() {
+    for (int tenths = 20; tenths <= 40; tenths++) {
+      Drill drill = preparing(hall(1)).pass(3);
+      // The second leader takes the lanes away, and may not live to log that they are free.
+      drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1).pass(tenths / 10.0);
+      drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 7).pass(13);
+      for (int i = 0; i < 15; i++) {
+        drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1).pass(7);
+      }
+      assertThat(images(drill, Event.ImageState.SEEDED)).as("after %d tenths", tenths).hasSize(1);
+    }
+  }
+
+  @Test
+  void theDiskWritesThatAMoveCarriesAreNotChargedAsMemory() {
+    World world = Drill.hall(1, vm -> vm.withDisks(new VmDisks("", DISK_BYTES, 40 * Units.MB)));
+    Drill drill = preparing(world).pass(60).evacuate();
+    Summary summary = drill.finish();
+    assertThat(summary.diskTb() * 1e3).isGreaterThan(0.02 * summary.sentGb());
+    assertThat(drill.ledger().fleet().get("vm0").journey().getSentBytes())
+        .isCloseTo(summary.sentGb() * 1e9, withinPercentage(1));
+  }
+
+  @Test
   void aPreparedNightCarriesOnlyLateWrites() {
     Summary summary = preparing(hall(4)).pass(60).evacuate().finish();
     assertThat(summary.findings()).isEmpty();

@@ -52,7 +52,8 @@ final class TransferSide {
     if (!isSource || ended) {
       return false;
     }
-    boolean otherLanes = !order.getLanesList().equals(lanes);
+    // A new leader frees what the log holds for an idle transfer only on an answer to its order.
+    boolean awaited = !order.getLanesList().equals(lanes) || nowS >= leaseUntilS;
     leaseUntilS = grant.getAskedAtS() + grant.getLeaseS();
     effects.limitReads(transfer, order.getDiskBytesPerS());
     lease(order.getLanesList());
@@ -61,7 +62,7 @@ final class TransferSide {
       compression.start(nowS);
       effects.compress(transfer, compressing);
     }
-    return otherLanes;
+    return awaited;
   }
 
   private void lease(List<Lane> leased) {
@@ -140,7 +141,11 @@ final class TransferSide {
     if (nowS < owedUntilS) {
       return owedUntilS - nowS;
     }
-    boolean active = ended || !lanes.isEmpty() || figures.getProgress().getLanesCount() > 0;
+    boolean active =
+        ended
+            || nowS < leaseUntilS
+            || !lanes.isEmpty()
+            || figures.getProgress().getLanesCount() > 0;
     return active ? Timing.REPORT_S : IDLE_REPORT_S;
   }
 }

@@ -266,7 +266,7 @@ final class Flight implements Move {
   Cost cost() {
     return Cost.newBuilder()
         .setAttempt(attempt.getId())
-        .setSentBytes(sentBytes())
+        .setSentBytes(Math.max(0, sentBytes() - reports.progress().getDiskSentBytes()))
         .setWireBytes(wireBytes())
         .setThrottleS(
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
