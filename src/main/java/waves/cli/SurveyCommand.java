@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -354,10 +353,7 @@ final class SurveyCommand extends SteeringCommand {
             .map(VmStatus::vm)
             .filter(listed::contains)
             .toList());
-    add(
-        problems,
-        "Its rack will not be safe to power off",
-        hosts.stream().map(HostStatus::serves).filter(Objects::nonNull).distinct().toList());
+    add(problems, "Its rack will not be safe to power off", measured.servedAfterwards());
     add(
         problems,
         "Strays, which will not be moved (see waves status)",

@@ -128,6 +128,23 @@ class ServedDisksTest {
   }
 
   @Test
+  void aSurveyWarnsOnlyOfDisksThatStayInTheHall() {
+    World world = Drill.hall(2, vm -> vm.withStore(vm.name().equals("vm0") ? "moving" : "fixed"));
+    Site site =
+        world
+            .site()
+            .withStores(
+                List.of(
+                    new Store("moving", "a", List.of("r1"), 0, "far"),
+                    new Store("fixed", "a", List.of("r2"), 0, ""),
+                    new Store("far", "b", List.of(), 0, "")));
+    Drill drill = new Drill(world.withSite(site));
+    drill.survey(site);
+    assertThat(drill.look(StatusReader::measurements).get().servedAfterwards())
+        .containsExactly("store fixed serves the disks of vm1");
+  }
+
+  @Test
   void aDrainCallsNoHostEmptyThatServesADiskUnlessTheStorageIsRedundant() {
     for (String host : List.of("a1", "b1")) {
       servingHost = host;

@@ -79,24 +79,47 @@ final class DiskDependents {
 
   /** By host, whose disks it or a store in its rack serves. The ledger must have an inventory. */
   Map<String, String> serving() {
+    return serving(_ -> true);
+  }
+
+  private Map<String, String> serving(Predicate<String> counts) {
     Fleet fleet = ledger.fleet();
     index(fleet);
     Map<String, String> reasons = new HashMap<>();
     if (logged.isEmpty() && vmsByStore.isEmpty()) {
       return reasons;
     }
-    Map<Store, String> stores = storesInUse();
+    Map<Store, String> stores = storesInUse(counts);
     for (Host host : fleet.racksToEmpty().values()) {
       stores.forEach((store, served) -> {
         if (store.standsIn(host.hall(), host.rack())) {
           reasons.putIfAbsent(host.name(), served);
         }
       });
-      if (servedBy(host.name()) instanceof String served) {
+      if (servedBy(host.name(), counts) instanceof String served) {
         reasons.put(host.name(), served);
       }
     }
     return reasons;
+  }
+
+  /** What the hall will still serve once it is emptied, and disks have gone with their VMs. */
+  List<String> servedAfterwards() {
+    return serving(vm -> !takesItsDisks(vm)).values().stream().distinct().sorted().toList();
+  }
+
+  /** A guest with several servers may have a disk on one that is not its store's. */
+  private boolean takesItsDisks(String name) {
+    String hall = ledger.fleet().site().evacuation().from();
+    Map<String, Store> stores = ledger.diskRules().stores();
+    return ledger.fleet().find(name) instanceof VmState vm
+        && vm.host().hall().equals(hall)
+        && !vm.excluded()
+        && vm.diskServers().size() <= 1
+        && stores.get(vm.vm().store()) instanceof Store from
+        && from.hall().equals(hall)
+        && stores.get(from.movesTo()) instanceof Store to
+        && !to.hall().equals(hall);
   }
 
   /**
@@ -108,7 +131,7 @@ final class DiskDependents {
     index(fleet);
     Map<String, String> reasons = new HashMap<>();
     Map<List<String>, Optional<String>> doubts = new HashMap<>();
-    Supplier<Map<Store, String>> stores = Suppliers.memoize(this::storesInUse);
+    Supplier<Map<Store, String>> stores = Suppliers.memoize(() -> storesInUse(_ -> true));
     for (String name : ledger.controls().emptied()) {
       if (fleet.findHost(name) instanceof Host host
           && fleet.residents(name).isEmpty()
@@ -118,7 +141,7 @@ final class DiskDependents {
                 .filter(store -> store.standsIn(host.hall(), host.rack()))
                 .map(Store::name)
                 .toList();
-        Optional.ofNullable(servedBy(name))
+        Optional.ofNullable(servedBy(name, _ -> true))
             .or(() ->
                 stores.get().entrySet().stream()
                     .filter(each -> fleet.hostDrains().takeDown(host, each.getKey()))
@@ -131,10 +154,10 @@ final class DiskDependents {
     return reasons;
   }
 
-  private Map<Store, String> storesInUse() {
+  private Map<Store, String> storesInUse(Predicate<String> counts) {
     Map<Store, String> reasons = new LinkedHashMap<>();
     for (Store store : ledger.fleet().site().stores()) {
-      String users = names(vmsByStore.get(store.name()).stream().filter(this::mayRun));
+      String users = names(vmsByStore.get(store.name()).stream().filter(counts.and(this::mayRun)));
       if (!users.isEmpty()) {
         reasons.put(store, "store %s serves the disks of %s".formatted(store.name(), users));
       }
@@ -142,11 +165,11 @@ final class DiskDependents {
     return reasons;
   }
 
-  private @Nullable String servedBy(String host) {
+  private @Nullable String servedBy(String host, Predicate<String> counts) {
     if (!(listings.get(host) instanceof Listing own) || isOff(host)) {
       return null;
     }
-    String users = names(own.getServesAtList().stream().flatMap(this::usersOf));
+    String users = names(own.getServesAtList().stream().flatMap(this::usersOf).filter(counts));
     return users.isEmpty() ? null : "%s serves the disks of %s".formatted(host, users);
   }
 

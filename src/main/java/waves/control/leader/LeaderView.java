@@ -209,6 +209,11 @@ public final class LeaderView {
     return registry.dependents.serving();
   }
 
+  /** Whose disks the hall will serve when it is empty. The ledger must have an inventory. */
+  public List<String> disksServedAfterwards() {
+    return registry.dependents.servedAfterwards();
+  }
+
   /** By vacant host that a drain has out, why guests may lose disks if it goes down. */
   public Map<String, String> disksAtRisk() {
     return registry.dependents.atRisk();

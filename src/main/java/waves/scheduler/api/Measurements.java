@@ -20,6 +20,7 @@ import waves.planner.LinkState;
  * @param uncheckedHosts how many have yet to list their guests for the latest survey
  * @param outdatedGuests how many of the guests have yet to be sampled again for it
  * @param countedLinks those whose counters have given a rate, with or without an inventory
+ * @param servedAfterwards whose disks the hall will still serve once it is emptied
  */
 public record Measurements(
     int wanted,
@@ -32,11 +33,13 @@ public record Measurements(
     int outdatedGuests,
     List<CountedLink> countedLinks,
     List<Excess> excess,
-    List<Refused> refused) {
-  /** An earlier scheduler reports no excess and no refusals. */
+    List<Refused> refused,
+    List<String> servedAfterwards) {
+  /** An earlier scheduler reports none of the last three. */
   public Measurements {
     excess = Objects.requireNonNullElse(excess, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
+    servedAfterwards = Objects.requireNonNullElse(servedAfterwards, List.of());
   }
 
   /** VMs that the same destinations have said that they cannot take. */

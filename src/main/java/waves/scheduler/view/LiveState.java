@@ -27,7 +27,8 @@ record LiveState(
     HypervisorTimes hypervisorTimes,
     Impediments impediments,
     IntSupplier relisting,
-    Supplier<SeedFacts> seeds) {
+    Supplier<SeedFacts> seeds,
+    Supplier<List<String>> servedAfterwards) {
 
   static LiveState of(LeaderView view) {
     return new LiveState(
@@ -41,7 +42,8 @@ record LiveState(
         view.hypervisorTimes(),
         view.impediments(),
         view::relisting,
-        view::seeds);
+        view::seeds,
+        view::disksServedAfterwards);
   }
 
   /** What a replica can guess with no word from any agent. */
@@ -63,6 +65,7 @@ record LiveState(
         new HypervisorTimes(),
         Impediments.NONE,
         () -> 0,
-        () -> SeedFacts.of(ledger));
+        () -> SeedFacts.of(ledger),
+        List::of);
   }
 }

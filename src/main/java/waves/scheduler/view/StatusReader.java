@@ -130,7 +130,8 @@ public final class StatusReader {
     Dispatcher dispatcher = view.dispatcher();
     if (dispatcher == null) {
       return () ->
-          new Measurements(0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), List.of());
+          new Measurements(
+              0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), List.of(), List.of());
     }
     VmTable vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
@@ -141,6 +142,7 @@ public final class StatusReader {
     double sweepS = view.hypervisorTimes().sweepS();
     String hall = ledger.fleet().site().evacuation().from();
     List<Status.LinkStatus> links = links();
+    List<String> served = view.servedAfterwards().get();
     int unchecked = view.relisting().getAsInt();
     Impediments impediments = view.impediments();
     List<Measurements.Excess> excess =
@@ -179,7 +181,8 @@ public final class StatusReader {
           outdated,
           counted,
           excess,
-          refused(impediments));
+          refused(impediments),
+          served);
     };
   }
 
