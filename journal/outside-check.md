@@ -3,6 +3,48 @@
 [checks/README.md](../checks/README.md) has the method, and [runs/lab.md](runs/lab.md#the-outside-check) an older set of runs.
 A seed does not fix the timing, so the proof of a cure is a unit test, and not a second run.
 
+## What is promised, and what checks it
+
+The ids in the last column are items of `checks/promises`. Those of disks were missing until the scenario `disks`.
+
+| promise | made in | checked from outside by |
+| --- | --- | --- |
+| one host runs a VM; a commit needs the full state; a failed move leaves it at its source | brief | `one-copy`, `full-state`, `source-kept`, `pause`, `guest-saved`, `resolve`, `host-off` |
+| no second passes a budget, in a failover or while seeding; old leases lapse | brief, disks | `budget`, `lowered-budget`, `leases-lapse`, `wrong-clocks`, `turns-raw` |
+| an acknowledged request survives; reads are fresh | brief | `durable`, `order`, `once`, `settings`, `fresh-status`, `replicas-agree` |
+| nothing is dropped silently; each move ends | brief | `arrives`, `emptied`, `refusals`, `reasons`, `id-reuse`, `event-moves`, `true-reason` |
+| no group stays split | brief | `groups`, `split-limit`, `split-finishes` |
+| tenants keep their room, their throttle limit and their ban on compression | brief, promises | `room`, `throttle`, `limits`, `kept-raw`, `references` |
+| a safe rack holds no guest, is sent none and serves no disk | promises | `safe-racks`, `racks-stay-safe`, `reserved`, `silent-host`, `never-seen`, `served-racks` (stores only) |
+| placement rules and windows | promises | `placement`, `needs`, `spread-racks`, `windows`, `disk-space` |
+| an empty host stays empty; a rolling drain keeps its number; drains survive | commands | `empty-hosts`, `at-once`, `drains-kept`, `drains-end` |
+| the right disks move, whole; the source's is set aside after the landing, and deleted only on a command | disks | `disk-whole`, `set-aside`, `disks-kept` |
+| a seed survives faults, stops for a pause, keeps to its rates and is cleared away | disks | `seeds-survive`, `seeds-paused`, `seed-rates`, `seeds-cleared`, `disks-shown` |
+| new and ended guests are noticed | concepts | `found`, `gone` |
+| events, reports, status codes and access | API, commands, security | `events`, `event-*`, `report-*`, `status-codes`, `access`, `revoked` |
+| schedulers recover, and can be replaced | runbook | `recovers`, `one-leader`, `full-disk`, `replaced`, `snapshots` |
+| a disk's content; a seed's exact place after a fault; a full disk; a revert with disks | disks | nothing here |
+| drains' priorities, `--when-empty`, checks after a move, invitations, a restore of every scheduler, OpenStack | commands, deployment, runbook | nothing here |
+| 9,000 VMs in six hours, convergence at scale, 600 moves in a failover | brief | nothing here; they need a whole hall |
+
+The first two runs of `disks`, at a5b7a042, found four faults. None harmed a guest or a disk, and all are fixed.
+
+| seed | how it showed | what was wrong |
+| --- | --- | --- |
+| 1 | `recovers`: the run never began | [a survey warned of disks that move](bugs/survey-warns-of-disks-that-move.md) |
+| 2 | `report-costs` | [disks' writes were charged as memory](bugs/disk-writes-charged-as-memory.md) |
+| 2 | `disks-shown` | the lab's stand-in called a disk seeded once it was read, 2 s before it was flushed |
+| 2 | no item; the run's length | [seeds stood still while leaders kept changing](bugs/seeds-stall-after-failovers.md) |
+
+Eleven older scenarios ran once at ff27627f, on four cores of a machine whose load reached 60. Seven passed every item. These did not, and nothing was changed for them:
+
+| run | failed | what is known |
+| --- | --- | --- |
+| `snapshots` 225045 | `lowered-budget` | two seconds held 123.96 and 125.15 MB under a budget of 125, of which 1% was to be spared. The cause is not known |
+| `crashes` 201852 | `lowered-budget`, `wrong-clocks`, `report-costs` | one second held 124.89 MB likewise. The other findings came after a sleeper woke 13 s late |
+| `five` 205251 | `lowered-budget`, `kept-raw` | all findings came after a sleeper woke 18 s late |
+| `ruled` 223996 | `report-costs` | a pause of 909 ms, in which the source and the majority were frozen, is reported only as at least 123 ms |
+
 ## Every scenario at 748b755, with compression
 
 Each row is the only judged run at that commit. The first thirteen ran side by side, each on an idle virtual machine with four AMD EPYC cores.
