@@ -70,6 +70,8 @@ Changes 5 and 7 have no test of their own.
 
 ## What is left
 
+[Later runs](region-across-machines.md) take up the first two.
+
 - After the freeze, C's links were back within 3 s, and then fell idle for 4 s more. By then the old leader had woken, and its agents were
   dialling it. The agents share six processes and the schedulers' cores, so the benchmark may cause that.
 - Reads stalled for over a second in the night of B and of C, and in neither phase of A. The cause is unknown, and changes 1 to 4 are not ruled
