@@ -272,3 +272,37 @@ ended. The simulated client recorded the rack's true hosts, so the audit held th
 On 069f0a53 one of 2,000 fresh nights failed, one of 400 trials with drains, and that one of 400 with disks. The first two are not traced:
 
 - **1031238.** A group is blocked since a member's hypervisor died three times, though it could have moved.
+
+## Ten thousand nights
+
+At 35e58beb, from seed 5,000,001: 10,000 nights, and 2,000 of each other trial. None of these is traced, so each may be the product's fault or the check's.
+
+| what the audit said | seeds |
+| --- | --- |
+| a rack was called safe while a host of it held a guest | night 5000680, 5007795 |
+| a guest was paused for 56 s, and no fault explains it | night 5007495 |
+| a guest was sent to a safe rack | drains 5000905 |
+| a move went to a host that a drain had out | drains 5000251, 5001892; disks 5000082, 5000706; cloud 5001363, 5001894 |
+| a move began unasked, or behind a pause | night 5009463; drains 5000534; disks 5000733 |
+| a group was split for 160 to 751 s | night 5008581; disks 5001166; cloud 5000279; cached 5000124, 5001691 |
+| a switchover was outside its window | night 5006455 |
+| status put a guest where it was not | night 5004146 |
+| a store was read 10% to 13% past its limit, while preparing | cached 5000192, 5001494, 5001848 |
+| bookings never settled | cloud 5000739, 5000847 |
+| a guest that could have moved was blocked | night 5004415; cached 5000847 |
+
+An unfinished block added drains 5002517, 5002547 and 5003305.
+
+A smaller search at a5b7a042 was traced. Fixes were written together, and not kept: with them 21 of 2,800 fresh trials failed, 16 for moves that were "never asked for".
+The change to the recorded hosts is the suspect.
+
+| whose fault | cause | seeds |
+| --- | --- | --- |
+| the product's | Three unrelated deaths of hypervisors block a sound guest for 30 minutes. Only failures at one stage should count together. | night 1031238 |
+| the product's | A compressed guest on a path of 43 ms overruns its switchover seven times. | drains 4000083 |
+| the check's | The client records a rack's true hosts, not those of the files. | drains 4000309, 4000938; cached 4001103 |
+| the check's | A try is still open at the night's end. | disks 4000152, 4001123; cloud 4000446 |
+| the check's | The audit keeps an earlier evacuation's pause. | disks 4000287; drains 4001424 |
+| the check's | A drain that is resumed after `cancel --all` refills a safe rack, as the promise allows. | drains 4000962, 4001487 |
+| the check's | `Hindsight` gives `Map.of` one rack twice, and throws. Seen with those fixes. | cloud 4002390 |
+| unknown | A switchover is outside its window; an event lags status. | disks and cached 4001439; cloud 4001194 |
