@@ -178,3 +178,12 @@ reason. That showed when `crashes` 114 began with one, and the self-test spoiled
 
 At 17af379, on four cores each, `storm` 301, `crashes` 304, `racks` 308 and `distant` 311 passed every item. Nothing had been done about
 `report-costs`, so its pass in `distant` is a matter of timing and no cure.
+
+## On the release's code
+
+`drains` 202359 and `churn` 221402 passed. `disks` 207171 failed four items, and `storm` 207412 one. All of these are open:
+
+- The leader counts a moved disk on its old store until a failover or new files, so the night ends "Not confirmed". `DiskDependents.index` rebuilds its map
+  only when the files change. By the same code a drain of the new store's rack could call its hosts empty; that was not reproduced.
+- Under a lowered budget, one second held 125.15 MB against 125. The cause is unknown.
+- A report gave 16.07 s for a throttle of 18.83.
