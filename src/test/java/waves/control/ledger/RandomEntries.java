@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Cost;
@@ -27,8 +28,8 @@ import waves.site.Vm;
  * so that moves get far, and the rest are stale or wrong.
  */
 public final class RandomEntries {
-  private static final List<String> HOSTS = List.of("a1", "a2", "a3", "b1", "b2", "b3", "c1");
-  private static final List<String> VMS = IntStream.range(0, 6).mapToObj(i -> "vm" + i).toList();
+  static final List<String> HOSTS = List.of("a1", "a2", "a3", "b1", "b2", "b3", "c1");
+  static final List<String> VMS = IntStream.range(0, 6).mapToObj(i -> "vm" + i).toList();
   private static final List<String> GROUPS = List.of("", "", "", "db", "db", "web");
 
   private final SplittableRandom random;
@@ -37,6 +38,7 @@ public final class RandomEntries {
   private long epochMs = 1_000_000;
   private int commands;
   private boolean drains;
+  private @Nullable RandomDisksAndClouds more;
 
   /** It settles nothing, so its attempts stay while all else goes on. */
   private String silent = "";
@@ -52,10 +54,20 @@ public final class RandomEntries {
     return this;
   }
 
+  /** The same, and stores, windows, seeds, cloud rows, bookings, eras and failed checks. */
+  RandomEntries withEverything() {
+    more = new RandomDisksAndClouds(this, ledger);
+    return withDrains();
+  }
+
   public Entry next() {
     epochMs += oneIn(40) ? 1_000_000 : 1_000;
     silent = oneIn(ledger.attempts().awaiting(silent).isEmpty() ? 10 : 100) ? any(HOSTS) : silent;
     Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs);
+    if (more != null && ledger.hasInventory() && oneIn(3)) {
+      more.draw(entry);
+      return entry.build();
+    }
     List<Attempt> open = List.copyOf(ledger.attempts().all());
     int kind = ledger.hasInventory() ? random.nextInt(open.isEmpty() ? 12 : 24) : 0;
     switch (kind) {
@@ -78,6 +90,9 @@ public final class RandomEntries {
         }
       }
       default -> decide(entry, any(open), open);
+    }
+    if (more != null) {
+      more.widen(entry);
     }
     return entry.build();
   }
@@ -344,11 +359,11 @@ public final class RandomEntries {
     return epochMs + random.nextInt(-1, 9) * 100_000L;
   }
 
-  private boolean oneIn(int times) {
+  boolean oneIn(int times) {
     return random.nextInt(times) == 0;
   }
 
-  private <T> T any(List<T> items) {
+  <T> T any(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 }
