@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
+import waves.control.ledger.Format4;
 import waves.control.ledger.Intake;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Snapshots;
+import waves.control.ledger.Upgrade;
 import waves.control.proto.Entry;
 import waves.control.proto.Snapshot;
 import waves.control.upgrade.ReleasedLedger;
@@ -30,6 +32,9 @@ final class StoredLedger {
 
   private @Nullable Attempts attempts;
 
+  /** What the log has built, while its last entry is of format 4. */
+  private @Nullable Ledger format4;
+
   /** Whether {@link #ledger} is the one that today's entries are to change. */
   private boolean takenOver = true;
 
@@ -46,10 +51,19 @@ final class StoredLedger {
   /** The ledger that today's entries change, which a leader may hold on to. */
   Ledger takeOver() {
     if (!takenOver) {
-      ledger = Snapshots.restore(requireNonNull(released).converted(true));
+      ledger = Upgrade.of(inFormat4());
       takenOver = true;
     }
     return get();
+  }
+
+  private Ledger inFormat4() {
+    if (format4 != null) {
+      return format4;
+    }
+    return released == null
+        ? new Ledger(Format4.VERSION)
+        : Snapshots.restore(released.converted(true));
   }
 
   Attempts attempts() {
@@ -72,15 +86,21 @@ final class StoredLedger {
   }
 
   Ledger.Applied apply(Entry entry, @Nullable Intake intake) {
-    if (!ReleasedLedger.reads(entry.getVersion())) {
+    boolean frozen = ReleasedLedger.reads(entry.getVersion());
+    if (!frozen && entry.getVersion() != Format4.VERSION) {
       Ledger.Applied applied = takeOver().apply(entry, intake);
       released = null;
+      format4 = null;
       current = true;
       return applied;
     }
-    if (current) {
-      var fault = new IllegalStateException("an entry of an earlier format follows one of today's");
+    if (current || (frozen && format4 != null)) {
+      var fault = new IllegalStateException("an entry of an earlier format follows one of a later");
       return new Ledger.Applied(List.of(), null, List.of(fault));
+    }
+    if (!frozen) {
+      follow(inFormat4());
+      return get().apply(entry, intake);
     }
     ReleasedLedger older = released != null ? released : new ReleasedLedger();
     ReleasedLedger.Applied applied = older.apply(entry);
@@ -89,22 +109,30 @@ final class StoredLedger {
   }
 
   Supplier<Snapshot> snapshot() {
-    return released != null ? Suppliers.ofInstance(released.snapshot()) : Snapshots.begin(get());
+    return released != null
+        ? Suppliers.ofInstance(released.snapshot())
+        : Snapshots.begin(format4 != null ? format4 : get());
   }
 
   void restore(Snapshot snapshot) {
     if (ReleasedLedger.reads(snapshot.getVersion())) {
       follow(new ReleasedLedger(snapshot));
     } else {
-      ledger = Snapshots.restore(snapshot);
-      released = null;
-      takenOver = true;
-      current = true;
+      follow(Snapshots.restore(snapshot));
     }
+  }
+
+  private void follow(Ledger next) {
+    ledger = next;
+    released = null;
+    format4 = next.isFormat4() ? next : null;
+    current = !next.isFormat4();
+    takenOver = current;
   }
 
   private void follow(ReleasedLedger older) {
     released = older;
+    format4 = null;
     ledger = null;
     attempts = null;
     takenOver = false;

@@ -116,7 +116,7 @@ public final class Asks {
               : one(Action.END_DRAIN, name);
       case DONE -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getDone()));
       case SKIP -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getSkip()));
-      case PAUSE -> one(Action.PAUSE_DRAIN, name);
+      case PAUSE, PROGRAM_FAILED -> one(Action.PAUSE_DRAIN, name);
       case RESUME -> one(Action.RESUME_DRAIN, name);
       case RETRY -> one(Action.RETRY, List.of(asked.getName(), asked.getRetry()));
       case CHANGE_NOT_SET -> List.of();

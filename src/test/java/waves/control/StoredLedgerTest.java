@@ -91,4 +91,24 @@ class StoredLedgerTest {
 
     assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
   }
+
+  @Test
+  void theReleaseOfFormat4MayLeadAgainUntilAnEntryOfThisOneCommits() throws IOException {
+    admitIn(3);
+    apply(stored, 4, "proof {}");
+    assertThat(stored.takeOver().isFormat4()).isFalse();
+    StoredLedger again = restarted();
+
+    assertThat(apply(again, 4, COMMIT).attempts())
+        .isEqualTo(apply(stored, 4, COMMIT).attempts())
+        .hasSize(1);
+    assertThat(stored.snapshot().get().getVersion()).isEqualTo(4);
+    assertThat(apply(stored, 3, COMMIT).faults()).hasSize(1);
+
+    apply(stored, Ledger.FORMAT_VERSION, "proof {}");
+    apply(again, Ledger.FORMAT_VERSION, "proof {}");
+    assertThat(apply(stored, 4, COMMIT).faults()).hasSize(1);
+    assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
+    assertThat(stored.get().fleet().get("web").host().name()).isEqualTo("b1");
+  }
 }

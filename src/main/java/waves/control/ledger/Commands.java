@@ -15,6 +15,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
+import waves.control.proto.DrainPause;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
@@ -161,7 +162,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
               .fleet()
               .hostDrains()
               .open()
-              .forEach(drain -> drains.pause(drain, "all moves were cancelled"));
+              .forEach(drain ->
+                  drains.pause(
+                      drain,
+                      DrainPauses.by(DrainPause.Owner.CANCEL_OF_ALL, "all moves were cancelled")));
         }
         return requests().cancel(command.getCancel());
       }

@@ -127,7 +127,7 @@ final class Details {
       case END -> "drain --end " + name;
       case DONE -> "drain --done " + asked.getDone() + only(!name.isEmpty(), " --name " + name);
       case SKIP -> "drain --skip " + asked.getSkip() + only(!name.isEmpty(), " --name " + name);
-      case PAUSE -> "drain --pause " + name;
+      case PAUSE, PROGRAM_FAILED -> "drain --pause " + name;
       case RESUME -> "drain --resume " + name;
       case RETRY -> "drain --retry " + asked.getRetry() + only(!name.isEmpty(), " --name " + name);
       case CHANGE_NOT_SET -> "drain";

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import waves.control.proto.AskDrain;
+import waves.control.proto.DrainPause;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Reply;
@@ -25,7 +26,6 @@ import waves.site.Site;
 /** Applies the commands that open and steer the drains of hosts. */
 record DrainCommands(Ledger ledger, long epochMs) {
   private static final int MOST_OPEN = 1_000;
-  private static final int MOST_REASON_CHARS = 400;
 
   Reply.Builder ask(AskDrain given) throws Refusal {
     AskDrain asked = completed(given);
@@ -160,7 +160,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   void steer(SteerDrain change) throws Refusal {
-    String host = change.hasDone() ? change.getDone() : change.getSkip();
+    String host = change.getDone() + change.getSkip() + change.getProgramFailed().getHost();
     HostDrain drain = lookUp(change.getName(), host);
     if (drain.getBackList().contains(host) || (drain.getEndedEpochMs() != 0 && change.getEnd())) {
       return;
@@ -173,11 +173,15 @@ record DrainCommands(Ledger ledger, long epochMs) {
       put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       FailedChecks.accept(ledger, drain.getId());
-      put(next.clearPaused(), "resumed");
+      put(next.clearPaused().clearPauses(), "resumed");
     } else if (!change.getPause().isEmpty()) {
-      pause(drain, change.getPause());
+      pause(drain, DrainPauses.by(DrainPause.Owner.OPERATOR, change.getPause()));
+    } else if (change.hasProgramFailed()) {
+      requireBack(drain, host, false);
+      pause(drain, DrainPauses.after(change.getProgramFailed()));
     } else {
       requireBack(drain, host, change.hasDone());
+      DrainPauses.lift(next, DrainPause.Owner.PROGRAM, host);
       next.setGivenUp(drain.getGivenUp() + occupied(List.of(host)));
       put(
           next.clearOut()
@@ -229,15 +233,16 @@ record DrainCommands(Ledger ledger, long epochMs) {
     return having.getFirst();
   }
 
-  void pause(HostDrain drain, String why) {
+  void pause(HostDrain drain, DrainPause pause) {
+    HostDrain.Builder next = drain.toBuilder();
     put(
-        drain.toBuilder().setPaused(Ascii.truncate(why, MOST_REASON_CHARS, "...")),
-        "paused: " + why);
+        ledger.isFormat4() ? next.setPaused(pause.getReason()) : DrainPauses.add(next, pause),
+        "paused: " + pause.getReason());
   }
 
   /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
   void pauseEvacuation(String why) {
-    ledger.fleet().pauseEvacuation(Ascii.truncate(why, MOST_REASON_CHARS, "..."));
+    ledger.fleet().pauseEvacuation(Ascii.truncate(why, DrainPauses.MOST_REASON_CHARS, "..."));
     if (why.isEmpty()) {
       FailedChecks.accept(ledger, FailedChecks.EVACUATION);
     }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cost;
+import waves.control.proto.DrainPause;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.FailedCheck;
 import waves.control.proto.HostDrain;
@@ -125,7 +126,9 @@ public final class FailedChecks {
     }
     ledger.fleet().hostDrains().open().stream()
         .filter(drain -> drain.getId() == id)
-        .forEach(drain -> new DrainCommands(ledger, epochMs).pause(drain, why));
+        .forEach(drain ->
+            new DrainCommands(ledger, epochMs)
+                .pause(drain, DrainPauses.by(DrainPause.Owner.FAILED_CHECKS, why)));
   }
 
   private static List<Long> drainsOf(Attempt attempt) {

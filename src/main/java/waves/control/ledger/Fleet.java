@@ -45,6 +45,21 @@ public final class Fleet {
 
   private SiteIndex files = SiteIndex.NONE;
   private long lastId;
+  private final int format;
+
+  Fleet(int format) {
+    this.format = format;
+  }
+
+  /** That of the log entries whose rules derive the VMs' states. */
+  int format() {
+    return format;
+  }
+
+  /** As {@link Ledger#isFormat4}. */
+  boolean isFormat4() {
+    return format == Format4.VERSION;
+  }
 
   /** The latest files. New files make a new one. */
   public SiteIndex files() {

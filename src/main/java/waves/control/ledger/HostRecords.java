@@ -56,7 +56,8 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     AgentState.Builder off = AgentState.newBuilder().setOff(true);
     if (!anyway) {
       off.putAllOffAddresses(before.getOffAddressesMap())
-          .putAllOffAddresses(before.getAddressesMap());
+          .putAllOffAddresses(before.getAddressesMap())
+          .setOffAddressLost(before.getOffAddressLost());
     }
     succeed(host, off, reason);
     Set<String> inDoubt = new HashSet<>();

@@ -33,7 +33,7 @@ public final class Ledger {
    * Of the log entries and snapshots that this release writes. Any change in what replay does needs
    * a new one, which an older replica refuses, since it would otherwise differ from its peers.
    */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   private Attempts attempts = new Attempts();
   private Transfers transfers = new Transfers();
@@ -44,7 +44,7 @@ public final class Ledger {
   private Map<String, AgentState> agents = new LinkedHashMap<>();
   private Map<String, Long> excessBytes = new TreeMap<>();
   private WithdrawnRows withdrawn = new WithdrawnRows();
-  private Fleet fleet = new Fleet();
+  private Fleet fleet;
 
   private @Nullable Checkpoint checkpoint;
 
@@ -70,6 +70,23 @@ public final class Ledger {
   public record Applied(
       List<Attempt> attempts, @Nullable Reply reply, List<RuntimeException> faults) {}
 
+  public Ledger() {
+    this(FORMAT_VERSION);
+  }
+
+  /** An empty one, for entries of that format. */
+  public Ledger(int format) {
+    fleet = new Fleet(format);
+  }
+
+  /**
+   * Whether it replays entries of {@link Format4}, by the rules that they were logged under. A
+   * leader's never does.
+   */
+  public boolean isFormat4() {
+    return fleet.isFormat4();
+  }
+
   public Applied apply(Entry entry) {
     return apply(entry, null);
   }
@@ -81,7 +98,7 @@ public final class Ledger {
    * @param intake of the entry's command, if the caller has made it already
    */
   public Applied apply(Entry entry, @Nullable Intake intake) {
-    requireFormat(entry.getVersion(), "log entry");
+    requireFormat(entry.getVersion(), fleet.format(), "log entry");
     Checkpoint undo = checkpoint != null ? checkpoint : new Checkpoint(this);
     SiteIndex files = fleet.files();
     List<Attempt> changed = new ArrayList<>();
@@ -107,8 +124,8 @@ public final class Ledger {
     return new Applied(changed, reply, faults);
   }
 
-  static void requireFormat(int version, String what) {
-    if (version != FORMAT_VERSION) {
+  static void requireFormat(int version, int expected, String what) {
+    if (version != expected) {
       throw new IllegalStateException(
           "a %s has format version %d, and this release reads up to version %d; upgrade this scheduler"
               .formatted(what, version, FORMAT_VERSION));

@@ -49,7 +49,7 @@ public final class Snapshots {
             .setSettings(ledger.settings());
     Snapshot rest =
         Snapshot.newBuilder()
-            .setVersion(Ledger.FORMAT_VERSION)
+            .setVersion(fleet.format())
             .setDeclared(declared)
             .setObserved(observed)
             .setRequested(requested)
@@ -97,8 +97,9 @@ public final class Snapshots {
   }
 
   public static Ledger restore(Snapshot in) {
-    Ledger.requireFormat(in.getVersion(), "snapshot");
-    Ledger ledger = new Ledger();
+    int format = Math.clamp(in.getVersion(), Format4.VERSION, Ledger.FORMAT_VERSION);
+    Ledger.requireFormat(in.getVersion(), format, "snapshot");
+    Ledger ledger = new Ledger(format);
     if (in.getDeclared().hasCloud()) {
       ledger.fleet().cloud().apply(in.getDeclared().getCloud());
     }

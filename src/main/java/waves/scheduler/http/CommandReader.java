@@ -109,6 +109,7 @@ final class CommandReader {
     if (command.hasSteerDrain()
         && !steer.getEnd()
         && !steer.getResume()
+        && steer.getProgramFailed().getHost().isEmpty()
         && (steer.getDone() + steer.getSkip() + steer.getPause() + steer.getRetry()).isEmpty()) {
       throw new BadInput(
           "Give end, resume, a reason to pause, a VM to retry, or a host that is done or to skip.");

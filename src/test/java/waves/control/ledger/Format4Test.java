@@ -18,7 +18,7 @@ class Format4Test {
   void everyEntryAndSnapshotMeansWhatItDidWhenItWasRecorded() throws IOException {
     RecordedLogs recording = RecordedLogs.of(4);
     for (RecordedLogs.Log log : recording.logs()) {
-      replay(recording, log.steps(), new Ledger());
+      replay(recording, log.steps(), new Ledger(4));
       replay(
           recording,
           log.steps().subList(RecordedLogs.ENTRIES / 2, RecordedLogs.ENTRIES / 2 + 20),
@@ -31,7 +31,7 @@ class Format4Test {
     Set<Entry.BodyCase> kinds = new HashSet<>();
     List<Attempt> attempts = new ArrayList<>();
     for (RecordedLogs.Log log : RecordedLogs.of(4).logs()) {
-      var ledger = new Ledger();
+      var ledger = new Ledger(4);
       for (RecordedLogs.Step step : log.steps()) {
         kinds.add(step.entry().getBodyCase());
         attempts.addAll(ledger.apply(step.entry()).attempts());
@@ -54,6 +54,27 @@ class Format4Test {
       assertThat(recording.digest(ledger))
           .withFailMessage(() -> "The meaning of this released entry has changed.\n" + step.entry())
           .isEqualTo(step.digest());
+    }
+  }
+
+  @Test
+  void everyRecordedSnapshotIsUpgradedWholeAndGoesOn() throws IOException {
+    for (RecordedLogs.Log log : RecordedLogs.of(4).logs()) {
+      Ledger old = Snapshots.restore(log.halfWay());
+      Ledger ledger = Upgrade.of(old);
+      assertThat(ledger.attempts().all()).containsExactlyElementsOf(old.attempts().all());
+      assertThat(ledger.transfers().all()).containsExactlyElementsOf(old.transfers().all());
+      assertThat(ledger.controls()).isEqualTo(old.controls());
+      for (VmState vm : old.fleet().all()) {
+        assertThat(ledger.fleet().get(vm.name()))
+            .returns(vm.host(), VmState::host)
+            .returns(vm.askedHall(), VmState::askedHall);
+      }
+      var entries = new RandomEntries(log.halfWay().getSerializedSize(), ledger).withEverything();
+      for (int i = 0; i < 50; i++) {
+        assertThat(Invariants.ofAll(ledger)).isEmpty();
+        assertThat(ledger.apply(entries.next()).faults()).isEmpty();
+      }
     }
   }
 }

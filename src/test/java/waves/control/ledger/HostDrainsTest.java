@@ -15,6 +15,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
+import waves.control.proto.ProgramFailed;
 import waves.control.proto.Reply;
 import waves.control.proto.SteerDrain;
 import waves.planner.Goal;
@@ -331,5 +332,23 @@ class HostDrainsTest {
     steer(named("a1").setPause("to look"));
     steer(named("").setRetry("db2"));
     assertThat(log.ledger.fleet().hasWork()).isFalse();
+  }
+
+  @Test
+  void aProgramThatPassesLiftsOnlyThePauseOfItsOwnFailure() {
+    drain(of("b1", "b2", "b3").setName("patch").setAtOnce(1));
+    steer(named("patch").setProgramFailed(ProgramFailed.newBuilder().setHost("b1").setStatus(7)));
+    assertThat(row("patch").getPaused()).contains("b1, with status 7");
+    steer(named("patch").setDone("b1"));
+    assertThat(row("patch").getOutList()).containsExactly("b2");
+
+    steer(named("patch").setPause("to look"));
+    steer(named("patch").setProgramFailed(ProgramFailed.newBuilder().setHost("b2").setStatus(7)));
+    log.cancel();
+    steer(named("patch").setDone("b2"));
+    assertThat(row("patch").getPaused()).isEqualTo("to look; and all moves were cancelled");
+    assertThat(row("patch").getOutList()).isEmpty();
+    steer(named("patch").setResume(true));
+    assertThat(row("patch").getOutList()).containsExactly("b3");
   }
 }

@@ -65,7 +65,7 @@ class ConversionTest {
         format,
         (released, where) -> {
           if (where.endsWith("00")) {
-            var now = restore(released.converted(true));
+            var now = waves.control.ledger.Upgrade.of(restore(released.converted(true)));
             var entries = new RandomEntries(where.hashCode(), now);
             for (int i = 0; i < 60; i++) {
               assertThat(now.apply(entries.next()).faults()).as(where).isEmpty();
