@@ -50,9 +50,10 @@ public record Limits(
         USUAL_MAX_FAILED_CHECKS);
   }
 
-  /** The limits that generated sites start from, and imported ones but for compression. */
+  /** The limits that a site starts from, unless its files say otherwise. Compression is off. */
   public static Limits usual(double rackUplinkBytesPerS) {
-    return new Limits(0.7, rackUplinkBytesPerS, 10 * Units.GBPS, 0.3, 0.99, 600, 4, false);
+    return new Limits(0.7, rackUplinkBytesPerS, 10 * Units.GBPS, 0.3, 0.99, 600, 4, false)
+        .withCompression(false);
   }
 
   public Limits withStaging() {

@@ -10,10 +10,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.scheduler.api.FoundHosts;
 import waves.site.Site;
+import waves.site.SiteReader;
 import waves.site.SiteWriter;
 import waves.site.Vm;
 
 class FoundSiteTest {
+  @Test
+  void aWrittenSiteLeavesCompressionOff(@TempDir Path folder) throws IOException {
+    var guest = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "");
+    var host =
+        new FoundHosts.FoundHost("h", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(guest));
+    SiteWriter.write(
+        FoundSite.of(new FoundHosts(List.of(host), List.of()), List.of(), _ -> {}), folder);
+
+    assertThat(SiteReader.read(folder).limits().compression()).isFalse();
+  }
+
   @Test
   void eachHostStatesWhatAnyGuestHasToItself(@TempDir Path folder) throws IOException {
     var guest = new FoundHosts.FoundGuest("db", "", 1L << 30, 2, 0, "cpus=2 huge2048k_mib=1024");

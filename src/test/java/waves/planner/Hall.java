@@ -51,7 +51,7 @@ final class Hall {
 
   /** Hosts NAME0, NAME1, ... in one rack, whose uplink carries half of what the link does. */
   void thinRack(String name, int count, double gib) {
-    limits = Limits.usual(20 * GBPS);
+    limits = Limits.usual(20 * GBPS).withCompression(true);
     for (int i = 0; i < count; i++) {
       hosts.add(new Host(name + i, name.substring(0, 1), name, (long) (gib * GIB), 96, 25 * GBPS));
     }

@@ -41,7 +41,7 @@ class PlacementTest {
   void thinRacksThatEnd98PercentFullTakeEveryVmToo(int hosts, int hostsPerRack) {
     for (int seed = 0; seed < 400 / hosts; seed++) {
       Hall hall = planted(hosts, 0, 0.98, seed);
-      hall.limits = Limits.usual(20 * Units.GBPS);
+      hall.limits = Limits.usual(20 * Units.GBPS).withCompression(true);
       hall.hosts.replaceAll(host -> {
         String rack = "r" + Integer.parseInt(host.name().substring(1)) / hostsPerRack;
         return new Host(

@@ -45,7 +45,12 @@ class ThinRackNightTest {
             .toList();
     return World.asGuessed(
         new Site(
-            plain.links(), Limits.usual(20 * GBPS), plain.evacuation(), hosts, plain.vms(), chain));
+            plain.links(),
+            Limits.usual(20 * GBPS).withCompression(true),
+            plain.evacuation(),
+            hosts,
+            plain.vms(),
+            chain));
   }
 
   /** A host slower than its rack once lost six of its 16 guests, which fit it once throttled. */

@@ -129,7 +129,7 @@ public final class SiteImport {
     Set<Machine> chosen = Sets.union(leaving, Set.copyOf(destinations));
     List<Machine> machines = export.hosts().stream().filter(chosen::contains).toList();
     List<Guest> guests = guestsOn(machines).filter(Guest::live).toList();
-    Limits limits = Limits.usual(layout.rackUplinkBytesPerS()).withCompression(false);
+    Limits limits = Limits.usual(layout.rackUplinkBytesPerS());
     Set<String> offered =
         destinations.stream().flatMap(host -> host.labels().stream()).collect(toSet());
     List<Vm> vms = vms(guests, limits, offered);

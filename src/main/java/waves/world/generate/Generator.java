@@ -42,7 +42,8 @@ public final class Generator {
     this.recipe = recipe;
     this.dice = new Dice(recipe.seed());
     double rackGbps = recipe.has(Trait.TIGHT_RACKS) ? 20 : 100;
-    this.limits = Limits.usual(rackGbps * GBPS);
+    // Made-up guests have no secrets that compression could leak.
+    this.limits = Limits.usual(rackGbps * GBPS).withCompression(true);
     this.apps =
         App.draw(recipe, limits, dice.fork()).stream()
             .map(app -> Rules.placed(app, recipe))
