@@ -60,6 +60,10 @@ final class Section {
     }
   }
 
+  void refuse(String key, String why) {
+    problems.add(place(key), key + " " + why);
+  }
+
   String text(String key) {
     return parsed(key, text -> text, "");
   }

@@ -190,6 +190,9 @@ record Settings(
               store.has("read_mb_s") ? store.number("read_mb_s") * MB : 0,
               store.has("moves_to") ? store.text("moves_to") : ""));
       places.stores.add(store.place());
+      if (store.has("read_mb_s") && stores.getLast().bytesPerS() == 0) {
+        store.refuse("read_mb_s", "must be more than 0; leave it out for no limit");
+      }
     }
     return List.copyOf(stores);
   }

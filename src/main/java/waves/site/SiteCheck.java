@@ -34,6 +34,7 @@ public final class SiteCheck {
   private final Set<String> halls = new LinkedHashSet<>();
   private final Set<String> hostNames = new LinkedHashSet<>();
   private final Set<String> vmNames = new LinkedHashSet<>();
+  private final RackNames racks = new RackNames();
   private final Set<String> uuids = new HashSet<>();
   private final Map<String, Boolean> rackSpread = new HashMap<>();
   private final Map<String, Spellings> spellings = new HashMap<>();
@@ -121,7 +122,12 @@ public final class SiteCheck {
       Host host = hosts.get(i);
       Place place = Places.of(places.hosts, "hosts", i);
       unique(place, "host", host.name(), hostNames);
+      spelledOnce(place, "host", host.name(), "hosts");
       name(place, "rack", host.rack());
+      racks.add(host);
+      if (halls.isEmpty()) {
+        spelledOnce(place, "hall", host.hall(), "halls");
+      }
       spelledOnce(place, "rack", host.rack(), "rack in " + host.hall());
       // A mistyped hall would leave its VMs behind without a word.
       if (name(place, "hall", host.hall())
@@ -135,6 +141,7 @@ public final class SiteCheck {
       positive(place, "migration_gbps", host.migrationBytesPerS() / GBPS, MOST);
       fromZero(place, "migration_cores", host.migrationCores(), MOST);
       labels(place, "labels", host.labels());
+      dedicated(place, host.dedicated());
       if (host.disks().bytes() instanceof Long bytes) {
         fromZero(place, "disk_gib", bytes / GIB, MOST_GIB);
       }
@@ -182,13 +189,19 @@ public final class SiteCheck {
       Store store = stores.get(i);
       Place place = Places.of(places.stores, "stores", i);
       unique(place, "store", store.name(), names);
+      spelledOnce(place, "store", store.name(), "stores");
       if (name(place, "hall", store.hall()) && !halls.contains(store.hall())) {
         problems.unknown(place, "hall (no link joins it)", store.hall(), halls);
       }
       // A store may have a rack to itself, so its racks need not be those of any host.
       for (String rack : store.racks()) {
         name(place, "rack", rack);
-        spelledOnce(place, "rack", rack, "rack in " + store.hall());
+        if (spelledOnce(place, "rack", rack, "rack in " + store.hall())
+            && !racks.has(store.hall(), rack)) {
+          racks
+              .meantBy(store.hall(), rack)
+              .ifPresent(meant -> problems.misspelt(place, "rack", rack, meant));
+        }
       }
       fromZero(place, "read_mb_s", store.bytesPerS() / MB, MOST);
     }
@@ -227,6 +240,7 @@ public final class SiteCheck {
     positive(place, "gbps", link.bytesPerS() / GBPS, MOST);
     for (String hall : List.of(link.hallA(), link.hallB())) {
       name(place, "hall", hall);
+      spelledOnce(place, "hall", hall, "halls");
       halls.add(hall);
     }
     if (link.hallA().equals(link.hallB())) {
@@ -301,6 +315,7 @@ public final class SiteCheck {
 
   private void rules(Place place, VmRules rules) {
     labels(place, "needs", rules.needs());
+    dedicated(place, rules.dedicated());
     group(place, "soft_spread_group", rules.softSpreadGroup());
     Moment opens = rules.notBefore();
     Moment closes = rules.notAfter();
@@ -329,6 +344,12 @@ public final class SiteCheck {
     }
   }
 
+  private void dedicated(Place place, Dedicated dedicated) {
+    for (String name : dedicated.amounts().keySet()) {
+      spelledOnce(place, "dedicated", name, "dedicated");
+    }
+  }
+
   /** Two spellings of one group would be two groups, free to split or to share a host. */
   private void group(Place place, String column, String group) {
     if (group.isEmpty()) {
@@ -338,8 +359,8 @@ public final class SiteCheck {
     spelledOnce(place, column, group, column);
   }
 
-  /** Two spellings of one name would silently be two things. */
-  private void spelledOnce(Place place, String column, String name, String among) {
+  /** Two spellings of one name would silently be two things. Says if this is the first. */
+  private boolean spelledOnce(Place place, String column, String name, String among) {
     String first = spellings.computeIfAbsent(among, _ -> Spellings.toRefuse()).first(name);
     if (!first.equals(name)) {
       problems.add(
@@ -347,6 +368,7 @@ public final class SiteCheck {
           "%s %s differs from %s only in letter case, spacing, form or a full stop"
               .formatted(column, quote(name), quote(first)));
     }
+    return first.equals(name);
   }
 
   private void unique(Place place, String what, String name, Set<String> seen) {

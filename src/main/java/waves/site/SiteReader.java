@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
@@ -129,7 +128,7 @@ public final class SiteReader {
     problems.throwIfAny();
     problems.noteIgnoredColumns(warnings);
     Settings read = settings.orElseThrow();
-    noteIdleLinks(read, hosts.orElseThrow(), warnings);
+    UnmatchedNames.note(read, hosts.orElseThrow(), vms.orElseThrow(), warnings);
     var site =
         new Site(
             read.links(),
@@ -157,31 +156,6 @@ public final class SiteReader {
             site.vms().stream()
                 .map(vm -> vm.withCompression(vm.compression().allowing(asked.contains(vm.name()))))
                 .toList());
-  }
-
-  /** A mistyped hall would take a link out of the night without a word. */
-  private static void noteIdleLinks(
-      Settings settings, List<Host> hosts, Consumer<String> warnings) {
-    Set<String> halls = hosts.stream().map(Host::hall).collect(Collectors.toSet());
-    List<LinkPath> paths = new ArrayList<>();
-    settings.paths().forEach(path -> path.over(settings.links()).ifPresent(paths::add));
-    Set<Link> onPaths =
-        paths.stream().flatMap(path -> path.links().stream()).collect(Collectors.toSet());
-    settings.links().stream()
-        .filter(link -> !onPaths.contains(link))
-        .map(LinkPath::of)
-        .forEach(paths::add);
-    for (LinkPath path : paths) {
-      Stream.of(path.from(), path.to())
-          .filter(hall -> !halls.contains(hall))
-          .forEach(hall ->
-              warnings.accept(
-                  "warning: %s %s carries nothing, since hosts.csv has no host in %s."
-                      .formatted(
-                          path.links().size() == 1 ? "link" : "path",
-                          Problems.quote(path.name()),
-                          Problems.quote(hall))));
-    }
   }
 
   /** One member that is spread by rack makes its whole group so. */

@@ -277,6 +277,75 @@ class SiteReaderTest {
             "vms.csv:3: uuid \"f\" is listed twice");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"rack-1 rack-9", "rack-9;Rack-1", "hall-a/rack-1", "rack1", "rack_01", "rakc-1"})
+  void aStoresRackThatIsASlipForAHostsIsRefused(String typed) throws IOException {
+    edit("site.yaml", "evacuate:", STORES.replace("rack-1", typed) + "evacuate:");
+
+    assertThatThrownBy(() -> SiteReader.read(folder))
+        .hasMessageContaining("unknown rack \"%s\"; did you mean \"rack-1\"?", typed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rack-11", "filers", "s-1"})
+  void aRackThatAStoreHasToItselfIsTakenAndNamed(String rack) throws IOException {
+    edit("site.yaml", "evacuate:", STORES.replace("rack-1", rack) + "evacuate:");
+    List<String> notes = new ArrayList<>();
+
+    assertThat(SiteReader.read(folder, notes::add).stores().getLast().racks())
+        .containsExactly(rack);
+    assertThat(notes).singleElement().asString().contains(rack, "no host");
+  }
+
+  @Test
+  void aHallIsSpeltInOneWayThoughNoLinkNamesIt() throws IOException {
+    ObjectNode json = Json.MAPPER.valueToTree(SiteReader.read(folder));
+    json.putArray("links");
+    json.set("evacuation", Json.MAPPER.valueToTree(Evacuation.NONE));
+    SiteCheck.require(Json.MAPPER.treeToValue(json, Site.class));
+
+    ((ObjectNode) json.at("/hosts/1")).put("hall", "Hall-A");
+
+    assertThatThrownBy(() -> SiteCheck.require(Json.MAPPER.treeToValue(json, Site.class)))
+        .hasMessageContaining("hall \"Hall-A\" differs from \"hall-a\"");
+  }
+
+  @Test
+  void twoHostsMayNotDifferOnlyInCase() throws IOException {
+    edit("hosts.csv", "a-3,", "A-1,");
+
+    assertThatThrownBy(() -> SiteReader.read(folder))
+        .hasMessageContaining("host \"A-1\" differs from \"a-1\"");
+  }
+
+  @Test
+  void aDedicatedNameIsSpeltInOneWayAndOneThatLimitsNothingIsNamed() throws IOException {
+    Files.writeString(
+        folder.resolve("hosts.csv"),
+        """
+        host,hall,rack,memory_gib,cores,migration_gbps,dedicated
+        a-1,hall-a,r,64,8,10,cpus=4
+        b-1,hall-b,r,64,8,10,cpus=4
+        """);
+    String row = "vm,host,memory_gib,vcpus,dedicated\nweb,a-1,1,1,";
+    assertThatThrownBy(() -> vms(row + "CPUs=4"))
+        .hasMessageContaining("vms.csv:2: dedicated \"CPUs\" differs from \"cpus\"");
+
+    vms(row + "cpu=4");
+    List<String> notes = new ArrayList<>();
+    SiteReader.read(folder, notes::add);
+    assertThat(notes).singleElement().asString().contains("\"cpu\"", "limits nothing");
+  }
+
+  @Test
+  void aStoresLimitOfZeroIsRefused() throws IOException {
+    edit("site.yaml", "evacuate:", STORES.replace("8000", "0") + "evacuate:");
+
+    assertThatThrownBy(() -> SiteReader.read(folder))
+        .hasMessageContaining("read_mb_s must be more than 0");
+  }
+
   @Test
   void aSiteInJsonIsHeldToTheSameRules() throws IOException {
     Site site = vms(HEADER + "web,a-1,1,1\n");
