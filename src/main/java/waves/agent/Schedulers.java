@@ -172,9 +172,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
       LOG.info(
           "renewed its certificate until={}", credentials.certificate().getNotAfter().toInstant());
       broadcast(
-          ToScheduler.newBuilder()
-              .setCertified(Credentials.describe(credentials.certificate()))
-              .build());
+          ToScheduler.newBuilder().setCertified(Credentials.describe(credentials.chain())).build());
     } catch (IOException | GeneralSecurityException e) {
       LOG.warn("cannot store its renewed certificate cause=\"{}\"", e.toString());
     }

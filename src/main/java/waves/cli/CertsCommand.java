@@ -29,7 +29,8 @@ import waves.site.SiteReader;
       "Fills the cluster file's credentials folder with an authority and a certificate for each"
           + " scheduler, for each host of a site, and for each IDENTITY. A new folder also gets"
           + " operator:admin, unless an operator is named.",
-      "It is safe to repeat, and then renews those of them that end within 180 days."
+      "It is safe to repeat, and then renews those, and every user in the folder, if they end"
+          + " within 180 days."
     })
 final class CertsCommand implements Callable<Integer> {
   private static final int FIRST_PORT = 7400;
@@ -75,6 +76,7 @@ final class CertsCommand implements Callable<Integer> {
       identities.add(Identity.operator("admin"));
     }
     CertificateAuthority authority = CertificateAuthority.open(cluster.credentials());
+    identities.addAll(authority.users());
     int issued = authority.issueSchedulers(cluster) + authority.issue(identities);
     output.print(
         new Issued(cluster.credentials().toString(), issued),

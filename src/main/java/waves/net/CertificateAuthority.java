@@ -12,6 +12,7 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,6 +79,15 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException e) {
       throw new IOException(keyFile + " cannot be used: " + e.getMessage(), e);
     }
+  }
+
+  /** The operators and viewers whose files are in the folder. */
+  public List<Identity> users() throws IOException {
+    List<Identity> users = new ArrayList<>();
+    for (Role role : List.of(Role.OPERATOR, Role.VIEWER)) {
+      users.addAll(Identity.filedIn(folder, role));
+    }
+    return users;
   }
 
   /** Issues to each identity that needs a certificate, and returns how many those were. */

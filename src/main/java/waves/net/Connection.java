@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -91,12 +92,12 @@ public final class Connection<O extends MessageLite> implements Closeable {
     return socket.peer();
   }
 
-  /** What the peer showed. */
-  public X509Certificate certificate() {
-    return socket.certificate();
+  /** What the peer showed, its own certificate first. */
+  public List<X509Certificate> chain() {
+    return socket.chain();
   }
 
-  /** Closes the connection if the peer's certificate is among these, and says whether it is. */
+  /** Closes the connection if the peer or its signer is among these, and says whether it is. */
   public boolean closeIfRevoked(Revocations revocations) {
     try {
       socket.check(revocations);

@@ -85,15 +85,20 @@ public final class Credentials {
   }
 
   /** What a scheduler needs to know of a certificate to tell when to renew it. */
-  public static Certified describe(X509Certificate certificate) {
+  public static Certified describe(List<X509Certificate> chain) {
     return Certified.newBuilder()
-        .setExpiresEpochMs(certificate.getNotAfter().getTime())
-        .setSigner(Issuers.schedulerOf(certificate).orElse(""))
+        .setExpiresEpochMs(chain.getFirst().getNotAfter().getTime())
+        .setSigner(Issuers.schedulerOf(chain.toArray(X509Certificate[]::new)).orElse(""))
         .build();
   }
 
   public X509Certificate certificate() {
     return keys.chain.getFirst();
+  }
+
+  /** Its certificate, and then that of the scheduler that signed it, if one did. */
+  public List<X509Certificate> chain() {
+    return keys.chain;
   }
 
   public PrivateKey key() {

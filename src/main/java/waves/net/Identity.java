@@ -1,11 +1,16 @@
 package waves.net;
 
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -80,6 +85,23 @@ public record Identity(Role role, String name) {
   /** The file in a credentials folder that holds this identity's key and certificate. */
   public Path file(Path credentials) {
     return credentials.resolve(role.word()).resolve(escapedName() + ".pem");
+  }
+
+  /** Those of a role that have a {@link #file} in a credentials folder. */
+  static List<Identity> filedIn(Path credentials, Role role) throws IOException {
+    Path folder = credentials.resolve(role.word());
+    List<Identity> filed = new ArrayList<>();
+    for (Path file : Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
+      try {
+        Identity owner = of(Pem.certificate(Files.readString(file, StandardCharsets.ISO_8859_1)));
+        if (owner.file(credentials).equals(file)) {
+          filed.add(owner);
+        }
+      } catch (GeneralSecurityException | IOException _) {
+        // People keep other things here too, such as a copy for their browser.
+      }
+    }
+    return filed;
   }
 
   String uri() {

@@ -3,7 +3,6 @@ package waves.net;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -87,14 +86,9 @@ final class IdentityTrust extends X509ExtendedTrustManager {
   }
 
   private void checkDelegated(Identity peer, X509Certificate[] chain) throws CertificateException {
-    Optional<Identity> signer = Issuers.schedulerOf(chain[0]).map(Identity::scheduler);
-    if (peer.role() != Role.AGENT || signer.isEmpty() || chain.length > 2) {
+    if (peer.role() != Role.AGENT || Issuers.schedulerOf(chain).isEmpty() || chain.length > 2) {
       throw new CertificateException("only the cluster's authority can certify " + peer);
     }
-    if (revoked.get().covers(signer.get(), Revocations.issuedEpochMs(chain[1]))) {
-      throw new CertificateException(
-          "%s was certified by %s, which is revoked; it must join again"
-              .formatted(peer, signer.get()));
-    }
+    revoked.get().checkSigner(chain);
   }
 }

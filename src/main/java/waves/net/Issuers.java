@@ -1,11 +1,12 @@
 package waves.net;
 
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import javax.security.auth.x500.X500Principal;
 
 /** The names under which the cluster's authority and the schedulers' own sign. */
-public final class Issuers {
+final class Issuers {
   private static final String CLUSTER = "CN=waves cluster authority";
   private static final String FOR_AGENTS = ",OU=waves authority for agents";
 
@@ -19,9 +20,13 @@ public final class Issuers {
     return new X500Principal("CN=" + id + FOR_AGENTS);
   }
 
-  /** The scheduler that signed a verified certificate, if one did. */
-  public static Optional<String> schedulerOf(X509Certificate certificate) {
-    String issuer = certificate.getIssuerX500Principal().getName();
+  /**
+   * The scheduler that signed for the owner of a verified chain, if one did. Its name is read from
+   * its own certificate, since it may spell the issuer of those that it signs in any case.
+   */
+  static Optional<String> schedulerOf(Certificate... chain) {
+    String issuer =
+        chain.length < 2 ? "" : ((X509Certificate) chain[1]).getSubjectX500Principal().getName();
     return issuer.endsWith(FOR_AGENTS)
         ? Optional.of(issuer.substring("CN=".length(), issuer.length() - FOR_AGENTS.length()))
         : Optional.empty();

@@ -2,12 +2,14 @@ package waves.net;
 
 import com.google.common.collect.Maps;
 import java.math.BigInteger;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 
 /**
@@ -80,15 +82,27 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
     return revokedMs != null && issuedEpochMs <= revokedMs;
   }
 
-  /** Throws if this certificate is revoked. */
-  public void check(X509Certificate certificate) throws CertificateException {
-    check(Identity.of(certificate), issuedEpochMs(certificate));
+  /** Throws if the owner of a verified chain is revoked, or a scheduler that signed for it. */
+  public void check(Certificate... chain) throws CertificateException {
+    var own = (X509Certificate) chain[0];
+    check(Identity.of(own), issuedEpochMs(own));
+    checkSigner(chain);
   }
 
   /** Throws if the certificate that was then issued to this owner is revoked. */
   public void check(Identity owner, long issuedEpochMs) throws CertificateException {
     if (covers(owner, issuedEpochMs)) {
       throw new CertificateException("this certificate of " + owner + " is revoked");
+    }
+  }
+
+  /** Throws if a revoked scheduler signed for the owner of a verified chain. */
+  void checkSigner(Certificate... chain) throws CertificateException {
+    Optional<Identity> signer = Issuers.schedulerOf(chain).map(Identity::scheduler);
+    if (signer.isPresent() && covers(signer.get(), issuedEpochMs((X509Certificate) chain[1]))) {
+      throw new CertificateException(
+          "%s was certified by %s, which is revoked; it must join again"
+              .formatted(Identity.of((X509Certificate) chain[0]), signer.get()));
     }
   }
 }

@@ -11,12 +11,15 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -35,7 +38,7 @@ public final class SecureSocket implements Closeable {
   private final TlsStreams streams;
   private final SSLEngine engine;
   private final Identity peer;
-  private final X509Certificate certificate;
+  private final Certificate[] chain;
 
   private SecureSocket(Socket tcp, TlsStreams streams, SSLEngine engine) throws IOException {
     this.tcp = tcp;
@@ -45,7 +48,7 @@ public final class SecureSocket implements Closeable {
     in = streams.in(engine);
     out = streams.out(engine);
     peer = Identity.of(engine.getSession());
-    certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+    chain = engine.getSession().getPeerCertificates();
   }
 
   /**
@@ -122,14 +125,14 @@ public final class SecureSocket implements Closeable {
     return peer;
   }
 
-  X509Certificate certificate() {
-    return certificate;
+  List<X509Certificate> chain() {
+    return Stream.of(chain).map(X509Certificate.class::cast).toList();
   }
 
-  /** Throws if the peer's certificate is among these. */
+  /** Throws if the peer or its signer is among these. */
   void check(Revocations revocations) throws IOException {
     try {
-      revocations.check(certificate);
+      revocations.check(chain);
     } catch (CertificateException e) {
       throw new IOException(e.getMessage(), e);
     }

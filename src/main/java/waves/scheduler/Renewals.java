@@ -48,7 +48,7 @@ final class Renewals implements AutoCloseable {
   }
 
   void connected(Connection<ToAgent> agent) {
-    held.put(agent, Credentials.describe(agent.certificate()));
+    held.put(agent, Credentials.describe(agent.chain()));
     later(() -> renew(agent));
   }
 
@@ -103,7 +103,7 @@ final class Renewals implements AutoCloseable {
       return;
     }
     String host = agent.peer().name();
-    X509Certificate shown = agent.certificate();
+    X509Certificate shown = agent.chain().getFirst();
     try {
       String renewed =
           authority

@@ -166,7 +166,7 @@ class JoinIT {
       next.start("s3", _ -> STILL);
       until(() -> operator(next, "replicas --replace s2 --with s3").startsWith("exit 0"));
 
-      until(() -> !Credentials.describe(stored("a-1").certificate()).getSigner().equals("s2"));
+      until(() -> !Credentials.describe(stored("a-1").chain()).getSigner().equals("s2"));
       assertThat(operator(next, "revoke scheduler:s2")).startsWith("exit 0");
       first.cancel(true);
       until(() -> client.found().hosts().isEmpty());

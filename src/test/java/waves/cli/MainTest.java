@@ -1,5 +1,6 @@
 package waves.cli;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
+import waves.net.Credentials;
+import waves.net.Identity;
+import waves.net.OldCertificates;
 import waves.scheduler.LocalCluster;
 import waves.site.Json;
 
@@ -124,6 +130,25 @@ class MainTest {
       assertThat(Main.run(stdout, args.toArray(String[]::new))).as("%s", args).isEqualTo(1);
     }
     assertThat(waves("audit", folder + "/night")).isZero();
+  }
+
+  @Test
+  void certsRenewsEveryUserThatItsFolderHolds(@TempDir Path folder) throws Exception {
+    String[] line = {"certs", "--cluster=" + folder.resolve("c.json"), "--schedulers=127.0.0.1"};
+    assertThat(waves(line)).isZero();
+    Path credentials = folder.resolve("credentials");
+    Instant soon = Instant.now().plus(Duration.ofDays(90));
+    List<Identity> users = List.of(Identity.operator("admin"), Identity.viewer("büro 2"));
+    for (Identity user : users) {
+      OldCertificates.issue(credentials, user, soon);
+    }
+    Files.write(credentials.resolve("operator/admin.p12"), new byte[] {-1, 0});
+
+    assertThat(waves(line)).isZero();
+
+    for (Identity user : users) {
+      assertThat(Credentials.load(credentials, user).certificate().getNotAfter()).isAfter(soon);
+    }
   }
 
   @Test

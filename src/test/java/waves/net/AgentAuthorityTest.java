@@ -84,6 +84,22 @@ class AgentAuthorityTest {
   }
 
   @Test
+  void aRevokedSchedulerCannotSignUnderAnotherSpellingOfItsName() throws Exception {
+    String chain =
+        new Signer(
+                    Issuers.ofScheduler("S0"),
+                    Pem.certificate(delegated()).getPublicKey(),
+                    Pem.key(delegated()))
+                .ofIdentity(AGENT, Set.of(), pair.getPublic(), now, end)
+            + delegated();
+    check(chain);
+
+    peer.setRevoked(new Revocations(Map.of(SCHEDULER.toString(), Long.MAX_VALUE)));
+
+    assertThatThrownBy(() -> check(chain)).hasMessageContaining("scheduler:s0, which is revoked");
+  }
+
+  @Test
   void aRenewalIsStoredAndStaysCoveredByARevocation() throws Exception {
     Instant joined = now.minus(Duration.ofDays(300));
     Credentials agent = joinedAt(joined);

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -18,12 +21,16 @@ import waves.control.proto.ToScheduler;
 import waves.control.proto.Welcome;
 import waves.net.Acceptor;
 import waves.net.Address;
+import waves.net.AgentAuthority;
 import waves.net.CertificateAuthority;
+import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.Keys;
 import waves.net.Need;
 import waves.net.Redialer;
+import waves.net.Revocations;
 
 @Timeout(60)
 class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent, ToScheduler> {
@@ -36,6 +43,58 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
   @Test
   void noAgentHearsOfAStateThatNoLeaderHasConfirmed(@TempDir Path folder) throws Exception {
     CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
+    withAgent(
+        folder,
+        (loop, lines) -> {
+          String host = connected.get();
+
+          loop.post(() -> {
+            lines.send(host, welcome(1));
+            lines.speakUp();
+            lines.send(host, welcome(2));
+          });
+
+          assertThat(heard.take()).isEqualTo(welcome(2));
+        });
+  }
+
+  @Test
+  void revokingASchedulerDropsTheAgentsThatItCertified(@TempDir Path folder) throws Exception {
+    var at = new Address("127.0.0.1", 0);
+    CertificateAuthority.open(folder)
+        .issueSchedulers(
+            new ClusterFile(
+                List.of(
+                    new ClusterFile.Scheduler("s", at, at, at),
+                    new ClusterFile.Scheduler("lost", at, at, at)),
+                folder));
+    KeyPair pair = Keys.generate();
+    Instant now = Instant.now();
+    Keys.write(
+        AGENT.file(folder),
+        AgentAuthority.load(folder, "lost")
+            .orElseThrow()
+            .certify("a", pair.getPublic(), now.toEpochMilli(), now),
+        pair.getPrivate());
+
+    withAgent(
+        folder,
+        (loop, lines) -> {
+          var left = new CompletableFuture<Integer>();
+          loop.post(() -> {
+            lines.shutOut(new Revocations(Map.of("scheduler:lost", Long.MAX_VALUE)));
+            left.complete(lines.count());
+          });
+
+          assertThat(left.get()).isZero();
+        });
+  }
+
+  private interface Steps {
+    void take(Loop loop, AgentLines lines) throws Exception;
+  }
+
+  private void withAgent(Path folder, Steps steps) throws Exception {
     var loop = new Loop(() -> 0, _ -> {}, connected::completeExceptionally);
     var lines =
         new AgentLines(loop, this, new Renewals(Optional.empty(), new SimpleMeterRegistry()));
@@ -52,15 +111,8 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
           Credentials.load(folder, SCHEDULER),
           _ -> true,
           Connection.handler(ToScheduler.parser(), lines));
-      String host = connected.get();
-
-      loop.post(() -> {
-        lines.send(host, welcome(1));
-        lines.speakUp();
-        lines.send(host, welcome(2));
-      });
-
-      assertThat(heard.take()).isEqualTo(welcome(2));
+      connected.get();
+      steps.take(loop, lines);
     } finally {
       loop.close();
     }

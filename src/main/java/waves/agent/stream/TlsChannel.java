@@ -14,7 +14,6 @@ import java.nio.channels.SocketChannel;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -273,7 +272,7 @@ final class TlsChannel implements Closeable {
     Revocations now = revoked.get();
     if (now != checked) {
       try {
-        now.check((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+        now.check(engine.getSession().getPeerCertificates());
       } catch (CertificateException e) {
         throw new SSLException(e.getMessage(), e);
       }
