@@ -2,9 +2,9 @@ package waves.scheduler.raft;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -57,8 +57,11 @@ final class MarkFile implements AutoCloseable {
 
   /** The mark, if a readable one was left during this boot. */
   Optional<Mark> read() throws IOException {
-    try (InputStream in = Files.newInputStream(pathAfter(writes))) {
-      return Optional.ofNullable(Mark.parseDelimitedFrom(in))
+    byte[] bytes = new byte[Math.toIntExact(file.length())];
+    file.seek(0);
+    file.readFully(bytes);
+    try {
+      return Optional.ofNullable(Mark.parseDelimitedFrom(new ByteArrayInputStream(bytes)))
           .filter(mark -> mark.getVersion() == VERSION && mark.getBootId().equals(bootId))
           .filter(mark -> mark.getFile().isEmpty() || mark.getFile().equals(fileId));
     } catch (InvalidProtocolBufferException e) {
