@@ -178,17 +178,36 @@ final class JoinCommand implements Callable<Integer> {
       throw new BadInput(String.valueOf(e.getMessage()), e);
     }
 
-    KeyPair pair = Keys.generate();
-    String key = Base64.getEncoder().encodeToString(pair.getPublic().getEncoded());
-    String certificates;
-    try (var client = new ApiClient(cluster, tls, ClusterOptions.patience(timeout))) {
-      certificates = client.join(new JoinToken.JoinRequest(signed, name, key)).certificates();
-    }
     Identity agent = Identity.agent(name);
-    folder.writeCluster(token.cluster(), token.authority());
-    Keys.write(agent.file(folder.credentials()), certificates, pair.getPrivate());
+    Path file = agent.file(folder.credentials());
+    // The cluster may log the key though its answer is lost, and then takes no other.
+    Path offered = folder.path().resolve("joining.key");
+    boolean offeredBefore = Files.exists(offered);
+    KeyPair made = Keys.kept(offered);
+    KeyPair held = Keys.certifiedIn(file).orElse(made);
+    try (var client = new ApiClient(cluster, tls, ClusterOptions.patience(timeout))) {
+      String certificates =
+          client
+              .join(new JoinToken.JoinRequest(signed, name, base64(made), base64(held)))
+              .certificates();
+      KeyPair certified = Keys.certified(certificates).equals(made.getPublic()) ? made : held;
+      folder.writeCluster(token.cluster(), token.authority());
+      Keys.write(file, certificates, certified.getPrivate());
+    } catch (ApiClient.Refused e) {
+      if (!offeredBefore) {
+        Files.delete(offered);
+      }
+      throw e;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("The scheduler's answer holds no certificate.", e);
+    }
+    Files.delete(offered);
     folder.set(Role.AGENT, settings);
     return agent;
+  }
+
+  private static String base64(KeyPair pair) {
+    return Base64.getEncoder().encodeToString(pair.getPublic().getEncoded());
   }
 
   /** The variables that change: those that were given, and defaults for those that are missing. */

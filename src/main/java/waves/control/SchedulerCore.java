@@ -15,6 +15,7 @@ import waves.control.ledger.Ledger;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
+import waves.control.proto.HostKey;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
 import waves.control.proto.ToScheduler;
@@ -138,10 +139,18 @@ public final class SchedulerCore {
   }
 
   public void cloudChanged(CloudChanges changes, Consumer<Boolean> logged) {
+    log(Entry.newBuilder().setCloud(changes), logged);
+  }
+
+  public void offerKey(HostKey key, Consumer<Boolean> logged) {
+    log(Entry.newBuilder().setHostKey(key), logged);
+  }
+
+  private void log(Entry.Builder entry, Consumer<Boolean> logged) {
     if (leader == null) {
       logged.accept(false);
     } else {
-      leader.cloudChanged(changes, logged);
+      leader.log(entry, logged);
     }
   }
 

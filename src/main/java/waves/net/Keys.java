@@ -1,6 +1,9 @@
 package waves.net;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,6 +16,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Optional;
 
 /** Makes keys, and the files that hold them. */
 public final class Keys {
@@ -31,6 +35,43 @@ public final class Keys {
   /** Reads what {@link PublicKey#getEncoded} gives. */
   public static PublicKey decode(byte[] encoded) throws GeneralSecurityException {
     return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(encoded));
+  }
+
+  /** How the log names a key. */
+  public static ByteString digest(PublicKey key) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(key.getEncoded()).asBytes());
+  }
+
+  /** The key in this file, which is first made if there is none. */
+  public static KeyPair kept(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      KeyPair made = generate();
+      writeSecret(file, Pem.ofPublicKey(made.getPublic()) + Pem.ofKey(made.getPrivate()));
+    }
+    try {
+      String pem = Files.readString(file);
+      return new KeyPair(Pem.publicKey(pem), Pem.key(pem));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " cannot be used: " + e.getMessage(), e);
+    }
+  }
+
+  /** The key in a file of {@link #write}, even if its certificate has ended. */
+  public static Optional<KeyPair> certifiedIn(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try {
+      String pem = Files.readString(file, StandardCharsets.ISO_8859_1);
+      return Optional.of(new KeyPair(certified(pem), Pem.key(pem)));
+    } catch (GeneralSecurityException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The key that the first of these certificates is for. */
+  public static PublicKey certified(String certificates) throws GeneralSecurityException {
+    return Pem.certificate(certificates).getPublicKey();
   }
 
   /** Writes certificates and their key to one file. */

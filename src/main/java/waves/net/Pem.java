@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -16,12 +17,21 @@ import java.util.List;
 /** Keys and certificates as PEM text, on the JDK alone so that agents load no other provider. */
 final class Pem {
   private static final String KEY = "PRIVATE KEY";
+  private static final String PUBLIC_KEY = "PUBLIC KEY";
   private static final String CERTIFICATE = "CERTIFICATE";
 
   private Pem() {}
 
   static String ofKey(PrivateKey key) {
     return block(KEY, key.getEncoded());
+  }
+
+  static String ofPublicKey(PublicKey key) {
+    return block(PUBLIC_KEY, key.getEncoded());
+  }
+
+  static PublicKey publicKey(String pem) throws GeneralSecurityException {
+    return Keys.decode(body(PUBLIC_KEY, pem));
   }
 
   static String ofCertificate(byte[] der) {

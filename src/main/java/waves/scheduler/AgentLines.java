@@ -9,6 +9,7 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
 import waves.net.Connection;
+import waves.net.Keys;
 import waves.net.Revocations;
 
 /**
@@ -127,9 +128,15 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     String host = connection.peer().name();
     loop.postFromAgent(() -> {
       if (connection.equals(byHost.get(host))) {
-        listener.received(host, message);
+        listener.received(host, message.hasJoin() ? withKey(message, connection) : message);
       }
     });
+  }
+
+  private static ToScheduler withKey(ToScheduler join, Connection<ToAgent> connection) {
+    ToScheduler.Builder next = join.toBuilder();
+    next.getJoinBuilder().setKeySha256(Keys.digest(connection.chain().getFirst().getPublicKey()));
+    return next.build();
   }
 
   @Override

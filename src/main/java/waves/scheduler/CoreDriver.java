@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +30,7 @@ import waves.control.ledger.Intake;
 import waves.control.ledger.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
+import waves.control.proto.HostKey;
 import waves.control.proto.Letter;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
@@ -212,6 +214,21 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<List<PastEvacuation>>> past() {
     return read(view -> view.ledger().archive().records());
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> offerKey(HostKey key) {
+    var held = new CompletableFuture<Optional<ByteString>>();
+    loop.post(() ->
+        core.offerKey(
+            key,
+            logged -> {
+              ByteString digest =
+                  Objects.requireNonNullElse(
+                      core.ledger().hostKeys().of(key.getHost()), ByteString.EMPTY);
+              held.complete(logged ? Optional.of(digest) : Optional.empty());
+            }));
+    return held;
   }
 
   @Override

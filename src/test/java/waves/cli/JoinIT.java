@@ -12,8 +12,10 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +31,7 @@ import waves.agent.HealthChecks;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.net.Address;
 import waves.net.AgentAuthority;
+import waves.net.CertificateAuthority;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -143,6 +146,62 @@ class JoinIT {
     assertThat(join(invite("a-1"), "a-1")).startsWith("exit 0");
     assertThat(operator(cluster, "revoke " + OPERATOR)).startsWith("exit 0");
     assertThat(join(token, "a-2")).contains(OPERATOR + " is revoked");
+  }
+
+  @Test
+  void aTokenCannotReplaceTheKeyOfAHostThatHasJoined() throws IOException {
+    String token = invite("a-*");
+    assertThat(join(token, "a-1")).startsWith("exit 0");
+    PublicKey first = stored("a-1").certificate().getPublicKey();
+
+    assertThat(joinElsewhere(token, "a-1"))
+        .startsWith("exit 1")
+        .contains("another key", "waves revoke agent:a-1");
+    assertThat(join(token, "a-1")).startsWith("exit 0");
+    assertThat(stored("a-1").certificate().getPublicKey()).isEqualTo(first);
+
+    assertThat(operator(cluster, "revoke agent:a-1")).startsWith("exit 0");
+    assertThat(join(invite("a-1"), "a-1")).startsWith("exit 0");
+    assertThat(stored("a-1").certificate().getPublicKey()).isNotEqualTo(first);
+  }
+
+  @Test
+  void norThatOfAHostWhoseCertificateWasHandedOut() throws IOException {
+    String token = invite("a-*");
+    var machine = new MachineFolder(folder.resolve("a-1"));
+    assertThat(join(token, "a-2")).startsWith("exit 0");
+    Files.move(folder.resolve("a-2"), machine.path());
+    Identity agent = Identity.agent("a-1");
+    CertificateAuthority.open(cluster.file.credentials()).issue(List.of(agent));
+    Files.copy(agent.file(cluster.file.credentials()), agent.file(machine.credentials()));
+    runAgent("a-1");
+    try (ApiClient client = cluster.client(VIEWER)) {
+      until(() -> client.found().hosts().size() == 1);
+    }
+
+    assertThat(joinElsewhere(token, "a-1")).startsWith("exit 1").contains("another key");
+    assertThat(join(token, "a-1")).startsWith("exit 0");
+  }
+
+  @Test
+  void aJoinThatFailsOnceItsKeyIsLoggedCanBeRepeated() throws IOException {
+    String token = invite("a-1");
+    Path inTheWay = Files.createDirectories(folder.resolve("a-1")).resolve("credentials");
+    Files.createFile(inTheWay);
+    assertThat(join(token, "a-1")).doesNotStartWith("exit 0");
+    assertThat(joinElsewhere(token, "a-1")).contains("another key");
+    Files.delete(inTheWay);
+
+    assertThat(join(token, "a-1")).startsWith("exit 0");
+  }
+
+  private String joinElsewhere(String token, String host) {
+    return waves(
+        "join",
+        token,
+        "--host=" + host,
+        "--hypervisor=one-guest:x",
+        "--out=" + folder.resolve("elsewhere"));
   }
 
   @Test

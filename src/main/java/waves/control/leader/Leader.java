@@ -21,7 +21,6 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
 import waves.control.proto.Attempt;
-import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
 import waves.control.proto.CompressionSampled;
 import waves.control.proto.Entry;
@@ -358,12 +357,12 @@ public final class Leader {
     return tracked != null && tracked.present() && tracked.host().name().equals(host);
   }
 
-  /** Logs what has changed in the cloud, and says whether that is known to have committed. */
-  public void cloudChanged(CloudChanges changes, Consumer<Boolean> logged) {
+  /** Logs an entry that needs no decision, and says whether that is known to have committed. */
+  public void log(Entry.Builder entry, Consumer<Boolean> logged) {
     Runnable giveUp = () -> logged.accept(false);
     unanswered.add(giveUp);
     outbox.submit(
-        Entry.newBuilder().setCloud(changes),
+        entry,
         (applied, _) -> {
           unanswered.remove(giveUp);
           logged.accept(applied.faults().isEmpty());

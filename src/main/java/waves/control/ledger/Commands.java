@@ -304,6 +304,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     }
     long atMs = Math.max(epochMs, ledger.settings().getRevokedEpochMsOrDefault(identity, 0));
     ledger.changeSettings(s -> s.putRevokedEpochMs(identity, atMs));
+    ledger.hostKeys().revoked(identity);
   }
 
   private static Set<String> toggled(Set<String> names, String name, boolean on) {

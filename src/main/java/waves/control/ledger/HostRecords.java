@@ -38,6 +38,9 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
           Abort.newBuilder().addAllAttempts(joined.getCostsList()).setReason(reason).build());
       succeed(host, next, reason);
       presences.agentRestarted(host);
+      if (!ledger.isFormat4()) {
+        ledger.hostKeys().shown(host, join.getKeySha256());
+      }
       if (!next.getHasResumeProgram()) {
         ledger.fleet().programsOwed(host).forEach(this::excuseProgram);
       }

@@ -38,6 +38,7 @@ public final class Ledger {
   private Attempts attempts = new Attempts();
   private Transfers transfers = new Transfers();
   private Bookings bookings = new Bookings();
+  private HostKeys hostKeys = new HostKeys();
   private History history = new History();
   private Archive archive = new Archive();
   private EventHistory events = new EventHistory();
@@ -137,6 +138,7 @@ public final class Ledger {
     attempts = other.attempts;
     transfers = other.transfers;
     bookings = other.bookings;
+    hostKeys = other.hostKeys;
     history = other.history;
     archive = other.archive;
     events = other.events;
@@ -181,6 +183,7 @@ public final class Ledger {
       case DISKS -> Eras.apply(this, entry.getDisks(), moves, entry.getEpochMs());
       case SEEDING -> copies.apply(entry.getSeeding(), moves);
       case BOOKINGS -> booked.apply(entry.getBookings());
+      case HOST_KEY -> hostKeys.offered(entry.getHostKey(), settings);
       case RULING -> moves.rule(entry.getRuling());
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat());
@@ -242,6 +245,10 @@ public final class Ledger {
       diskRules = DiskRules.of(this);
     }
     return diskRules;
+  }
+
+  public HostKeys hostKeys() {
+    return hostKeys;
   }
 
   public History history() {

@@ -62,6 +62,7 @@ public final class Snapshots {
             .addAllPast(ledger.archive().records())
             .setEvents(ledger.events().save())
             .setEra(ledger.era())
+            .putAllHostKeys(ledger.hostKeys().digests)
             .setBookings(ledger.bookings().save())
             .build();
     SiteIndex files = fleet.files();
@@ -89,7 +90,7 @@ public final class Snapshots {
   public static Snapshot forPlanning(Snapshot whole) {
     Snapshot.Builder part =
         whole.toBuilder().clearPast().clearEvents().clearActions().clearUsage().clearEra();
-    part.getRequestedBuilder().getSettingsBuilder().clearRevokedEpochMs();
+    part.clearHostKeys().getRequestedBuilder().getSettingsBuilder().clearRevokedEpochMs();
     part.getObservedBuilder()
         .getAgentsBuilderList()
         .forEach(agent -> agent.clearNonce().clearAddresses());
@@ -122,6 +123,7 @@ public final class Snapshots {
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());
+    ledger.hostKeys().digests.putAll(in.getHostKeysMap());
     ledger.transfers().restore(in.getDiskTable());
     ledger.bookings().restore(in.getBookings());
     in.getPastList().forEach(ledger.archive()::add);

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import waves.control.proto.AgentState;
 import waves.control.proto.DrainPause;
 import waves.control.proto.HostDrain;
@@ -27,6 +28,7 @@ public final class Upgrade {
     next.getRequestedBuilder().getHostDrainsBuilderList().forEach(this::fillEmptied);
     next.getRequestedBuilder().getHostDrainsBuilderList().forEach(Upgrade::fillPauses);
     next.getObservedBuilder().getAgentsBuilderList().forEach(this::fillOffAddress);
+    old.agents().forEach(agent -> next.putHostKeys(agent.getHost(), ByteString.EMPTY));
     return next.build();
   }
 

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import waves.net.Credentials;
 import waves.net.Role;
 import waves.site.Json;
@@ -30,8 +31,11 @@ public record JoinToken(
    * What a host sends.
    *
    * @param publicKey the key that it has made, as Base64 of its X.509 encoding
+   * @param heldKey the one with which it joined before. That is certified in the new one's place,
+   *     unless the host has been revoked since.
    */
-  public record JoinRequest(String token, String host, String publicKey) {}
+  public record JoinRequest(
+      String token, String host, String publicKey, @Nullable String heldKey) {}
 
   /** The host's certificate and its signer's, as PEM. */
   public record Joined(String certificates) {}

@@ -1,5 +1,6 @@
 package waves.scheduler.http;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.Veto;
 import waves.control.ledger.Intake;
 import waves.control.proto.Command;
+import waves.control.proto.HostKey;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
 import waves.net.AgentAuthority;
@@ -78,6 +80,9 @@ public interface Backend {
 
   /** As far as this scheduler has applied the log. */
   Revocations revocations();
+
+  /** Logs the key if its host has none, and gives the digest of the one that it then has. */
+  CompletableFuture<Optional<ByteString>> offerKey(HostKey key);
 
   /** Empty if this scheduler was given no key to sign with. */
   Optional<AgentAuthority> agentAuthority();

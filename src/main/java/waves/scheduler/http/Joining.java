@@ -1,6 +1,7 @@
 package waves.scheduler.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.stream.Stream;
+import waves.control.proto.HostKey;
 import waves.net.AgentAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -18,6 +21,7 @@ import waves.scheduler.EventLog;
 import waves.scheduler.api.JoinToken;
 import waves.site.BadInput;
 import waves.site.Json;
+import waves.site.Shell;
 import waves.site.SiteCheck;
 
 /** Gives an agent's certificate to a host that shows a {@link JoinToken}. */
@@ -47,19 +51,38 @@ final class Joining {
       if (host.isBlank() || host.length() > SiteCheck.MOST_NAME_CHARS) {
         throw new BadInput("A host's name has 1 to " + SiteCheck.MOST_NAME_CHARS + " characters.");
       }
-      PublicKey key = key(body.path("public_key").asText());
+      PublicKey made = key(body, "public_key");
+      PublicKey held = body.hasNonNull("held_key") ? key(body, "held_key") : made;
       AgentAuthority signer = readySigner();
       long admittedMs = Math.min(leave.token().issuedEpochMs(), now.toEpochMilli());
       backend.revocations().check(leave.maker());
       if (backend.revocations().covers(Identity.agent(host), admittedMs)) {
         throw new GeneralSecurityException(host + " has been revoked since it was made");
       }
+      PublicKey key = logged(host, made, held, admittedMs);
       EventLog.info(
           "joined", "host", host, "from", context.ip(), "user", Identity.of(leave.maker()).name());
       return new JoinToken.Joined(signer.certify(host, key, admittedMs, now));
     } catch (GeneralSecurityException e) {
       throw new Refusal(HttpStatus.UNAUTHORIZED, "The token is refused: " + e.getMessage() + ".");
     }
+  }
+
+  /** Whichever of the two is the host's key in the log, which takes the new one if it has none. */
+  private PublicKey logged(String host, PublicKey made, PublicKey held, long admittedMs)
+      throws GeneralSecurityException {
+    HostKey.Builder offer = HostKey.newBuilder().setHost(host).setAdmittedEpochMs(admittedMs);
+    ByteString digest =
+        Waits.await(backend.offerKey(offer.setKeySha256(Keys.digest(made)).build()), Waits.COMMIT)
+            .orElseThrow(Refusal.NotLeader::new);
+    return Stream.of(made, held)
+        .filter(key -> Keys.digest(key).equals(digest))
+        .findFirst()
+        .orElseThrow(() ->
+            new GeneralSecurityException(
+                "%s has joined with another key. If it has lost that one, run `%s` and invite it again"
+                    .formatted(
+                        host, Shell.command("waves revoke", Identity.agent(host).toString()))));
   }
 
   private AgentAuthority readySigner() {
@@ -85,11 +108,11 @@ final class Joining {
     }
   }
 
-  private static PublicKey key(String base64) {
+  private static PublicKey key(JsonNode body, String field) {
     try {
-      return Keys.decode(Base64.getDecoder().decode(base64));
+      return Keys.decode(Base64.getDecoder().decode(body.path(field).asText()));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new BadInput("public_key is not an EC key in Base64.", e);
+      throw new BadInput(field + " is not an EC key in Base64.", e);
     }
   }
 }
