@@ -19,23 +19,29 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusReader;
+import waves.site.VmDisks;
 import waves.world.Fault;
+import waves.world.World;
 
 /** Every scheduler is restored from a backup that was taken in a move. */
 class RestoreTest {
   private static final String VM = "vm0";
   private static final String SOURCE = "a0";
 
-  private final Drill drill = restorable(1);
+  private Drill drill = restorable(1);
   private int backup;
   private String destination = "";
 
   /** Its agents start over when the log goes back, as real ones do. */
   private static Drill restorable(int vms) {
+    return restorable(Drill.hall(vms));
+  }
+
+  private static Drill restorable(World world) {
     Drill[] made = new Drill[1];
     made[0] =
         new Drill(
-            Drill.hall(vms),
+            world,
             Spoilt.agents(host ->
                 (method, _, passOn) -> {
                   if (method.equals("logWentBack")) {
@@ -93,6 +99,20 @@ class RestoreTest {
     assertThat(drill.ledger().attempts().all()).isEmpty();
     assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
     assertThat(row().host()).isEqualTo(destination);
+  }
+
+  @Test
+  void onlyTheOperatorGivesUpDisksOnWhichTheLostLogMayHaveRunTheGuest() {
+    drill = restorable(Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0))));
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    restore();
+    drill.simulation.halls.host(SOURCE).shutDown(VM);
+    drill.simulation.halls.host(destination).shutDown(VM);
+    drill.pass(60);
+    assertThat(row().state()).isEqualTo(VmStatus.State.IN_DOUBT);
+    assertThat(row().reason()).contains("If it ran on %s, its newest disks".formatted(destination));
+    drill.ask(Command.newBuilder().setResolveVm(VM));
+    assertThat(drill.pass(10).ledger().attempts().all()).isEmpty();
   }
 
   @Test

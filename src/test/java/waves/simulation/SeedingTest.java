@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -314,6 +316,64 @@ final class SeedingTest {
         .extracting(Event.Image::transfer)
         .hasSize(2)
         .doesNotHaveDuplicates();
+  }
+
+  /** The destination is cut off before it can say that it runs the guest. Both hosts lose power. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestThatIsLostAfterItsResumeStaysWithItsNewestDisks(boolean declaredOff) {
+    Drill drill = new Drill(hall(1));
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 6));
+    drill.evacuate().until(() -> drill.runs("vm0").size() == 2).pass(5);
+    String destination = drill.runs("vm0").getLast();
+    Runnable sourceOn = drill.simulation.injector.cutPower("a0");
+    Runnable destinationOn = drill.simulation.injector.cutPower(destination);
+    drill.pass(30);
+    sourceOn.run();
+    if (declaredOff) {
+      drill.ask(Command.newBuilder().setResolveHostOff(destination));
+      assertThat(drill.pass(5).look(reader -> reader.vm("vm0")).reason())
+          .contains("newest disks are on " + destination);
+    }
+    destinationOn.run();
+    assertThat(disks(drill.pass(60)).setAside())
+        .extracting(DiskStatus.SetAsideImage::host)
+        .containsExactly("a0");
+    assertThat(drill.ledger().fleet().get("vm0").host().name()).isEqualTo(destination);
+    assertThat(drill.ledger().fleet().get("vm0").present()).isFalse();
+    assertThat(drill.ledger().attempts().ofVm("vm0")).isEmpty();
+    assertThat(transfers(drill).all()).isEmpty();
+  }
+
+  /** Wiped schedulers have given the number of an earlier VM's attempt out again. */
+  @Test
+  void aDeletionSparesAnotherVmsImageOfTheSameNumber() {
+    Parts withTwin =
+        Spoilt.agents(_ ->
+            (_, args, passOn) -> {
+              args.replaceAll(arg -> arg instanceof ToScheduler message ? withTwin(message) : arg);
+              return passOn.get();
+            });
+    Drill drill = new Drill(hall(1), withTwin).evacuate().pass(60);
+    drill.fault(Fault.Action.CUT, "a0", 60);
+    drill.ask(Command.newBuilder().setDeleteSetAside(DeleteSetAside.newBuilder().addVms("vm0")));
+    assertThat(disks(drill).setAside())
+        .hasSize(2)
+        .filteredOn(DiskStatus.SetAsideImage::deleting)
+        .extracting(DiskStatus.SetAsideImage::vm)
+        .containsExactly("vm0");
+  }
+
+  private static ToScheduler withTwin(ToScheduler message) {
+    ToScheduler.Builder changed = message.toBuilder();
+    message
+        .getListing()
+        .getSetAsideList()
+        .forEach(image ->
+            changed.getListingBuilder().addSetAside(image.toBuilder().setVm("db").setPath("db")));
+    return changed.build();
   }
 
   @Test

@@ -127,6 +127,8 @@ final class Destination extends Side {
     if (holding.state() == GuestState.RUNNING) {
       foundRunning = turnedAtS == NEVER;
       finish(nowS);
+    } else if (outcome == Outcome.LANDED) { // The guest is lost, and the log leaves its disks here.
+      finish(nowS);
     } else if (copy == GuestState.ABSENT && holding.state() != GuestState.ABSENT) {
       doubt("another guest of that name has taken its place", nowS);
     } else if (step == Step.IN_DOUBT) {

@@ -57,7 +57,9 @@ record Doubt(Flight flight, Held source, Held destination) {
       // A revert would have resumed that copy, and a commit needs a copy that has been told to run.
       return committed || flight.reports.destination().getNeverResumed() ? at(committed) : null;
     }
-    return destination == Held.NOTHING ? at(committed) : null;
+    boolean mayHaveNewerDisks =
+        !committed && flight.attempt.hasDisks() && !flight.reports.destination().getNeverResumed();
+    return destination == Held.NOTHING && !mayHaveNewerDisks ? at(committed) : null;
   }
 
   private Ruling at(boolean atDestination) {
@@ -79,6 +81,9 @@ record Doubt(Flight flight, Held source, Held destination) {
     if (!needsOperator()) {
       return "No copy is resumed or dropped until %s has said what it holds; if that host is off, resolve the host"
           .formatted(source == Held.UNKNOWN ? from : to);
+    } else if (source == Held.NOTHING && destination == Held.NOTHING) {
+      return "Neither host has the guest. If it ran on %2$s, its newest disks are there, so boot it there. If not, resolve it, which sets those aside, and boot it on %1$s"
+          .formatted(from, to);
     }
     return source == Held.STOPPED_COPY
         ? "%s keeps a stopped copy, and the guest may have run on %s since. If its disks may have changed, end that copy and boot it; to resolve it resumes that copy"

@@ -288,7 +288,10 @@ final class Flights {
                           && (part.getOutcome() == Outcome.ABORTED
                               || flight.attempt.getUncharged()))));
     }
-    if (part.getCopy() == GuestState.ABSENT && isLostAtDestination(flight)) {
+    // Only the operator can give up the newer disks on a host that is off.
+    if (part.getCopy() == GuestState.ABSENT
+        && isLostAtDestination(flight)
+        && !(flight.attempt.hasDisks() && isOff(flight.receiver))) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
     }
     if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
@@ -377,8 +380,11 @@ final class Flights {
   /** It counts only for as long as the destination has the agent that it has now. */
   Revert.Builder revertOf(Flight flight) {
     boolean noCopy = isOff(flight.sender) || flight.reports.source().getCopy() == GuestState.ABSENT;
+    boolean gone = noCopy && isInDoubt(flight);
+    boolean onlySourceIsLeft = isOff(flight.receiver) && !isOff(flight.sender);
     return Revert.newBuilder()
-        .setGone(noCopy && isInDoubt(flight))
+        .setGone(gone)
+        .setAtDestination(gone && flight.attempt.hasDisks() && !onlySourceIsLeft)
         .setAttempt(flight.attempt())
         .setIncarnation(flight.receiver.incarnation);
   }

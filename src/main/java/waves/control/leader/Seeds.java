@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -226,13 +225,14 @@ final class Seeds {
   }
 
   private void orderDeletions(HostSetAside host) {
-    for (SetAside image :
-        host.getDeletingCount() == 0 ? List.<SetAside>of() : host.getImagesList()) {
-      if (host.getDeletingList().contains(image.getAttempt())) {
-        DeleteDisks.Builder order =
-            DeleteDisks.newBuilder().setVm(image.getVm()).setAttempt(image.getAttempt());
-        effects.send(host.getHost(), ToAgent.newBuilder().setDeleteDisks(order).build());
-      }
+    for (SetAside image : host.getToDeleteList()) {
+      DeleteDisks.Builder order =
+          DeleteDisks.newBuilder()
+              .setVm(image.getVm())
+              .setAttempt(image.getAttempt())
+              .setPath(image.getPath())
+              .setWrittenEpochNs(image.getWrittenEpochNs());
+      effects.send(host.getHost(), ToAgent.newBuilder().setDeleteDisks(order).build());
     }
   }
 

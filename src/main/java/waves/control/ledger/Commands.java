@@ -353,9 +353,9 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       throw new Refusal(
           "the switchover of %s has changed meanwhile; see `waves status`".formatted(vm));
     }
-    moves.revert(
+    moves.giveUp(
         attempt,
-        doubted.getGone(),
+        doubted,
         "%s lost the guest; resolved by %s".formatted(attempt.getDestination(), user));
   }
 

@@ -106,20 +106,12 @@ final class DiskCensus {
     if (record.hasSetAside()) {
       HostSetAside before = ledger.transfers().setAsideOn(host);
       List<SetAside> images = record.getSetAside().getImagesList();
-      List<Long> deleting =
-          images.stream()
-              .map(SetAside::getAttempt)
-              .filter(before.getDeletingList()::contains)
-              .distinct()
-              .toList();
-      ledger
-          .transfers()
-          .put(
-              HostSetAside.newBuilder()
-                  .setHost(host)
-                  .addAllImages(images)
-                  .addAllDeleting(deleting)
-                  .build());
+      HostSetAside.Builder next = HostSetAside.newBuilder().setHost(host).addAllImages(images);
+      images.stream().filter(before.getToDeleteList()::contains).forEach(next::addToDelete);
+      if (ledger.isFormat4()) {
+        next.addAllDeleting(Format4.numbersStillMarked(before, images));
+      }
+      ledger.transfers().put(next.build());
       if (images.size() < before.getImagesCount()) {
         ledger.revise();
       }

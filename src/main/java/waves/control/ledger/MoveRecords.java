@@ -444,7 +444,22 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         !revert.getReason().isEmpty()
             ? Ascii.truncate(revert.getReason(), MOST_REASON_CHARS, "...")
             : attempt.getDestination() + " lost the guest before resuming it";
-    revert(attempt, revert.getGone(), reason);
+    giveUp(attempt, revert, reason);
+  }
+
+  /** Ends a commit whose guest does not run. A VM with no copy left stays with its newest disks. */
+  void giveUp(Attempt attempt, Revert revert, String reason) {
+    if (!revert.getAtDestination()) {
+      revert(attempt, revert.getGone(), reason);
+      return;
+    }
+    put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.LANDED));
+    VmState vm = ledger.fleet().get(attempt.getVm());
+    String host = attempt.getDestination();
+    new Presences(ledger, told, epochMs).lose(vm, Presence.LOST, !ledger.agent(host).getOff());
+    told.ofVm(Kind.GONE, vm.name(), "%s; its newest disks are on %s".formatted(reason, host));
+    review(vm.group(), attempt);
+    ledger.revise();
   }
 
   /** The attempt, unless it has ended or its destination has another agent by now. */

@@ -7,10 +7,10 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import waves.control.proto.Attempt;
 import waves.control.proto.DeleteSetAside;
 import waves.control.proto.DiskCopy;
@@ -172,15 +172,18 @@ record TransferRecords(Ledger ledger, long epochMs) {
     Set<String> found = new HashSet<>();
     List<HostSetAside> marked = new ArrayList<>();
     for (HostSetAside host : ledger.transfers().setAside()) {
-      Set<Long> attempts = new TreeSet<>(host.getDeletingList());
+      Set<SetAside> images = new LinkedHashSet<>(host.getToDeleteList());
       for (SetAside image : host.getImagesList()) {
         if (asked.getEverything() || named.contains(image.getVm())) {
           requireSpare(image, asked);
           found.add(image.getVm());
-          attempts.add(image.getAttempt());
+          images.add(image);
         }
       }
-      marked.add(host.toBuilder().clearDeleting().addAllDeleting(attempts).build());
+      marked.add(
+          ledger.isFormat4()
+              ? Format4.markedByNumber(host, images)
+              : host.toBuilder().clearToDelete().addAllToDelete(images).build());
     }
     if (!found.containsAll(named)) {
       throw new Refusal(

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import waves.control.proto.AgentState;
 import waves.control.proto.DrainPause;
 import waves.control.proto.HostDrain;
+import waves.control.proto.HostSetAside;
 import waves.control.proto.Snapshot;
 
 /**
@@ -29,6 +30,10 @@ public final class Upgrade {
     next.getRequestedBuilder().getHostDrainsBuilderList().forEach(Upgrade::fillPauses);
     next.getObservedBuilder().getAgentsBuilderList().forEach(this::fillOffAddress);
     old.agents().forEach(agent -> next.putHostKeys(agent.getHost(), ByteString.EMPTY));
+    // A number may stand for the images of several VMs, so those deletions must be asked again.
+    next.getDiskTableBuilder()
+        .getSetAsideBuilderList()
+        .forEach(HostSetAside.Builder::clearDeleting);
     return next.build();
   }
 

@@ -121,7 +121,7 @@ final class SeedRows {
                             host.getHost(),
                             image.getPath(),
                             image.getBytes(),
-                            host.getDeletingList().contains(image.getAttempt()))))
+                            host.getToDeleteList().contains(image))))
             .toList();
     return new DiskStatus(
         VmRows.orNull(facts.preparingSinceEpochMs()),

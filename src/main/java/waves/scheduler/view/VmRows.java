@@ -445,11 +445,18 @@ record VmRows(
                   .formatted(host),
           null);
     }
-    String left =
-        controls.off().contains(source)
-            ? "Its source, %s, is off too, so no copy is left.".formatted(source)
-            : "Its source keeps a stopped copy, which lacks whatever it did since. If its disks may"
-                + " have changed, end that copy and boot it instead.";
+    String left;
+    if (controls.off().contains(source)) {
+      left = "Its source, %s, is off too, so no copy is left.".formatted(source);
+    } else if (flight.attempt().hasDisks()) {
+      left =
+          "Its newest disks are on %s. To keep them, end any stopped copy on %s and boot it on %1$s. To resolve it goes back to the older ones."
+              .formatted(host, source);
+    } else {
+      left =
+          "Its source keeps a stopped copy, which lacks whatever it did since. If its disks may"
+              + " have changed, end that copy and boot it instead.";
+    }
     return new Reason(what + " " + left, Shell.command("waves resolve", vm.name()));
   }
 
