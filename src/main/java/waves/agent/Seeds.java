@@ -3,7 +3,6 @@ package waves.agent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -29,7 +28,7 @@ final class Seeds implements TransferEffects {
   private final Predicate<String> isMoving;
   private final Map<Long, SeedSource> sources = new HashMap<>();
   private final Map<Long, SeedDestination> destinations = new HashMap<>();
-  private final Set<Long> heardOf = ConcurrentHashMap.newKeySet();
+  private final Map<Long, String> heardOf = new ConcurrentHashMap<>();
 
   Seeds(
       String name,
@@ -48,12 +47,12 @@ final class Seeds implements TransferEffects {
   void joined() {
     host.hypervisor()
         .capability(DiskMoves.class)
-        .ifPresent(moves -> moves.recognise(heardOf::contains));
+        .ifPresent(moves -> moves.recognise((vm, transfer) -> vm.equals(heardOf.get(transfer))));
   }
 
   @Override
   public void begin(Transfer transfer) {
-    heardOf.add(transfer.getId());
+    heardOf.put(transfer.getId(), transfer.getVm());
     if (transfer.getSource().equals(name)) {
       sources.put(transfer.getId(), new SeedSource(transfer, host, settings));
     } else {

@@ -1,5 +1,7 @@
 package waves.agent.disk;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.DiskLatches;
@@ -27,11 +30,8 @@ final class Bitmaps {
   /** A bitmap takes at most 32 MiB of QEMU's memory, so that of a disk over 1 TiB is coarser. */
   private static final long MOST_BITS = 1L << 28;
 
-  /**
-   * QEMU records nothing when a disk shrinks, so one that has grown again would pass for unchanged.
-   * This bitmap has only the bit of the last block, which it loses then.
-   */
-  private static final String LAST_BLOCK = "waves-seed-last-block";
+  /** How the name of each disk's {@linkplain #mark mark} begins. */
+  private static final String MARK = "waves-seed-disk-";
 
   private static final String OWN = "waves-(seed|round)-.*";
 
@@ -52,23 +52,47 @@ final class Bitmaps {
     removeAllBut(qmp, Set.of());
     var bitmaps = new Bitmaps(qmp, drives);
     for (Drive drive : drives) {
-      markLastBlock(qmp, drive);
+      markLastBlock(qmp, drive, mark(drives, drive));
     }
     bitmaps.add(name(bitmaps.next), null, false);
     return bitmaps;
   }
 
+  /**
+   * The name of the bitmap that ties a block node to one copy, by its place among the disks and its
+   * image's path. A checkpoint holds only while each disk has its own.
+   *
+   * <p>QEMU records nothing when a disk shrinks, so one that has grown again would pass for
+   * unchanged. This bitmap has only the bit of the last block, which it loses then.
+   */
+  private static String mark(List<Drive> drives, Drive drive) {
+    return MARK + drives.indexOf(drive) + "-" + Folders.key(drive.disk().getPath());
+  }
+
+  private static boolean isMarked(JsonNode node, List<Drive> drives, Drive drive) {
+    return find(node, mark(drives, drive))
+        .filter(mark -> mark.path("count").asLong() > 0)
+        .isPresent();
+  }
+
+  private static Optional<JsonNode> find(JsonNode node, String name) {
+    return node.path("dirty-bitmaps")
+        .valueStream()
+        .filter(bitmap -> bitmap.path("name").asText().equals(name))
+        .findAny();
+  }
+
   /** Only a write sets a bit, so that is made to an empty node of the same size. */
-  private static void markLastBlock(QemuCommands qmp, Drive drive) throws IOException {
+  private static void markLastBlock(QemuCommands qmp, Drive drive, String mark) throws IOException {
     String empty = DiskLatches.BITMAP_HOLDER + "end";
     qmp.call(
         "blockdev-add", Map.of("driver", "null-co", "node-name", empty, "size", drive.sizeBytes()));
     // A merge between unlike bitmaps touches only the memory of the bits that are set.
     qmp.call(
         "block-dirty-bitmap-add",
-        Map.of("node", empty, "name", LAST_BLOCK, "granularity", granularityBytes(drive) / 2));
+        Map.of("node", empty, "name", mark, "granularity", granularityBytes(drive) / 2));
     qmp.human("qemu-io " + empty + " \"write -q " + (drive.sizeBytes() - 1) + " 1\"");
-    copy(qmp, LAST_BLOCK, drive, empty, drive.node());
+    copy(qmp, mark, drive, empty, drive.node());
     qmp.call("blockdev-del", Map.of("node-name", empty));
   }
 
@@ -81,8 +105,22 @@ final class Bitmaps {
   static Bitmaps resume(QemuCommands qmp, List<Drive> drives, Checkpoint from) throws IOException {
     var bitmaps = new Bitmaps(qmp, drives);
     bitmaps.names.addAll(namesOf(from));
-    removeAllBut(qmp, Sets.union(bitmaps.names, Set.of(LAST_BLOCK)));
+    removeAllBut(
+        qmp,
+        Sets.union(
+            bitmaps.names, drives.stream().map(drive -> mark(drives, drive)).collect(toSet())));
     bitmaps.add(name(bitmaps.next), from.name(), false);
+    for (Drive drive : drives) { // A last block that was cut only in part has kept its bit.
+      qmp.call(
+          "block-dirty-bitmap-merge",
+          Map.of(
+              "node",
+              drive.node(),
+              "target",
+              name(bitmaps.next),
+              "bitmaps",
+              List.of(mark(drives, drive))));
+    }
     return bitmaps;
   }
 
@@ -92,13 +130,10 @@ final class Bitmaps {
     Map<String, JsonNode> nodes = Drive.nodes(qmp);
     ListMultimap<String, JsonNode> byName = ArrayListMultimap.create();
     for (Drive drive : drives) {
-      if (nodes.get(drive.node()) instanceof JsonNode node) {
-        node.path("dirty-bitmaps").forEach(each -> byName.put(each.path("name").asText(), each));
+      if (!(nodes.get(drive.node()) instanceof JsonNode node) || !isMarked(node, drives, drive)) {
+        return Map.of();
       }
-    }
-    if (byName.get(LAST_BLOCK).stream().filter(mark -> mark.path("count").asLong() > 0).count()
-        < drives.size()) {
-      return Map.of();
+      node.path("dirty-bitmaps").forEach(each -> byName.put(each.path("name").asText(), each));
     }
     Map<Checkpoint, Long> found = new HashMap<>();
     for (String name : byName.keySet()) {
@@ -221,15 +256,13 @@ final class Bitmaps {
       JsonNode node = drive.node().equals(drive.top()) ? top : Drive.nodes(qmp).get(drive.node());
       if (top == null
           || node == null
-          || top.at("/image/virtual-size").asLong() != drive.sizeBytes()) {
+          || !drive.isStill(top, node)
+          || !isMarked(node, drives, drive)) {
         throw new IOException(
             "its disk %s was changed during its copy".formatted(drive.disk().getName()));
       }
       bytes +=
-          node.path("dirty-bitmaps")
-              .valueStream()
-              .filter(bitmap -> bitmap.path("name").asText().equals(name(next)))
-              .findAny()
+          find(node, name(next))
               .orElseThrow(() -> new IOException("its writes are no longer tracked"))
               .path("count")
               .asLong();

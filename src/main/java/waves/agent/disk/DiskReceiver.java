@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
-import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.control.proto.CopyState;
@@ -89,11 +88,9 @@ final class DiskReceiver implements Inflow {
     Workers.start(
         "disk-flusher",
         () -> {
-          try (Closeable _ = () -> closeCopies(seed)) {
+          try (Closeable _ = () -> closeCopies(seed, file)) {
             openCopies(seed, labels);
-            if (attempt != DiskMoves.NO_ATTEMPT) {
-              dropCaches(seed);
-            }
+
             started.complete(true);
             flushUntilFailure(seed, file);
           }
@@ -162,9 +159,19 @@ final class DiskReceiver implements Inflow {
     }
   }
 
-  private void closeCopies(Seed seed) throws IOException {
+  private void closeCopies(Seed seed, Path file) throws IOException {
     copies.forEach(copy -> copy.server.close());
+    noteFailure(file);
     closedAt.complete(seed.writtenAt());
+  }
+
+  /** A write that failed may have damaged more than its own blocks, so no checkpoint holds then. */
+  void noteFailure(Path file) throws IOException {
+    if (copies.stream().anyMatch(copy -> copy.server.hasFailed())
+        && Seed.read(file).orElse(null) instanceof Seed seed
+        && !seed.checkpoint().isEmpty()) {
+      seed.unchecked().saved(file);
+    }
   }
 
   private synchronized void tell(Consumer<CopyState.Builder> change) {

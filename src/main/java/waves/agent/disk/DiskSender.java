@@ -147,7 +147,6 @@ final class DiskSender implements Outflow {
     private long round;
     private long position;
     private long batches;
-    private boolean lookedInMove;
 
     Passes(Opened disks, CopyState held) throws IOException {
       drives = disks.drives;
@@ -186,10 +185,7 @@ final class DiskSender implements Outflow {
       }
       resting.complete(true);
       await(() -> memoryEnded);
-      // The drivers notice a change of disks only from the start of the guest's copy on.
-      if (!lookedInMove) {
-        var _ = look();
-      }
+      var _ = look(); // Only now can nobody resize or replace a disk any more.
       beginRound();
       sendPass();
       stream.put(DiskRecord.END);
@@ -201,7 +197,7 @@ final class DiskSender implements Outflow {
     }
 
     private long look() throws IOException {
-      lookedInMove = carrying;
+
       long dirtyBytes = bitmaps.dirtyBytes();
       meter.looked(dirtyBytes);
       return dirtyBytes;

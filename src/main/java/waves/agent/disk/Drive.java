@@ -95,9 +95,19 @@ record Drive(GuestDisk disk, String top, String node) {
         throw new IOException(
             "its disk %s cannot be copied: %s".formatted(copy.getName(), obstacle));
       }
+      if (!drive.disk.getStore().equals(copy.getFromStore())) {
+        throw new IOException("its disk %s is now on other storage".formatted(copy.getName()));
+      }
       drives.add(drive);
     }
     return drives;
+  }
+
+  /** Whether a device's node and this image's, as QEMU now describes them, are still this disk. */
+  boolean isStill(JsonNode device, JsonNode image) {
+    return device.at("/image/virtual-size").asLong() == sizeBytes()
+        && underFilters(device.path("image")).path("filename").equals(image.at("/image/filename"))
+        && leftBehind(image).isEmpty();
   }
 
   static Map<String, JsonNode> nodes(QemuCommands qmp) throws IOException {
@@ -145,14 +155,19 @@ record Drive(GuestDisk disk, String top, String node) {
     } else if (!top.path("node-name").equals(image.path("node-name"))
         && !isUnderFilters(top.path("image"), image.path("image"))) {
       return "its image lies within another";
-    } else if (image.path("image").has("snapshots")) {
-      return "its internal snapshots would be left behind; it can move once they are deleted";
-    } else if (image.path("dirty-bitmaps").findValues("persistent").stream()
-        .anyMatch(JsonNode::asBoolean)) {
-      return "its stored bitmaps, as of checkpoints, would be left behind; it can move once they"
-          + " are deleted";
     }
-    return isShared(qmp, device) ? "other guests may write it too" : "";
+    return isShared(qmp, device) ? "other guests may write it too" : leftBehind(image);
+  }
+
+  private static String leftBehind(JsonNode image) {
+    if (image.path("image").has("snapshots")) {
+      return "its internal snapshots would be left behind; it can move once they are deleted";
+    }
+    return image.path("dirty-bitmaps").findValues("persistent").stream()
+            .anyMatch(JsonNode::asBoolean)
+        ? "its stored bitmaps, as of checkpoints, would be left behind; it can move once they are"
+            + " deleted"
+        : "";
   }
 
   private static boolean isUnderFilters(JsonNode top, JsonNode image) {

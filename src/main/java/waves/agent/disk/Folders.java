@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import waves.agent.storage.RealPath;
+import waves.agent.storage.Subfolders;
 import waves.site.Json;
 import waves.site.WholeFile;
 
@@ -67,7 +70,7 @@ public record Folders(Map<String, Path> byStore, String host) {
     Path place = folder.resolve(pathInFolder).normalize();
     if (!storeOf(place.toString()).equals(Optional.of(store))
         || place.equals(folder)
-        || place.startsWith(folder.resolve(HIDDEN))) {
+        || ("/" + folder.relativize(place)).contains("/" + HIDDEN)) {
       throw new IOException(pathInFolder + " is no name for an image in " + folder);
     }
     return place;
@@ -82,7 +85,35 @@ public record Folders(Map<String, Path> byStore, String host) {
     if (!Files.isDirectory(of(store))) {
       throw new IOException("there is no folder " + of(store));
     }
-    return Files.createDirectories(hidden(store));
+    Path ofAllHosts = of(store).resolve(HIDDEN);
+    Subfolders.openLikeParent(Files.createDirectories(ofAllHosts));
+    Path own = Files.createDirectories(hidden(store));
+    syncName(store, own);
+    return own;
+  }
+
+  /** Makes a file's name outlast a power cut, with those of the folders above it. */
+  void syncName(String store, Path file) throws IOException {
+    for (Path above = file.getParent();
+        above != null && above.startsWith(of(store));
+        above = above.getParent()) {
+      sync(above);
+    }
+  }
+
+  /** A hidden name in another folder, for what cannot lie in this host's hidden one. */
+  Path hiddenIn(Path folder, String name) {
+    return folder.resolve(HIDDEN + "-" + key(host) + "-" + name);
+  }
+
+  /** It follows no link, and unlike {@link Files#exists} takes no error for an absence. */
+  static boolean exists(Path file) throws IOException {
+    try {
+      var _ = Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      return true;
+    } catch (NoSuchFileException none) {
+      return false;
+    }
   }
 
   List<Path> hiddenFiles(String store, String glob) throws IOException {
@@ -105,6 +136,14 @@ public record Folders(Map<String, Path> byStore, String host) {
     WholeFile.write(
         file, partial -> sync(Files.write(partial, Json.MAPPER.writeValueAsBytes(value))));
     sync(requireNonNull(file.getParent()));
+  }
+
+  /** Makes the making or the removal of a name outlast a power cut, unless its folder is gone. */
+  static void syncParent(Path file) throws IOException {
+    Path folder = requireNonNull(file.getParent());
+    if (!Files.notExists(folder)) {
+      sync(folder);
+    }
   }
 
   public static void sync(Path path) throws IOException {

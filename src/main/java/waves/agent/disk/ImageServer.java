@@ -3,16 +3,21 @@ package waves.agent.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipalLookupService;
+import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import waves.agent.qemu.OwnSession;
 import waves.agent.qemu.Polling;
 
@@ -67,11 +72,21 @@ final class ImageServer implements Closeable {
     }
   }
 
-  /** Makes an empty image, which only the agent's user and group can open. */
-  static void create(Seed.Image image) throws IOException {
+  /**
+   * Makes an empty image, which only the agent's user and one group can open. That is its
+   * original's group if the agent belongs to it, since nobody else may give QEMU access.
+   */
+  static void create(Seed.Image image, String group) throws IOException {
     Files.createFile(
         image.path(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----")));
+    try {
+      UserPrincipalLookupService names =
+          image.path().getFileSystem().getUserPrincipalLookupService();
+      Files.setAttribute(image.path(), "posix:group", names.lookupPrincipalByGroupName(group));
+    } catch (UserPrincipalNotFoundException | FileSystemException foreign) {
+      LoggerFactory.getLogger(ImageServer.class).debug("a copy keeps the agent's group", foreign);
+    }
     requireSuccess(
         start(
             "qemu-img",
@@ -88,6 +103,22 @@ final class ImageServer implements Closeable {
   /** Has the kernel forget the image's pages that are flushed. */
   static void dropCache(Seed.Image image) throws IOException {
     requireSuccess(start("dd", "if=" + image.file(), "iflag=nocache", "count=0", "status=none"));
+  }
+
+  /** It frees the clusters that an unclean end has leaked. */
+  static boolean hasSoundTables(Seed.Image image) throws IOException {
+    if (image.format().equals("raw")) {
+      return true;
+    }
+    Process check =
+        start("qemu-img", "check", "-q", "-r", "leaks", "-f", image.format(), image.file());
+    ByteStreams.exhaust(check.getInputStream());
+    return check.onExit().join().exitValue() == 0;
+  }
+
+  /** Whether the image's storage has failed a request. */
+  boolean hasFailed() {
+    return writer.hasFailed() || flusher.hasFailed();
   }
 
   private static Process start(String... command) throws IOException {

@@ -7,4 +7,4 @@ import java.nio.file.Path;
  *
  * @param from the path of the top image at the source
  */
-public record MovedDisk(String from, Path to, String format) {}
+public record MovedDisk(String from, Path to, String format, long sizeBytes) {}

@@ -100,6 +100,7 @@ final class Nbd implements Closeable {
   private final DataOutputStream out;
   private final Deque<byte[]> spare = new ArrayDeque<>();
   private int unanswered;
+  private volatile boolean failed;
 
   /**
    * Connects.
@@ -310,7 +311,13 @@ final class Nbd implements Closeable {
     return new IOException(label + " is no longer served");
   }
 
+  /** Whether the server has answered a request with an error. Any thread may ask. */
+  boolean hasFailed() {
+    return failed;
+  }
+
   private IOException failure(int errno) {
+    failed = true;
     return new IOException(
         errno == ENOSPC
             ? "there is no space left for " + label

@@ -1,6 +1,6 @@
 package waves.agent.disk;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
@@ -10,19 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +34,19 @@ import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.DiskMoves.Outflow;
 import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.References;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.Indexes;
 import waves.agent.reference.SeedIndexer;
+import waves.agent.storage.Disk;
+import waves.agent.storage.RealPath;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.DiskCopy;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
@@ -66,6 +73,16 @@ public final class QemuDiskMoves implements DiskMoves {
 
     References references();
 
+    List<Guest> guests() throws IOException;
+
+    /** See {@link waves.agent.hypervisor.Storage#disks}. */
+    List<Disk> disks(String vm) throws IOException;
+
+    /** The images that any guest would open at its next boot. */
+    default List<Disk> definedDisks() throws IOException {
+      return List.of();
+    }
+
     /**
      * These block nodes have no device, and a stream may have kept their owner from closing them.
      */
@@ -80,7 +97,9 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
-  private volatile LongPredicate known = _ -> true;
+  private final Set<DeleteDisks> deletions = Collections.synchronizedSet(new HashSet<>());
+  private CompletableFuture<Set<String>> namedFiles = CompletableFuture.completedFuture(Set.of());
+  private volatile Known known = (_, _) -> true;
 
   public QemuDiskMoves(Folders folders, Qemus qemus) {
     this.folders = folders;
@@ -95,9 +114,27 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /** The paths of the images that an attempt copies from here, whichever agent began it. */
   public List<String> leaving(String vm, long attempt) throws IOException {
-    return Workers.await(Workers.begin(() -> shelf.entries(vm, attempt))).stream()
+    Set<String> stores =
+        qemus.disks(vm).stream()
+            .filter(disk -> !disk.readOnly())
+            .flatMap(disk -> folders.storeOf(disk.name()).stream())
+            .collect(toSet());
+    return Workers.await(Workers.begin(() -> shelf.notes(vm, attempt, stores))).values().stream()
         .map(Shelf.Entry::from)
         .toList();
+  }
+
+  /**
+   * The stores in which a transfer has images on this host. No other is touched, as it may hang.
+   */
+  private Set<String> storesOf(Transfer transfer) {
+    return transfer.getDisksList().stream()
+        .map(
+            transfer.getSource().equals(folders.host())
+                ? DiskCopy::getFromStore
+                : DiskCopy::getStore)
+        .filter(folders.byStore()::containsKey)
+        .collect(toSet());
   }
 
   /**
@@ -139,7 +176,7 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   @Override
-  public void recognise(LongPredicate transfers) {
+  public void recognise(Known transfers) {
     known = transfers;
   }
 
@@ -182,15 +219,15 @@ public final class QemuDiskMoves implements DiskMoves {
     for (Drive drive : drives) {
       String store = drive.disk().getStore();
       Path image = Path.of(drive.disk().getPath()).normalize();
-      if (!Files.isWritable(requireNonNull(image.getParent()))) {
-        throw new IOException(
-            "its source's agent could not set %s aside: let it write that folder".formatted(image));
-      } else if (attempt != NO_ATTEMPT) {
+      if (attempt == NO_ATTEMPT) {
+        var _ = shelf.placeFor(vm, attempt, offered.size(), store, image);
+      } else {
         shelf.expect(vm, attempt, offered.size(), store, image, drive.disk().getDataBytes());
       }
       offered.add(
           OfferedDisk.newBuilder()
               .setDisk(drive.disk())
+              .setGroup(Files.readAttributes(image, PosixFileAttributes.class).group().getName())
               .setPathInFolder(folders.pathIn(store, drive.disk().getPath()))
               .build());
     }
@@ -261,19 +298,26 @@ public final class QemuDiskMoves implements DiskMoves {
     if (Seed.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
       throw new IOException("the copies of its disks are in use by an earlier attempt");
     }
-    var _ = closeCopies(receivers.remove(transfer.getVm()));
+    if (receivers.get(transfer.getVm()) instanceof DiskReceiver earlier) {
+      var _ = closeCopies(earlier);
+      earlier.noteFailure(file); // Its storage may have failed that note too.
+      receivers.remove(transfer.getVm());
+    }
     List<MovedDisk> moved = new ArrayList<>();
     for (OfferedDisk disk : offered) {
-      Path place =
-          folders.place(transfer.getDisks(moved.size()).getStore(), disk.getPathInFolder());
+      String store = transfer.getDisks(moved.size()).getStore();
+      Path place = folders.place(store, disk.getPathInFolder());
       requireFree(place);
-      moved.add(new MovedDisk(disk.getDisk().getPath(), place, disk.getDisk().getFormat()));
+      Seed.requireLinkable(transfer.getVm(), store, place, folders);
+      GuestDisk original = disk.getDisk();
+      moved.add(
+          new MovedDisk(original.getPath(), place, original.getFormat(), original.getSizeBytes()));
     }
     Seed seed =
         Seed.open(transfer, offered, folders, known)
             .boundFor(file, moved.stream().map(disk -> disk.to().toString()).toList());
     if (attempt != NO_ATTEMPT) {
-      seed = seed.lend(file, attempt);
+      seed = seed.lend(file, attempt, folders);
       arriving.put(attempt, moved);
     }
     List<String> labels = moved.stream().map(disk -> "the copy " + disk.to()).toList();
@@ -318,7 +362,7 @@ public final class QemuDiskMoves implements DiskMoves {
           && !arriving.containsKey(seed.lentTo())
           && !isOpenIn(vm, seed)) {
         seed.unlink();
-        setAside(vm, seed, file);
+        setAside(vm, seed.lentTo(), seed, file);
       }
     }
   }
@@ -342,9 +386,10 @@ public final class QemuDiskMoves implements DiskMoves {
           .map(Drive::disk)
           .noneMatch(disk ->
               Path.of(disk.getPath()).normalize().equals(copy.to())
-                  && disk.getFormat().equals(copy.format()))) {
+                  && disk.getFormat().equals(copy.format())
+                  && disk.getSizeBytes() == copy.sizeBytes())) {
         throw new GuestRefusedException(
-            "the start program must give QEMU %s, with the format %s"
+            "the start program must give QEMU %s, whole and with the format %s"
                 .formatted(copy.to(), copy.format()));
       }
     }
@@ -362,9 +407,9 @@ public final class QemuDiskMoves implements DiskMoves {
           }
           endSending(attempt.getDisks());
           if (ending == Ending.LEFT && qemus.monitor(vm).isEmpty()) {
-            shelf.take(vm, attempt.getId());
+            shelf.take(vm, attempt.getId(), storesOf(attempt.getDisks()));
           } else { // A guest of that name is here, and may have the images open.
-            shelf.forgetExpected(vm, attempt.getId());
+            shelf.forgetExpected(vm, attempt.getId(), storesOf(attempt.getDisks()));
           }
         });
   }
@@ -386,36 +431,36 @@ public final class QemuDiskMoves implements DiskMoves {
       return;
     }
     Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
-    receivers.remove(vm);
     if (isOpenIn(vm, seed)) {
       LOG.warn(
           "left the copies to the guest that has them open vm={} images={}", vm, seed.places());
       deleteSeed(transfer);
-      return;
-    }
-    seed.unlink();
-    if (!mayHaveRun
-        && seed.images().stream().allMatch(image -> Files.exists(image.path()))
-        && writtenAt.orElse(seed.writtenAt()).equals(seed.writtenAt())) {
-      seed.returned(writtenAt.isPresent()).saved(file);
     } else {
-      setAside(vm, seed, file);
+      seed.unlink();
+      if (!mayHaveRun
+          && seed.images().stream().noneMatch(image -> Files.notExists(image.path()))
+          && writtenAt.orElse(seed.writtenAt()).equals(seed.writtenAt())) {
+        seed.returned(writtenAt.isPresent()).saved(file);
+      } else {
+        setAside(vm, seed.lentTo(), seed, file);
+      }
     }
+    receivers.remove(vm);
   }
 
-  private void setAside(String vm, Seed lent, Path file) throws IOException {
-    for (Seed.Image image : lent.images()) {
-      if (Files.exists(image.path())) {
+  private void setAside(String vm, long attempt, Seed seed, Path file) throws IOException {
+    for (Seed.Image image : seed.images()) {
+      if (Folders.exists(image.path())) {
         shelf.expect(
             vm,
-            lent.lentTo(),
-            lent.images().indexOf(image),
+            attempt,
+            seed.images().indexOf(image),
             image.store(),
             image.path(),
             image.sizeBytes());
       }
     }
-    shelf.take(vm, lent.lentTo());
+    shelf.take(vm, attempt, seed.images().stream().map(Seed.Image::store).collect(toSet()));
     Files.delete(file);
   }
 
@@ -439,6 +484,7 @@ public final class QemuDiskMoves implements DiskMoves {
               receivers.remove(vm);
               arriving.remove(last.attempt);
             }
+            setAsideIfRunOn(transfer);
             deleteSeed(transfer);
             return;
           }
@@ -451,6 +497,21 @@ public final class QemuDiskMoves implements DiskMoves {
         });
   }
 
+  /**
+   * After a restore, a move that the log has as aborted may have landed. Its copies are then spare
+   * only if the agent has seen that nobody else wrote them, which a checkpoint stands for.
+   */
+  private void setAsideIfRunOn(Transfer transfer) throws IOException {
+    if (transfer.getMayHaveRun() && storesOf(transfer).contains(transfer.getDisks(0).getStore())) {
+      Path file = Seed.file(transfer, folders);
+      if (Seed.read(file).orElse(null) instanceof Seed seed
+          && seed.lentTo() == 0
+          && seed.checkpoint().isEmpty()) {
+        setAside(transfer.getVm(), transfer.getId(), seed, file);
+      }
+    }
+  }
+
   private void endSending(Transfer transfer) {
     if (senders.get(transfer.getVm()) instanceof DiskSender last
         && last.transfer == transfer.getId()) {
@@ -461,7 +522,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /** It removes only the hidden names, so a guest that has landed on the copies keeps them. */
   private void deleteSeed(Transfer transfer) throws IOException {
-    for (String store : folders.byStore().keySet()) {
+    for (String store : storesOf(transfer)) {
       for (Path file : folders.hiddenFiles(store, Seed.prefix(transfer) + "*")) {
         Files.delete(file);
       }
@@ -470,7 +531,57 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public void deleteSetAside(DeleteDisks order) throws IOException {
-    runLocked(order.getVm(), () -> shelf.delete(order.getVm(), order.getAttempt(), known));
+    if (deletions.add(order)) { // The leader repeats an order until the image has gone.
+      try {
+        delete(order);
+      } finally {
+        deletions.remove(order);
+      }
+    }
+  }
+
+  /** Orders come in bursts, which share one look at the guests. */
+  private CompletableFuture<Set<String>> lookAtGuests() {
+    synchronized (deletions) {
+      if (namedFiles.isDone()) {
+        namedFiles = Workers.begin(this::namedFiles);
+      }
+      return namedFiles;
+    }
+  }
+
+  private void delete(DeleteDisks order) throws IOException {
+    Set<String> named = Workers.await(lookAtGuests());
+    for (String store :
+        folders.storeOf(order.getPath()).map(Set::of).orElse(folders.byStore().keySet())) {
+      runLocked(
+          order.getVm(),
+          () ->
+              shelf.delete(
+                  order,
+                  store,
+                  known,
+                  image -> named.contains(String.valueOf(image.getFileName()))));
+    }
+  }
+
+  /** The last names of the files that guests use. Many paths can lead to a folder. */
+  private Set<String> namedFiles() throws IOException {
+    List<Disk> disks = new ArrayList<>(qemus.definedDisks());
+    for (Guest guest : qemus.guests()) {
+      if (guest.state() != Guest.State.UNDRIVEN) {
+        disks.addAll(qemus.disks(guest.vm()));
+      }
+    }
+    Set<String> names = new HashSet<>();
+    for (Disk disk : disks) {
+      String path =
+          disk.hasPath() && disk.name().startsWith("/") && Files.exists(RealPath.parse(disk.name()))
+              ? RealPath.of(disk.name()).path().toString()
+              : disk.name();
+      names.add(path.substring(path.lastIndexOf('/') + 1));
+    }
+    return names;
   }
 
   private QemuCommands monitor(String vm) throws IOException {

@@ -1,9 +1,11 @@
 package waves.agent.disk;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,8 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.DiskMoves.Known;
+import waves.agent.storage.FileLocks;
+import waves.agent.storage.Subfolders;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
@@ -32,6 +37,9 @@ import waves.site.Json;
  */
 record Seed(
     List<Image> images, String checkpoint, long filledTo, long lentTo, List<String> places) {
+  /** It stands while images are made or moved, so that no note speaks for half-made ones. */
+  private static final Seed UNMADE = new Seed(List.of(), "", 0, 0, List.of());
+
   /** One disk's copy. */
   record Image(String vm, long transfer, String file, String store, String format, long sizeBytes) {
     Path path() {
@@ -66,12 +74,12 @@ record Seed(
   }
 
   /** By their notes, the seeds in a folder whose transfers the log does not know. */
-  static Map<Path, Seed> forgotten(Folders folders, String store, LongPredicate known)
-      throws IOException {
+  static Map<Path, Seed> forgotten(Folders folders, String store, Known known) throws IOException {
     Map<Path, Seed> seeds = new TreeMap<>();
     for (Path file : folders.hiddenFiles(store, "seed-*.json")) {
       read(file)
-          .filter(seed -> seed.images.stream().anyMatch(image -> !known.test(image.transfer)))
+          .filter(
+              seed -> seed.images.stream().anyMatch(image -> !known.has(image.vm, image.transfer)))
           .ifPresent(seed -> seeds.put(file, seed));
     }
     return seeds;
@@ -81,8 +89,7 @@ record Seed(
    * Finds a transfer's seed, or else takes over a forgotten one that was not lent, which is then
    * checked by hashes. It makes empty copies if neither fits these disks.
    */
-  static Seed open(
-      Transfer transfer, List<OfferedDisk> offered, Folders folders, LongPredicate known)
+  static Seed open(Transfer transfer, List<OfferedDisk> offered, Folders folders, Known known)
       throws IOException {
     List<Image> images = new ArrayList<>();
     for (int i = 0; i < offered.size(); i++) {
@@ -102,16 +109,28 @@ record Seed(
               disk.getSizeBytes()));
     }
     Path file = file(transfer, folders);
-    if (read(file).orElse(null) instanceof Seed found
-        && found.images.equals(images)
-        && images.stream().map(Image::path).allMatch(Files::exists)) {
-      return found;
+    Seed found =
+        read(file).filter(own -> own.images.equals(images) && own.couldBe(images)).orElse(null);
+    if (found == null) {
+      found = takeOver(images, file, forgotten(folders, images.getFirst().store, known));
     }
-    // The note goes first and comes last, so that it never speaks for half-made images.
-    Folders.save(file, new Seed(List.of(), "", 0, 0, List.of()));
-    for (var entry : forgotten(folders, images.getFirst().store, known).entrySet()) {
+    if (found != null && found.readBack(file) instanceof Seed sound) {
+      return sound;
+    }
+    UNMADE.saved(file);
+    for (int i = 0; i < images.size(); i++) {
+      Files.deleteIfExists(images.get(i).path());
+      ImageServer.create(images.get(i), offered.get(i).getGroup());
+    }
+    return new Seed(images, "", 0, 0, List.of()).saved(file);
+  }
+
+  private static @Nullable Seed takeOver(List<Image> images, Path file, Map<Path, Seed> forgotten)
+      throws IOException {
+    for (var entry : forgotten.entrySet()) {
       Seed old = entry.getValue();
-      if (old.lentTo == 0 && old.couldBe(images)) {
+      if (old.lentTo == 0 && old.couldBe(images) && !old.isOpen()) {
+        UNMADE.saved(file);
         for (int i = 0; i < images.size(); i++) {
           Files.move(
               old.images.get(i).path(), images.get(i).path(), StandardCopyOption.ATOMIC_MOVE);
@@ -120,18 +139,52 @@ record Seed(
         return new Seed(images, "", old.filledTo, 0, List.of()).saved(file);
       }
     }
-    for (Image image : images) {
-      Files.deleteIfExists(image.path());
-      ImageServer.create(image);
-    }
-    return new Seed(images, "", 0, 0, List.of()).saved(file);
+    return null;
   }
 
+  /**
+   * Sees to it that all that is read of the copies from now on comes from their device. Linux keeps
+   * a page that it failed to write as if it were written, and tells no later process. Returns null
+   * if their tables are damaged.
+   */
+  private @Nullable Seed readBack(Path file) throws IOException {
+    if (isOpen()) { // Nothing keeps two programs from writing one raw image.
+      throw new IOException("another program still has the copies of its disks open");
+    }
+    Seed seed = this;
+    for (Image image : images) {
+      try {
+        Folders.sync(image.path());
+      } catch (IOException lostWrite) {
+        seed = unchecked().saved(file);
+        Folders.sync(image.path());
+      }
+      ImageServer.dropCache(image);
+    }
+    for (Image image : images) {
+      if (seed.checkpoint.isEmpty() && !ImageServer.hasSoundTables(image)) {
+        return null;
+      }
+    }
+    return seed;
+  }
+
+  private boolean isOpen() throws IOException {
+    FileLocks locks = FileLocks.read();
+    for (Image image : images) {
+      if (locks.has(image.path())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** libvirt may have left a copy to another owner, which is then of no use. */
   private boolean couldBe(List<Image> wanted) {
     return images.size() == wanted.size()
         && IntStream.range(0, images.size())
-            .allMatch(
-                i -> images.get(i).couldBe(wanted.get(i)) && Files.exists(images.get(i).path()));
+            .allMatch(i ->
+                images.get(i).couldBe(wanted.get(i)) && Files.isWritable(images.get(i).path()));
   }
 
   @CanIgnoreReturnValue
@@ -152,15 +205,41 @@ record Seed(
   }
 
   /** Puts the copies where an attempt's guest will open them. */
-  Seed lend(Path file, long attempt) throws IOException {
+  Seed lend(Path file, long attempt, Folders folders) throws IOException {
     Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {
       Path place = Path.of(places.get(i));
-      Path folder = Files.createDirectories(requireNonNull(place.getParent()));
+      Subfolders.make(requireNonNull(place.getParent()));
       Files.createLink(place, images.get(i).path());
-      Folders.sync(folder);
+      folders.syncName(images.get(i).store, place);
     }
     return lent;
+  }
+
+  /** Throws if a copy could not be given that name, which it tries with an empty file. */
+  static void requireLinkable(String vm, String store, Path place, Folders folders)
+      throws IOException {
+    Path folder = requireNonNull(place.getParent());
+    while (!Folders.exists(folder)) {
+      folder = requireNonNull(folder.getParent());
+    }
+    String trial = "trial-" + Folders.key(vm);
+    Path file = Files.write(folders.makeHidden(store).resolve(trial), new byte[0]);
+    Path link = folders.hiddenIn(folder, trial);
+    try {
+      Files.deleteIfExists(link);
+      Files.delete(Files.createLink(link, file));
+    } catch (FileSystemException e) {
+      throw new IOException(
+          "it cannot link a copy into %s (%s): the agent must be able to write that folder, and it must be on the mount of %s, with hard links"
+              .formatted(
+                  folder,
+                  requireNonNullElse(e.getReason(), "Permission denied"),
+                  folders.of(store)),
+          e);
+    } finally {
+      Files.delete(file);
+    }
   }
 
   /** Takes the guest's names away from the copies, and leaves any other file of such a name. */
@@ -168,11 +247,16 @@ record Seed(
     for (int i = 0; i < places.size(); i++) {
       Path place = Path.of(places.get(i));
       Path image = images.get(i).path();
-      if (Files.exists(place) && Files.exists(image) && Files.isSameFile(place, image)) {
+      if (!Files.notExists(place) && Folders.exists(image) && Files.isSameFile(place, image)) {
         Files.delete(place);
-        Folders.sync(requireNonNull(place.getParent()));
       }
+      Folders.syncParent(place);
     }
+  }
+
+  /** To be checked by hashes. */
+  Seed unchecked() {
+    return new Seed(images, "", filledTo, lentTo, places);
   }
 
   /** No longer lent. {@code trusted} says that nothing but the agent has written the copies. */

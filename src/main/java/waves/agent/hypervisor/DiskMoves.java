@@ -5,7 +5,6 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
 import waves.control.proto.DeleteDisks;
@@ -30,6 +29,11 @@ public interface DiskMoves extends Capability {
    * @param sentBytes by the stream that is asked, or 0
    */
   record Backlog(Stage stage, long remainingBytes, double dirtyBytesPerS, long sentBytes) {}
+
+  /** The transfers that the log knows. Wiped schedulers give a number out again, to any VM. */
+  interface Known {
+    boolean has(String vm, long transfer);
+  }
 
   /** The source's end of one stream. One that only seeds never ends by itself. */
   interface Outflow extends ReadableByteChannel {
@@ -82,7 +86,7 @@ public interface DiskMoves extends Capability {
    * Says, without blocking, how to tell the transfers that the log knows. The copies of any other,
    * which wiped or restored schedulers have forgotten, count as set aside.
    */
-  default void recognise(LongPredicate transfers) {}
+  default void recognise(Known transfers) {}
 
   /** Ends the VM's earlier stream from this host, and begins another. It does not block. */
   Outflow send(Transfer transfer, long attempt);
@@ -110,7 +114,7 @@ public interface DiskMoves extends Capability {
    */
   void settleDisks(Attempt attempt, Ending ending, boolean mayHaveRun) throws IOException;
 
-  /** Clears up after a transfer, at either end. It may be repeated. */
+  /** Clears up after a transfer, as the log has ended it, at either end. It may be repeated. */
   void end(Transfer transfer) throws IOException;
 
   void deleteSetAside(DeleteDisks order) throws IOException;

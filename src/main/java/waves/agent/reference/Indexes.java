@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.List;
 import org.slf4j.LoggerFactory;
+import waves.agent.storage.Subfolders;
 
 /** The folder of a host's indexes, with a folder for each VM and a file for each of its disks. */
 public record Indexes(Path folder) {
@@ -72,7 +73,7 @@ public record Indexes(Path folder) {
 
   /** Fingerprints tell something of a disk, so only the agent's user may read them. */
   Path fileToWrite(String vm, String disk) throws IOException {
-    Files.createDirectories(folder);
+    Subfolders.make(folder);
     Files.createDirectories(
         folderOf(vm),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

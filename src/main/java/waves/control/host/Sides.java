@@ -117,7 +117,7 @@ final class Sides {
     boolean sending = transfer.getSource().equals(host);
     if (transfer(transfer.getId()) instanceof TransferSide known) {
       if (transfer.getEnded()) {
-        known.end();
+        known.end(transfer.getMayHaveRun());
       }
       return true;
     }

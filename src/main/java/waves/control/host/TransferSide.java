@@ -21,6 +21,7 @@ final class TransferSide {
   private final TransferEffects effects;
   private final CompressionMeter compression = new CompressionMeter();
   private boolean ended;
+  private boolean mayHaveRun;
   private boolean clearing;
   private boolean cleared;
   private List<Lane> lanes = List.of();
@@ -38,13 +39,15 @@ final class TransferSide {
     this.isSource = isSource;
     this.effects = effects;
     ended = transfer.getEnded();
+    mayHaveRun = transfer.getMayHaveRun();
     if (!ended) {
       effects.begin(transfer);
     }
   }
 
-  void end() {
+  void end(boolean guestMayHaveRun) {
     ended = true;
+    mayHaveRun |= guestMayHaveRun;
   }
 
   /** Returns whether the leader is waiting to hear what came of the order. */
@@ -81,7 +84,7 @@ final class TransferSide {
     }
     if (ended && !moving && !clearing) {
       clearing = true;
-      effects.end(transfer);
+      effects.end(transfer.toBuilder().setMayHaveRun(mayHaveRun).build());
     }
   }
 

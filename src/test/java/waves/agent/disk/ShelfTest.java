@@ -9,8 +9,38 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.hypervisor.DiskMoves;
+import waves.control.proto.DeleteDisks;
 
 final class ShelfTest {
+  @Test
+  void theNotesOfAnEarlierReleaseAreRead(@TempDir Path folder) throws IOException {
+    var shelf = new Shelf(new Folders(Map.of("", folder), "a"));
+    Path hidden = Files.createDirectories(folder.resolve(".waves/a-ca978112ca1b"));
+    Path image = Files.createFile(hidden.resolve("aside-a-ca978112ca1b-2.0"));
+    Files.writeString(
+        Path.of(image + ".json"),
+        """
+        {"vm":"a","attempt":2,"store":"","from":"/a","inode":7,"to":"%s","most_bytes":9}
+        """
+            .formatted(image));
+    Path seed = Files.createFile(hidden.resolve("seed-a-ca978112ca1b-2.0"));
+    Files.writeString(
+        hidden.resolve("seed-a-ca978112ca1b-2.json"),
+        """
+        {"images":[{"vm":"a","transfer":2,"file":"%s","store":"","format":"raw","size_bytes":9}],
+         "checkpoint":"","filled_to":0,"lent_to":0,"places":["/a"]}
+        """
+            .formatted(seed));
+    DiskMoves.Known ofAnotherVm = (vm, transfer) -> vm.equals("b") && transfer == 2;
+    assertThat(shelf.list("", ofAnotherVm))
+        .extracting(aside -> Path.of(aside.getPath()))
+        .containsExactly(image, seed);
+    shelf.delete(
+        DeleteDisks.newBuilder().setVm("a").setAttempt(2).build(), "", ofAnotherVm, _ -> false);
+    assertThat(hidden).isEmptyDirectory();
+  }
+
   @Test
   void anAttemptWithTheNumberOfAnEarlierOneSetsItsImageAsideToo(@TempDir Path folder)
       throws IOException {
@@ -18,10 +48,10 @@ final class ShelfTest {
     Path image = folder.resolve("image");
     for (String content : List.of("first", "second")) {
       shelf.expect("vm", 2, 0, "", Files.writeString(image, content), Long.MAX_VALUE);
-      shelf.take("vm", 2);
+      shelf.take("vm", 2, List.of(""));
       assertThat(image).doesNotExist();
     }
-    assertThat(shelf.list("", _ -> true))
+    assertThat(shelf.list("", (_, _) -> true))
         .extracting(aside -> Files.readString(Path.of(aside.getPath())))
         .containsExactlyInAnyOrder("first", "second");
   }

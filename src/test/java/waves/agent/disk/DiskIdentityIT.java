@@ -1,0 +1,215 @@
+package waves.agent.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static waves.agent.disk.DiskPair.setAside;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+import waves.agent.hypervisor.Ending;
+import waves.agent.qemu.Polling;
+import waves.agent.storage.Disk;
+import waves.control.proto.DeleteDisks;
+
+/** No copy of a disk is reused or deleted on the strength of its name, nor left out of reach. */
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
+@Timeout(240)
+final class DiskIdentityIT {
+  private static final DeleteDisks DELETION =
+      DeleteDisks.newBuilder().setVm(DiskPair.VM).setAttempt(2).build();
+
+  @TempDir Path folder;
+  private DiskPair pair;
+
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "waves");
+    }
+  }
+
+  @BeforeEach
+  void bootGuest() throws IOException {
+    pair = new DiskPair(folder, folder, "qcow2", "qcow2");
+    pair.write();
+  }
+
+  @AfterEach
+  void endGuest() throws IOException {
+    pair.close();
+  }
+
+  @Test
+  void disksThatChangePlacesAfterTheirSeedKeepTheirOwnData() throws IOException {
+    pair.seed();
+    pair.qmp().call("device_del", Map.of("id", "disk0"));
+    pair.qmp().call("device_del", Map.of("id", "disk1"));
+    Polling.await(
+        Duration.ofMinutes(1), "QEMU", "unplug", () -> pair.qmp().call("query-block").isEmpty());
+    pair.qmp().call("device_add", Map.of("driver", "scsi-hd", "id", "disk0", "drive", "node1"));
+    pair.qmp().call("device_add", Map.of("driver", "scsi-hd", "id", "disk1", "drive", "node0"));
+    pair.copy(2);
+    pair.assertWhole("b");
+  }
+
+  @Test
+  void aDiskThatShrinksAndGrowsAgainJustBeforeTheStopFailsTheAttempt() {
+    assertFailsAttempt(() -> {
+      for (int bytes : List.of(512, DiskPair.DISK_BYTES)) {
+        pair.qmp().call("block_resize", Map.of("node-name", "node0", "size", bytes));
+      }
+    });
+  }
+
+  @Test
+  void aSnapshotThatWouldBeLeftBehindFailsTheAttempt() {
+    assertFailsAttempt(() ->
+        pair.qmp().call("blockdev-snapshot-internal-sync", Map.of("device", "node0", "name", "s")));
+  }
+
+  private void assertFailsAttempt(Workers.Task change) {
+    assertThatIOException()
+        .isThrownBy(() -> pair.stream(2, change))
+        .withMessageContaining("disk0 was changed");
+  }
+
+  @Test
+  void aCopyThatAnEarlierServerStillHasOpenGetsNoSecondWriter() throws IOException {
+    pair.seed();
+    try (FileChannel _ =
+        locked(pair.destination.folders.hidden("").resolve(Seed.prefix(pair.transfer) + 1))) {
+      assertThatIOException()
+          .isThrownBy(() -> pair.copy(2))
+          .withMessageContaining("still has the copies");
+    }
+  }
+
+  private static FileChannel locked(Path image) throws IOException {
+    FileChannel file = FileChannel.open(image);
+    var _ = file.lock(100, 1, true);
+    return file;
+  }
+
+  @Test
+  void copiesOnWhichAForgottenCommitMayHaveRunTheGuestAreSetAside() throws IOException {
+    pair.copy(2);
+    pair.restartAgents();
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    pair.destination.end(pair.transfer.toBuilder().setMayHaveRun(true).build());
+    pair.assertWhole(setAside(pair.destination));
+  }
+
+  @Test
+  void anImageThatIsOpenIsNotSetAside() throws IOException {
+    List<Path> old = land();
+    try (FileChannel _ = locked(old.getFirst())) {
+      assertThat(setAside(pair.source)).containsExactly(old.getLast());
+      assertDeletesOnlyTheLast(old);
+    }
+  }
+
+  @Test
+  void anImageThatWasWrittenSinceIsNotSetAside() throws IOException {
+    List<Path> old = land();
+    Files.setLastModifiedTime(
+        old.getFirst(),
+        FileTime.from(Files.getLastModifiedTime(old.getFirst()).toInstant().plusSeconds(1)));
+    assertDeletesOnlyTheLast(old);
+  }
+
+  @Test
+  void anOrderDeletesOnlyTheImageThatWasListed() throws IOException {
+    List<Path> old = land();
+    pair.source.deleteSetAside(
+        DELETION.toBuilder().setPath(old.getFirst().toString()).setWrittenEpochNs(1).build());
+    pair.source.deleteSetAside(DELETION.toBuilder().setPath(old.getLast().toString()).build());
+    assertThat(setAside(pair.source)).containsExactly(old.getFirst());
+  }
+
+  @Test
+  void anImageThatAShutOffGuestNamesIsKept() throws IOException {
+    List<Path> old = land();
+    pair.defined.add(
+        Disk.file(Files.createSymbolicLink(pair.image("a", 0), old.getFirst()).toString(), false));
+    assertDeletesOnlyTheLast(old);
+  }
+
+  private void assertDeletesOnlyTheLast(List<Path> old) throws IOException {
+    pair.source.deleteSetAside(DELETION);
+    assertThat(old.getFirst()).exists();
+    assertThat(setAside(pair.source)).isEmpty();
+  }
+
+  @Test
+  void anImageOnAnotherMountInTheFolderIsSetAsideThere(
+      @TempDir(factory = InMemory.class) Path mount) throws IOException {
+    pair.kill();
+    DiskPair.run("mv", folder.resolve("a/vm"), mount);
+    Files.createSymbolicLink(folder.resolve("a/vm"), mount.resolve("vm"));
+    pair.boot();
+    pair.assertWhole(land());
+    assertThat(pair.image("a", 0)).doesNotExist();
+    pair.source.deleteSetAside(DELETION);
+    assertThat(mount.resolve("vm")).isEmptyDirectory();
+  }
+
+  @Test
+  void aCopyThatCouldNotBeGivenItsNameIsNotSeeded(@TempDir(factory = InMemory.class) Path mount)
+      throws IOException {
+    assumeThat(Files.getFileStore(mount)).isNotEqualTo(Files.getFileStore(folder));
+    Files.createSymbolicLink(folder.resolve("b/vm"), mount);
+    assertThatIOException().isThrownBy(pair::seed).withMessageContaining("cannot link a copy into");
+  }
+
+  /** To read a folder in a file fails, where a store that hangs would never answer. */
+  @Test
+  void aStoreThatTheGuestDoesNotUseIsNotTouched() throws IOException {
+    Files.createFile(folder.resolve("other"));
+    assertThat(land()).hasSize(2);
+    assertThat(pair.source.leaving(DiskPair.VM, 2)).isEmpty();
+  }
+
+  @Test
+  void whoeverMayUseADiskFolderMayUseTheFoldersThatAreMadeInIt() throws IOException {
+    var all = PosixFilePermissions.fromString("rwxrwxrwx");
+    Files.setPosixFilePermissions(folder.resolve("b"), all);
+    pair.copy(2);
+    assertThat(Files.getPosixFilePermissions(folder.resolve("b/vm"))).isEqualTo(all);
+    assertThat(Files.getPosixFilePermissions(folder.resolve("b/.waves"))).isEqualTo(all);
+  }
+
+  @Test
+  void aCopyHasTheGroupOfItsOriginal() throws IOException {
+    assumeThat(System.getProperty("user.name")).isEqualTo("root");
+    Files.setAttribute(pair.image("a", 0), "unix:gid", 1);
+    pair.copy(2);
+    assertThat(Files.getAttribute(pair.image("b", 0), "unix:gid")).isEqualTo(1);
+  }
+
+  /** Returns the images that are set aside. */
+  private List<Path> land() throws IOException {
+    pair.copy(2);
+    pair.kill();
+    pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
+    pair.destination.end(pair.transfer);
+    return setAside(pair.source);
+  }
+}

@@ -1,0 +1,280 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.References;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.Qmp;
+import waves.agent.reference.QemuPages;
+import waves.agent.storage.Disk;
+import waves.control.proto.Attempt;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.Transfer;
+import waves.control.proto.TransferReport.Stage;
+
+/**
+ * The two ends of a move of disks from host a to host b, joined directly. The source has a real
+ * QEMU with two small disks, whose writes are made through its monitor.
+ */
+final class DiskPair implements Closeable {
+  static final String VM = "vm";
+  static final int DISK_BYTES = 256 << 10;
+  private static final int WRITE_BYTES = 4096;
+
+  final Transfer transfer =
+      Transfer.newBuilder()
+          .setId(1)
+          .setVm(VM)
+          .setSource("a")
+          .setDestination("b")
+          .addDisks(DiskCopy.newBuilder().setName("disk0"))
+          .addDisks(DiskCopy.newBuilder().setName("disk1"))
+          .build();
+
+  /** What shut-off guests of either host name. */
+  final List<Disk> defined = new ArrayList<>();
+
+  QemuDiskMoves source;
+  QemuDiskMoves destination;
+
+  private final Path home;
+  private final Path storage;
+  private final List<String> formats;
+  private final byte[][] expected = new byte[2][DISK_BYTES];
+  private int writes;
+  private @Nullable Process qemu;
+  private @Nullable Qmp monitor;
+
+  /** The hosts' disk folders are in {@code storage}, and all else is in {@code home}. */
+  DiskPair(Path home, Path storage, String... formats) throws IOException {
+    this.home = home;
+    this.storage = storage;
+    this.formats = List.of(formats);
+    source = agent("a");
+    destination = agent("b");
+    Files.createDirectories(storage.resolve("a/vm"));
+    Files.createDirectory(storage.resolve("b"));
+    Folders.sync(storage);
+    for (int disk = 0; disk < expected.length; disk++) {
+      run("qemu-img create -q -f", formats[disk], image("a", disk), DISK_BYTES);
+      Folders.sync(image("a", disk));
+      source.folders.syncName("", image("a", disk));
+    }
+    boot();
+  }
+
+  Path image(String host, int disk) {
+    return storage.resolve(host, VM, "image" + disk);
+  }
+
+  Attempt attempt(long id) {
+    return Attempt.newBuilder().setId(id).setVm(VM).setDisks(transfer).build();
+  }
+
+  void restartAgents() {
+    source = agent("a");
+    destination = agent("b");
+  }
+
+  private QemuDiskMoves agent(String host) {
+    var folders =
+        new Folders(Map.of("", storage.resolve(host), "other", home.resolve("other")), host);
+    return new QemuDiskMoves(
+        folders,
+        new QemuDiskMoves.Qemus() {
+          @Override
+          public Optional<QemuCommands> monitor(String vm) {
+            return Optional.ofNullable(host.equals("a") ? monitor : null);
+          }
+
+          @Override
+          public Path diskSocket(String vm) {
+            return home.resolve("nbd");
+          }
+
+          @Override
+          public References references() {
+            return new QemuReferences(folders, home, _ -> Map.of(), QemuPages::new);
+          }
+
+          @Override
+          public List<Guest> guests() {
+            return List.of();
+          }
+
+          @Override
+          public List<Disk> disks(String vm) {
+            return List.of();
+          }
+
+          @Override
+          public List<Disk> definedDisks() {
+            return defined;
+          }
+        });
+  }
+
+  void boot() throws IOException {
+    Path socket = home.resolve("qmp");
+    Files.deleteIfExists(socket);
+    var line =
+        new StringBuilder(
+            "setpriv --pdeathsig=KILL qemu-system-x86_64 -S -nodefaults -display none -m 2 -accel"
+                + " tcg,tb-size=1 -device virtio-scsi-pci");
+    for (int disk = 0; disk < expected.length; disk++) {
+      line.append(
+          " -blockdev %2$s,node-name=node%1$d,file.driver=file,file.filename=%3$s -device scsi-hd,id=disk%1$d,drive=node%1$d"
+              .formatted(disk, formats.get(disk), image("a", disk)));
+    }
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      server.bind(UnixDomainSocketAddress.of(socket));
+      qemu = start(line.toString(), "-qmp", "unix:" + socket);
+      monitor = Qmp.over(server.accept(), VM, Duration.ofMinutes(2), _ -> {});
+    }
+  }
+
+  QemuCommands qmp() {
+    return requireNonNull(monitor);
+  }
+
+  /** The guest flushes a block to each disk that is like no other. */
+  void write() throws IOException {
+    for (int disk = 0; disk < expected.length; disk++) {
+      int at = ++writes * 9 * WRITE_BYTES % DISK_BYTES;
+      String write = "write -q -P %d %d %d".formatted(writes, at, WRITE_BYTES);
+      for (String command : List.of(write, "flush")) {
+        assertThat(qmp().human("qemu-io -d disk%d \"%s\"".formatted(disk, command))).isBlank();
+      }
+      Arrays.fill(expected[disk], at, at + WRITE_BYTES, (byte) writes);
+    }
+  }
+
+  /** Returns once the copies are seeded. */
+  void seed() throws IOException {
+    stream(DiskMoves.NO_ATTEMPT, () -> {});
+  }
+
+  /** Returns when the destination would confirm. */
+  void copy(long attempt) throws IOException {
+    stream(attempt, () -> {});
+  }
+
+  /** For an attempt, {@code inPause} runs just before the last round. */
+  void stream(long attempt, Workers.Task inPause) throws IOException {
+    var sender = (DiskSender) source.send(transfer, attempt);
+    try (Closeable _ = sender::end) {
+      var receiver =
+          (DiskReceiver) destination.receive(transfer, attempt, sender.offer(), sender::heard);
+      try (receiver) {
+        boolean moves = attempt != DiskMoves.NO_ATTEMPT;
+        if (moves) {
+          receiver.carry(Channels.newChannel(OutputStream.nullOutputStream()));
+          endMemoryAfter(sender, inPause);
+        }
+        var bytes = ByteBuffer.allocate(DISK_BYTES);
+        while ((moves || sender.backlog().stage() != Stage.SEEDED)
+            && sender.read(bytes.clear()) >= 0) {
+          receiver.write(bytes.flip());
+        }
+        if (moves) {
+          receiver.awaitWhole();
+        }
+      } finally {
+        receiver.closedAt.exceptionally(_ -> List.of()).join();
+      }
+    }
+  }
+
+  private static void endMemoryAfter(DiskSender sender, Workers.Task inPause) throws IOException {
+    Pipe memory = Pipe.open();
+    sender.carry(memory.source());
+    sender.hurry();
+    Workers.start(
+        "pause",
+        () -> {
+          try (var _ = memory.sink()) {
+            sender.awaitRest();
+            inPause.run();
+          }
+        },
+        _ -> {});
+  }
+
+  /** These images, in the order of the disks, can be opened and have all that the guest flushed. */
+  void assertWhole(List<Path> images) throws IOException {
+    assertThat(images).hasSize(expected.length);
+    for (int disk = 0; disk < expected.length; disk++) {
+      Path flat = images.get(disk);
+      if (!formats.get(disk).equals("raw")) {
+        flat = home.resolve("flat");
+        run("qemu-img convert -O raw -f", formats.get(disk), images.get(disk), flat);
+      }
+      assertThat(Arrays.mismatch(Files.readAllBytes(flat), expected[disk]))
+          .as("the first wrong byte of %s", images.get(disk))
+          .isEqualTo(-1);
+    }
+  }
+
+  void assertWhole(String host) throws IOException {
+    assertWhole(List.of(image(host, 0), image(host, 1)));
+  }
+
+  static List<Path> setAside(QemuDiskMoves host) throws IOException {
+    return new Shelf(host.folders)
+        .list("", (_, _) -> true).stream().map(image -> Path.of(image.getPath())).toList();
+  }
+
+  /** Ends the source's QEMU. */
+  void kill() throws IOException {
+    if (qemu != null && monitor != null) {
+      qemu.destroyForcibly().onExit().join();
+      monitor.close();
+      monitor = null;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    kill();
+  }
+
+  @CanIgnoreReturnValue
+  static String run(String words, Object... more) throws IOException {
+    Process process = start(words, more);
+    String said = process.inputReader(UTF_8).readAllAsString();
+    assertThat(process.onExit().join().exitValue()).as(said).isZero();
+    return said;
+  }
+
+  private static Process start(String words, Object... more) throws IOException {
+    return new ProcessBuilder(
+            Stream.concat(Stream.of(words.split(" ")), Stream.of(more).map(String::valueOf))
+                .toList())
+        .redirectErrorStream(true)
+        .start();
+  }
+}
