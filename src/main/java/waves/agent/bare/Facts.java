@@ -11,6 +11,7 @@ import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.DiskRisks;
+import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 
@@ -46,6 +47,7 @@ final class Facts {
     RunState.obstacle(qmp).ifPresent(reasons::add);
     Hardware.obstacle(qmp).ifPresent(reasons::add);
     if (reasons.isEmpty()) {
+      MemoryRisks.obstacle(qmp, _ -> false).ifPresent(reasons::add);
       risks.obstacle(qmp).ifPresent(reasons::add);
     }
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
+import waves.agent.disk.BootFiles;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -30,6 +31,7 @@ import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskRisks;
+import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
@@ -87,8 +89,8 @@ final class QemuGuest implements DrivenGuest {
   /** The latest of {@link #ACTS} since the stop. */
   private volatile @Nullable String actInPause;
 
-  /** What the source of the next arrival has said of its disks. */
-  private volatile OpenDisks expectedDisks = new OpenDisks(List.of());
+  /** What the source of the next arrival has said of its guest. */
+  private volatile Description described = new Description(List.of(), null);
 
   QemuGuest(String vm, QemuFolder folder, Volumes volumes, QemuDiskMoves diskMoves, Claim claim) {
     this.diskMoves = diskMoves;
@@ -242,19 +244,26 @@ final class QemuGuest implements DrivenGuest {
     return OpenDisks.images(monitor.require());
   }
 
-  OpenDisks openDisks() throws IOException {
-    return OpenDisks.read(requireRunning(), volumes, path -> diskMoves.isBeingCopied(vm, path));
+  Description description() throws IOException {
+    Qmp qmp = requireRunning();
+    requireNone(MemoryRisks.obstacle(qmp, _ -> false));
+    return Description.of(
+        OpenDisks.read(qmp, volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
   }
 
   /** The listing on which the leader chose the guest may be older than its disks. */
   void requireMendableDisks() throws IOException {
-    if (risks.obstacle(requireRunning()).orElse(null) instanceof String why) {
+    requireNone(risks.obstacle(requireRunning()));
+  }
+
+  private void requireNone(Optional<String> obstacle) throws IOException {
+    if (obstacle.orElse(null) instanceof String why) {
       throw new IOException(vm + " cannot move: " + why);
     }
   }
 
-  void expectDisks(OpenDisks source) {
-    expectedDisks = source;
+  void expect(Description source) {
+    described = source;
   }
 
   void expectThrottle() {
@@ -312,6 +321,7 @@ final class QemuGuest implements DrivenGuest {
       throw new IOException(
           "something else acted on %s in its pause: QEMU told of %s".formatted(vm, event));
     }
+    outgoing().flash.requireAsSent();
   }
 
   Outgoing outgoing() throws IOException {
@@ -381,6 +391,7 @@ final class QemuGuest implements DrivenGuest {
     try {
       starter.awaitAnswering(monitor);
       Qmp qmp = monitor.require();
+      described.requireOwnMemory(vm, qmp);
       if (!RunState.isEmpty(qmp)) {
         throw new IOException(start + " did not give QEMU all of its options");
       }
@@ -389,7 +400,7 @@ final class QemuGuest implements DrivenGuest {
       monitor.requireFitToMigrate();
       diskMoves.requireOpened(attempt, qmp);
       OpenDisks.read(qmp, volumes, _ -> false)
-          .requireSameAs(expectedDisks, diskMoves.arriving(attempt), vm, volumes);
+          .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, volumes);
       var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp));
       incoming = begun;
       begun.open(streamSocket());
@@ -442,6 +453,7 @@ final class QemuGuest implements DrivenGuest {
     Incoming under = incoming;
     if (under != null && under.waitsAt(qmp)) {
       held.resume(under.isFirstResume());
+      BootFiles.sync(qmp);
     } else if (held.note().phase().isAtSource()) {
       cancel();
       held.resume(false);
@@ -450,6 +462,7 @@ final class QemuGuest implements DrivenGuest {
       throw new IOException(vm + " has not fully arrived");
     } else {
       held.resume(false);
+      BootFiles.sync(qmp);
     }
   }
 
@@ -476,6 +489,9 @@ final class QemuGuest implements DrivenGuest {
             disarm(qmp);
           }
           if (custody(qmp).note().isOf(attempt)) {
+            if (custody(qmp).note().phase() == Phase.ARRIVED) {
+              BootFiles.sync(qmp); // The agent that resumed it may not have come so far.
+            }
             custody(qmp).settle();
           }
           return true;

@@ -197,13 +197,13 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    return Json.MAPPER.writeValueAsBytes(of(vm).openDisks());
+    return Json.MAPPER.writeValueAsBytes(of(vm).description());
   }
 
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     try {
-      of(vm).expectDisks(Json.MAPPER.readValue(description, OpenDisks.class));
+      of(vm).expect(Json.MAPPER.readValue(description, Description.class));
     } catch (JsonProcessingException e) {
       throw new IOException("the source of " + vm + " has another kind of hypervisor", e);
     }

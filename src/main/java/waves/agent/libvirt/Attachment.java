@@ -31,6 +31,7 @@ final class Attachment implements Closeable {
 
   final Notes notes;
   final Offers offers;
+  final StateFiles stateFiles;
   final Path folder;
 
   /** By VM, what is set aside for it until its arrival is over. */
@@ -58,6 +59,7 @@ final class Attachment implements Closeable {
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
+    stateFiles = new StateFiles(notes);
     offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);

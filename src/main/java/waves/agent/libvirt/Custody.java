@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.BootFiles;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Definitions.Label;
@@ -86,7 +87,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       // Even at a first resume: Finish has taken the disks, and says nothing if QEMU dropped one.
       Disks.requireUsable(libvirt.monitor(domain));
       if (first) {
-        notes.change(vm, attempt, unrun -> unrun.at(Stage.ORDERED));
+        noteOrder(attempt);
       }
       try {
         libvirt.resume(domain);
@@ -113,6 +114,15 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       } catch (IOException e) {
         LOG.warn("cannot mark the definition of vm={} cause=\"{}\"", vm, e.getMessage());
       }
+    }
+  }
+
+  /** If this fails, no order is given, and the note still proves that the copy never ran. */
+  private void noteOrder(long attempt) throws ResumeRefusedException {
+    try {
+      notes.change(vm, attempt, unrun -> unrun.at(Stage.ORDERED));
+    } catch (IOException e) {
+      throw new ResumeRefusedException(String.valueOf(e.getMessage()), e);
     }
   }
 
@@ -184,6 +194,8 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
           requireNoJob(domain);
           correctCrashedState(domain, attempt);
           resume(domain, attempt, () -> {});
+        } else { // The agent that resumed it may not have come so far.
+          BootFiles.sync(libvirt.monitor(domain));
         }
         tidy(domain, note);
       }

@@ -19,6 +19,7 @@ import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLatches;
+import waves.agent.qemu.FlashWatch;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Polling;
@@ -134,7 +135,10 @@ final class Departure implements ReadableByteChannel {
    * to be preserved as it is.
    */
   void heard(String event) {
-    if (event.equals("GUEST_PANICKED") && !preservesCrash && !performed.isDone()) {
+    if (event.equals(FlashWatch.EVENT)) {
+      copy.flash.heard();
+      return;
+    } else if (event.equals("GUEST_PANICKED") && !preservesCrash && !performed.isDone()) {
       panicked = true;
       keeper.end(false);
       copy.breakOff("the guest panicked during its copy");
@@ -300,6 +304,7 @@ final class Departure implements ReadableByteChannel {
   private synchronized ByteBuffer handOver(byte[] cookie) throws IOException {
     requireOpen();
     requireStoppedAsSent();
+    copy.flash.requireAsSent();
     var definitions = new Definitions(libvirt);
     Definition definition = definitions.read(domain);
     notes.change(domain.name(), attempt, note -> note.owing(definition.autostart()));

@@ -105,6 +105,10 @@ public final class Libvirt implements Closeable {
     return new QemuVersion(qemu / 1_000_000, qemu / 1000 % 1000, qemu % 1000).objection();
   }
 
+  List<Domain> all() throws IOException {
+    return list(0);
+  }
+
   /** The domains that have a QEMU. */
   List<Domain> active() throws IOException {
     return list(LIST_ACTIVE);

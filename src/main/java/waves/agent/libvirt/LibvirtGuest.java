@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.disk.BootFiles;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.Ending;
@@ -31,6 +32,8 @@ import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
+import waves.agent.qemu.FlashWatch;
+import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
@@ -46,7 +49,8 @@ import waves.agent.storage.Disk;
  */
 final class LibvirtGuest implements DrivenGuest {
   /** Those of QEMU's events that it must hear. */
-  static final String EVENTS = "STOP|RESUME|RESET|POWERDOWN|" + Departure.CAUSES;
+  static final String EVENTS =
+      "STOP|RESUME|RESET|POWERDOWN|" + FlashWatch.EVENT + "|" + Departure.CAUSES;
 
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtGuest.class);
   static final Duration HUNG_AFTER = Duration.ofSeconds(5);
@@ -207,6 +211,7 @@ final class LibvirtGuest implements DrivenGuest {
       Optional<String> standing = RunState.obstacle(qmp);
       standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
+      standing = standing.isPresent() ? standing : memoryRisk(domain);
       standing =
           standing.isPresent()
               ? standing
@@ -273,6 +278,7 @@ final class LibvirtGuest implements DrivenGuest {
     risks.forget();
     requireNone(risks.obstacle(client().monitor(domain)));
     requireNone(button.obstacle(domain));
+    requireNone(memoryRisk(domain));
     SharedFiles files = sharedFiles(domain, path -> diskMoves.isBeingCopied(vm, path));
     requireNone(files.obstacle());
     requireNone(unopenedDisk(domain));
@@ -290,6 +296,11 @@ final class LibvirtGuest implements DrivenGuest {
         new Definitions(client()).read(domain).as(offered),
         new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, files, offered),
         chains);
+  }
+
+  private Optional<String> memoryRisk(Domain domain) throws IOException {
+    return MemoryRisks.obstacle(
+        client().monitor(domain), attachment.host(client()).places()::isShared);
   }
 
   private SharedFiles sharedFiles(Domain domain, Predicate<String> copied) throws IOException {
@@ -459,6 +470,12 @@ final class LibvirtGuest implements DrivenGuest {
     return under;
   }
 
+  /** The resume will have to change the note, so that is tried before the commit. */
+  void awaitFullState() throws IOException {
+    arrival().awaitReadiness();
+    notes.rewrite(vm);
+  }
+
   @Override
   public boolean owns(long attempt) throws IOException {
     Domain domain = active();
@@ -501,6 +518,7 @@ final class LibvirtGuest implements DrivenGuest {
       noteLanding(attempt, domain);
       Duration move = arrivalAge.elapsed();
       Thread.startVirtualThread(() -> GuestClock.catchUp(attachment, domain, move));
+      BootFiles.sync(client().monitor(domain));
     }
   }
 
@@ -615,6 +633,7 @@ final class LibvirtGuest implements DrivenGuest {
       ended = null;
       if (notes.read(vm).map(note -> note.attempt() == attempt).orElse(true)) {
         attachment.arriving.remove(vm);
+        attachment.stateFiles.release(vm);
       }
       custody().settle(attempt, ending);
     } finally {

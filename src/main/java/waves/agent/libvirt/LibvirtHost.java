@@ -274,7 +274,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public void awaitFullState(String vm) throws IOException {
-    of(vm).arrival().awaitReadiness();
+    of(vm).awaitFullState();
   }
 
   @Override

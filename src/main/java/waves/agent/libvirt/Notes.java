@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.QemuFolder;
+import waves.agent.storage.Machine;
 import waves.site.Json;
 
 /**
@@ -21,7 +22,6 @@ import waves.site.Json;
  */
 final class Notes {
   private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
-  private static final Path BOOT = Path.of("/proc/sys/kernel/random/boot_id");
 
   /** It is made ahead, since the first note may be read while its guest is stopped. */
   private static final ObjectReader NOTE = Json.MAPPER.readerFor(Note.class);
@@ -31,7 +31,7 @@ final class Notes {
 
   Notes(Path folder) throws IOException {
     this.folder = folder;
-    boot = Files.readString(BOOT).strip();
+    boot = Machine.bootId();
   }
 
   /** One of a VM's files, whose name is short however long the VM's is. */
@@ -58,7 +58,12 @@ final class Notes {
   }
 
   synchronized void write(Note note) throws IOException {
-    Json.write(file(note.vm(), boot), note);
+    try {
+      Json.write(file(note.vm(), boot), note);
+    } catch (IOException e) {
+      throw new IOException(
+          "the agent cannot write in %s: %s".formatted(folder, e.getMessage()), e);
+    }
   }
 
   /** Does nothing if the attempt has no note. */
@@ -66,6 +71,12 @@ final class Notes {
     Optional<Note> note = read(vm, attempt);
     if (note.isPresent()) {
       write(change.apply(note.get()));
+    }
+  }
+
+  synchronized void rewrite(String vm) throws IOException {
+    if (read(vm).orElse(null) instanceof Note note) {
+      write(note);
     }
   }
 

@@ -69,12 +69,13 @@ final class Reception {
     relocation = Relocation.of(requireNonNullElse(description.chains(), List.of()), copies);
     live = relocation.admit(description.begun().xml(), check);
     expected = new Domain(vm, Xml.uuid(live), -1);
-    var _ = admit(definition.xml());
+    Element next = admit(definition.xml());
     requireAllThatItNeeds(live, host);
     Domain present = libvirt.find(vm).orElse(null);
     if (present != null) {
       requireHarmless(present);
     }
+    attachment.stateFiles.reserve(vm, List.of(live, next), libvirt);
     found = present != null && definitions.isHostsOwn(present);
     try {
       if (!Offer.isNeededFor(live)) { // A control plane chooses the CPUs itself.

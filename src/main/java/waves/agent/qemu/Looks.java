@@ -25,7 +25,7 @@ final class Looks {
 
   Looks(QemuCommands qmp) throws IOException {
     this.qmp = qmp;
-    emulated = !qmp.call("query-kvm").path("enabled").asBoolean();
+    emulated = QemuFeatures.emulates(qmp);
   }
 
   /** Takes charge of a migration that has just begun. */

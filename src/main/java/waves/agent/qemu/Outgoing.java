@@ -45,6 +45,8 @@ public final class Outgoing implements ReadableByteChannel {
   private static final Duration LAUNCH_FAILS = Duration.ofMillis(500);
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
 
+  public final FlashWatch flash;
+
   private final QemuCommands qmp;
   private final SourceSocket socket;
   private final Path path;
@@ -85,6 +87,7 @@ public final class Outgoing implements ReadableByteChannel {
       Path path,
       Rounds rounds,
       Looks looks,
+      FlashWatch flash,
       Watchdog.@Nullable Watched watchdog) {
     this.watchdog = watchdog;
     this.qmp = qmp;
@@ -92,6 +95,7 @@ public final class Outgoing implements ReadableByteChannel {
     this.path = path;
     this.rounds = rounds;
     this.looks = looks;
+    this.flash = flash;
   }
 
   /** Stops the guest. It throws unless it is what stopped it. */
@@ -162,15 +166,16 @@ public final class Outgoing implements ReadableByteChannel {
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
     var looks = new Looks(qmp);
+    var flash = new FlashWatch(qmp);
     boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
     Outgoing outgoing;
     if (canThrottle) {
       Watchdog.Watched watched = watchdog.start(qmp, path, launch);
-      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, looks, watched);
+      outgoing = new Outgoing(qmp, watched.socket(), path, rounds, looks, flash, watched);
     } else {
       outgoing =
           new Outgoing(
-              qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, looks, null);
+              qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, looks, flash, null);
     }
     outgoing.disksAtRisk = disksAtRisk;
     outgoing.switchesOver = launch.leavesSwitchover();
@@ -215,6 +220,7 @@ public final class Outgoing implements ReadableByteChannel {
       abandon("the guest was stopped, or suspended itself, during its copy");
       requireOpen();
     }
+    flash.review();
     Progress progress = rounds.read(migration, readBytes.get(), nowS());
     prime(migration);
     if (canThrottle()) {
@@ -302,6 +308,8 @@ public final class Outgoing implements ReadableByteChannel {
         && event.at("/data/status").asText().equals("created")) {
       hasBlockJob = true;
       abandon("a block job was begun during its copy");
+    } else if (name.equals(FlashWatch.EVENT)) {
+      flash.heard();
     }
   }
 

@@ -32,8 +32,7 @@ public final class QemuFeatures {
     QemuVersion version = QemuVersion.of(build);
     if (!qmp.call("query-migrate-parameters").has("avail-switchover-bandwidth")) {
       return Optional.of(version.tooOld());
-    } else if (!qmp.call("query-kvm").path("enabled").asBoolean()
-        && version.objectionToEmulation().isPresent()) {
+    } else if (emulates(qmp) && version.objectionToEmulation().isPresent()) {
       return version.objectionToEmulation();
     } else if (holdsByItself(qmp, build) || options.read().contains(HOLD)) {
       return Optional.empty();
@@ -41,6 +40,10 @@ public final class QemuFeatures {
     return Optional.of(
         "%s, which would stop it unasked: boot it with a machine type up to 11.0, or with `-global %s`"
             .formatted(version, HOLD));
+  }
+
+  static boolean emulates(QemuCommands qmp) throws IOException {
+    return !qmp.call("query-kvm").path("enabled").asBoolean();
   }
 
   private static boolean holdsByItself(QemuCommands qmp, JsonNode build) throws IOException {

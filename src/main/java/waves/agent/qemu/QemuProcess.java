@@ -17,18 +17,36 @@ import java.util.stream.Stream;
 public record QemuProcess(long pid, List<String> words) {
   private static final Path PROC = Path.of("/proc");
   private static final Pattern PROGRAM = Pattern.compile("(.*/)?(qemu-system-[^/]+|qemu-kvm|kvm)");
+  private static final Pattern SWTPM = Pattern.compile("(.*/)?swtpm");
+  private static final String TPM_STATE = "(dir=|backend-uri=\\w+://)";
 
   /** A comma that is not doubled ends a part of an option. */
   private static final Pattern PART = Pattern.compile("(?:[^,]|,,)++");
 
   /** Every QEMU that has this text in its command line. */
   public static List<QemuProcess> all(String text) throws IOException {
+    return all(PROGRAM, text);
+  }
+
+  /**
+   * Where each swtpm that serves a QEMU at this socket keeps its state. Its options are as QEMU's.
+   */
+  public static List<String> tpmStates(String socket) throws IOException {
+    return all(SWTPM, "").stream()
+        .filter(swtpm -> swtpm.parts("ctrl").anyMatch(("path=" + socket)::equals))
+        .flatMap(swtpm -> swtpm.parts("tpmstate"))
+        .filter(part -> part.matches(TPM_STATE + ".+"))
+        .map(part -> part.replaceFirst(TPM_STATE, ""))
+        .toList();
+  }
+
+  private static List<QemuProcess> all(Pattern program, String text) throws IOException {
     List<QemuProcess> found = new ArrayList<>();
     try (DirectoryStream<Path> folders = Files.newDirectoryStream(PROC, "[0-9]*")) {
       for (Path folder : folders) {
         String line = commandLine(folder);
         List<String> words = List.of(line.split("\0", -1));
-        if (PROGRAM.matcher(words.getFirst()).matches() && line.contains(text)) {
+        if (program.matcher(words.getFirst()).matches() && line.contains(text)) {
           found.add(new QemuProcess(Long.parseLong(folder.getFileName().toString()), words));
         }
       }

@@ -19,10 +19,14 @@ import java.util.stream.Collectors;
  * @param network tells apart the network namespaces of one kernel
  * @param addresses its own, but for those that lead to it only from itself
  */
-record Machine(String kernel, String network, Set<String> addresses) {
+public record Machine(String kernel, String network, Set<String> addresses) {
+  public static String bootId() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+  }
+
   static Machine own() throws IOException {
     return new Machine(
-        Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip(),
+        bootId(),
         Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString(),
         NetworkInterface.networkInterfaces()
             .flatMap(NetworkInterface::inetAddresses)

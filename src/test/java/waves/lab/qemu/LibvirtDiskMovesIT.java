@@ -110,8 +110,9 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   void anOldCopyThatNoLockHoldsIsNotDroppedThroughAJob() throws IOException {
     restartWith(
         "<maxMemory slots='1' unit='G'>1</maxMemory>"
-            + "<cpu><numa><cell cpus='0' memory='14' unit='M'/></numa></cpu>",
-        "<memory model='dimm'><target><size unit='M'>2</size><node>0</node></target></memory>");
+            + "<cpu><numa><cell cpus='0' memory='16' unit='M'/></numa></cpu>",
+        "<memory model='virtio-mem'><target><size unit='M'>2</size><node>0</node>"
+            + "<block unit='M'>2</block><requested>0</requested></target></memory>");
     land(ready());
     assertThat(folder.resolve("a/cache/libvirt/qemu/log", vm + ".log"))
         .content()

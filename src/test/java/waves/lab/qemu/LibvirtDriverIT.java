@@ -245,6 +245,45 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
+  @Execution(CONCURRENT)
+  void aCopyWhoseFlashWasWrittenAfterItWasSentIsNeverWhole() throws IOException {
+    restartWithNvram();
+    shakeHands(source, destination);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    Future<?> sent = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
+    await().atMost(LIMIT).until(() -> source.progress(VM).round() > 1);
+    String write = "qemu-io -d /machine/system.flash1 \"write 0 512\"";
+    var _ = qemu("human-monitor-command", Map.of("command-line", write));
+    source.stopAndFinish(VM);
+    assertThat(sent).failsWithin(LIMIT).withThrowableThat().withMessageContaining("UEFI variable");
+    turnBack();
+    assertThat(runState()).isEqualTo("running");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anNvramIsSyncedAtItsLanding() throws IOException {
+    Path nvram = restartWithNvram();
+    copyWhole(source, destination);
+    assertThat(Syncs.during(() -> destination.resume(VM, 1))).contains(nvram, root);
+  }
+
+  private Path restartWithNvram() throws IOException {
+    Path nvram = root.resolve("nvram");
+    administer(SOURCE, Libvirt::destroy);
+    String xml = withNvram(xml(SOURCE, 0), nvram);
+    administer(SOURCE, (libvirt, _) -> libvirt.start(libvirt.define(xml)));
+    return nvram;
+  }
+
+  static String withNvram(String xml, Path nvram) throws IOException {
+    Path template = Files.write(nvram.resolveSibling("template"), new byte[64 << 10]);
+    return xml.replace("<loader type='rom'", "<loader readonly='yes' type='pflash'")
+        .replace(
+            "</loader>", "</loader><nvram template='%s'>%s</nvram>".formatted(template, nvram));
+  }
+
+  @Test
   void aCopyIsNotConfirmedWhileItsDaemonCouldNotRunIt() throws Exception {
     copyWhole(source, destination);
     ProcessHandle daemon = process(DESTINATION, "/libvirtd");

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
 import static waves.agent.hypervisor.Capable.handshake;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,6 +35,8 @@ import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.Recovery;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.qemu.QemuProcess;
@@ -264,6 +267,80 @@ final class LibvirtFitIT {
         .filteredOn(guest -> guest.vm().equals("growing"))
         .extracting(Guest::memoryBytes)
         .containsExactly(MEMORY_BYTES);
+  }
+
+  @Test
+  void aGuestThatWritesItsMemoryToSharedStorageIsListed() throws IOException {
+    String nvdimm =
+        """
+        <memory model='nvdimm' access='shared'><source><path>%s</path></source>
+        <target><size unit='MiB'>2</size><node>0</node></target></memory>%s
+        <maxMemory slots='4' unit='GiB'>2</maxMemory>
+        <cpu><numa><cell id='0' cpus='0' memory='30' unit='MiB'/></numa></cpu>
+        """;
+    Path file = Files.write(root.resolve("nvdimm"), new byte[2 << 20]);
+    boot("lasting", DEVICES, nvdimm.formatted(file, DISK.formatted("raw", image("lock"), "")));
+    assertThat(source.guests())
+        .filteredOn(guest -> guest.vm().equals("lasting"))
+        .extracting(Guest::obstacle)
+        .singleElement()
+        .asString()
+        .contains("writes its memory to " + file);
+    assertThatIOException()
+        .isThrownBy(() -> handshake(source).describe("lasting"))
+        .withMessageContaining(file.toString());
+  }
+
+  @Test
+  void anNvramThatAnotherDomainNamesIsNotOverwritten() throws IOException {
+    Path nvram = root.resolve("web_VARS.fd");
+    assertThat(hosts.boot("a", LibvirtDriverIT.withNvram(xml("web"), nvram)).join()).isTrue();
+    try (Libvirt libvirt = hosts.daemon("b").connect()) {
+      var renamed = libvirt.define(LibvirtDriverIT.withNvram(xml("web-old"), nvram));
+      byte[] description = handshake(source).describe("web");
+      try {
+        assertThatThrownBy(() -> handshake(destination).prepare("web", ++attempt, description))
+            .isInstanceOf(GuestRefusedException.class)
+            .hasMessageContaining("web-old uses " + nvram);
+      } finally {
+        libvirt.undefine(renamed);
+        turnBack("web");
+      }
+    }
+    assertTaken("web");
+  }
+
+  /** A limit on the size of this process's files stands in for a full file system. */
+  @Test
+  void aDestinationThatCannotWriteItsNoteLeavesTheGuestToItsSource() throws IOException {
+    String vm = "stranded";
+    boot(vm, "", "");
+    handshake(source)
+        .accept(vm, handshake(destination).prepare(vm, ++attempt, handshake(source).describe(vm)));
+    var in = destination.startReceiving(vm, attempt, MEMORY_BYTES);
+    var out = source.startSending(vm, attempt);
+    source.stopAndFinish(vm);
+    ByteStreams.copy(out, in);
+    destination.awaitFullState(vm);
+    limitFiles("10");
+    try {
+      assertThatThrownBy(() -> destination.resume(vm, attempt))
+          .isInstanceOf(ResumeRefusedException.class)
+          .hasMessageContaining(hosts.daemon("b").home.toString());
+    } finally {
+      limitFiles("unlimited");
+    }
+    destination.destroy(vm, attempt);
+    assertThat(destination.capability(Recovery.class).orElseThrow().neverResumed(vm, attempt))
+        .isTrue();
+    turnBack(vm);
+    source.resume(vm, attempt);
+    assertThat(source.guest(vm).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
+  }
+
+  private static void limitFiles(String bytes) throws IOException {
+    Programs.run(
+        List.of("prlimit", "--fsize=" + bytes + ":", "--pid=" + ProcessHandle.current().pid()));
   }
 
   @Test

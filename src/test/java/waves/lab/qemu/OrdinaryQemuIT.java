@@ -26,7 +26,7 @@ import waves.agent.hypervisor.Guest;
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
 final class OrdinaryQemuIT extends OrdinaryQemus {
   @Test
-  void aGuestWithAPluggedDimmMoves() throws IOException {
+  void aPluggedDimmIsCountedApartAndKeepsAnEmulatedGuestFromMoving() throws IOException {
     boot(
         """
         [machine]
@@ -44,11 +44,14 @@ final class OrdinaryQemuIT extends OrdinaryQemus {
         """,
         64 * MIB);
     Guest guest = source.guests().getFirst();
-    assertThat(guest).isEqualTo(new Guest(VM, Guest.State.RUNNING, 192 * MIB, 128 * MIB, 1, ""));
+    assertThat(guest.withObstacle(""))
+        .isEqualTo(new Guest(VM, Guest.State.RUNNING, 192 * MIB, 128 * MIB, 1, ""));
+    assertThat(guest.obstacle()).contains("needs KVM");
 
-    copy(guest.memoryBytes() - guest.pluggedBytes());
-    destination.resume(VM, 1);
-    assertThat(destination.guests()).containsExactly(guest);
+    assertThatIOException()
+        .isThrownBy(() -> copy(guest.memoryBytes() - guest.pluggedBytes()))
+        .withMessageContaining("needs KVM");
+    assertThat(source.guests()).containsExactly(guest);
   }
 
   @Test

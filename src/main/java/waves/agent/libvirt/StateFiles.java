@@ -1,0 +1,125 @@
+package waves.agent.libvirt;
+
+import static waves.agent.libvirt.Xml.child;
+import static waves.agent.libvirt.Xml.children;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.w3c.dom.Element;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.storage.RealPath;
+
+/**
+ * Keeps an arriving guest from another domain's NVRAM, TPM state and memory files. QEMU's stream
+ * overwrites whichever the guest's definition names.
+ *
+ * <p>A file's name proves nothing, since a renamed domain keeps its NVRAM. Nor does its presence,
+ * since a guest's own stays on each host that it has left.
+ */
+final class StateFiles {
+  private final Notes notes;
+
+  /** By VM, since libvirt holds back the definition of a guest that arrives. */
+  private final Map<String, Set<Path>> arriving = new ConcurrentHashMap<>();
+
+  StateFiles(Notes notes) {
+    this.notes = notes;
+  }
+
+  /** Throws if another domain here names one of the files in these definitions. */
+  void reserve(String vm, List<Element> definitions, Libvirt libvirt) throws IOException {
+    Set<Path> wanted = namedBy(definitions);
+    if (wanted.isEmpty()) {
+      return;
+    }
+    synchronized (this) {
+      for (Map.Entry<String, Set<Path>> other : ofOthers(vm, libvirt).entrySet()) {
+        for (Path file : other.getValue()) {
+          if (wanted.contains(file)) {
+            throw GuestRefusedException.because(
+                vm,
+                "its domain %s uses %s too, which the move would overwrite: give one of them a copy of that file"
+                    .formatted(other.getKey(), file));
+          }
+        }
+      }
+      arriving.put(vm, wanted);
+    }
+  }
+
+  void release(String vm) {
+    arriving.remove(vm);
+  }
+
+  private Map<String, Set<Path>> ofOthers(String vm, Libvirt libvirt) throws IOException {
+    Map<String, Set<Path>> others = new HashMap<>(arriving);
+    others.remove(vm);
+    for (Domain domain : libvirt.all()) {
+      String name = domain.name();
+      try {
+        if (!name.equals(vm) && !others.containsKey(name) && canBeRead(domain, libvirt)) {
+          others.put(
+              name,
+              namedBy(
+                  List.of(
+                      Xml.parse(libvirt.xml(domain, 0)),
+                      Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE)))));
+        }
+      } catch (Refused e) {
+        if (e.code != Refused.NO_DOMAIN) {
+          throw e;
+        }
+      }
+    }
+    return others;
+  }
+
+  /** A hung QEMU still locks its files, so no other can take them. */
+  private boolean canBeRead(Domain domain, Libvirt libvirt) throws IOException {
+    return notes.read(domain.name()).filter(Note::neverRan).isEmpty()
+        && !(domain.isActive()
+            && libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0);
+  }
+
+  private static Set<Path> namedBy(List<Element> definitions) {
+    List<String> names = new ArrayList<>();
+    for (Element domain : definitions) {
+      for (Element store : children(child(domain, "os"), "nvram|varstore|loader")) {
+        if (!store.getTagName().equals("loader") || isWritableFlash(store)) {
+          names.add(store.getTextContent().strip());
+          names.add(store.getAttribute("path"));
+          names.add(Xml.attribute(store, "source", "file"));
+          names.add(Xml.attribute(store, "source", "dev"));
+        }
+      }
+      Element devices = child(domain, "devices");
+      children(devices, "tpm")
+          .forEach(tpm -> names.add(Xml.attribute(child(tpm, "backend"), "source", "path")));
+      children(devices, "memory")
+          .forEach(memory -> names.add(Xml.text(child(memory, "source"), "path")));
+    }
+    Set<Path> files = new HashSet<>();
+    names.stream().filter(name -> name.startsWith("/")).forEach(name -> files.add(followed(name)));
+    return files;
+  }
+
+  private static boolean isWritableFlash(Element loader) {
+    return loader.getAttribute("type").equals("pflash")
+        && !loader.getAttribute("readonly").equals("yes");
+  }
+
+  private static Path followed(String name) {
+    try {
+      return RealPath.of(name).path();
+    } catch (IOException dangling) {
+      return RealPath.parse(name);
+    }
+  }
+}

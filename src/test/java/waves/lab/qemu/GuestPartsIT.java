@@ -1,0 +1,226 @@
+package waves.lab.qemu;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.handshake;
+
+import com.google.common.io.ByteStreams;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.agent.hypervisor.ChangeCheck;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.GuestRefusedException;
+
+/** A bare guest's flash, TPM and kinds of memory either arrive whole, or keep it from moving. */
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
+final class GuestPartsIT extends OrdinaryQemus {
+  private static final long MEMORY_BYTES = 16 * MIB;
+  private static final int FLASH_BYTES = 64 << 10;
+  private static final byte HALT = (byte) 0xf4;
+  private static final String MAIN_MEMORY =
+      "-machine memory-backend=m -object memory-backend-%s,id=m,size=16M";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVariableThatIsStoredAfterTheFlashWasSentArrivesByTheNextAttempt(boolean polled)
+      throws IOException {
+    bootWithFlash();
+    open(1).relay();
+    await().until(() -> source.progress(VM).round() > 1);
+    storeVariable();
+    assertThatIOException()
+        .isThrownBy(() -> {
+          if (polled) {
+            var _ = source.progress(VM);
+          } else {
+            finish(1);
+          }
+        })
+        .withMessageContaining("UEFI variable");
+    source.resume(VM, 1);
+    source.settle(VM, 1, Ending.STAYED);
+    destination.destroy(VM, 1);
+
+    open(2).relay();
+    finish(2);
+    assertLandsWithItsVariable(2);
+  }
+
+  @Test
+  void aVariableThatIsStoredBeforeTheFlashIsSentCostsNoAttempt() throws IOException {
+    bootWithFlash();
+    Copy copy = open(1);
+    copy.in.write(ByteBuffer.wrap(Channels.newInputStream(copy.out).readNBytes(64 << 10)));
+    storeVariable();
+    assertThat(source.progress(VM).round()).isOne();
+    copy.relay();
+    finish(1);
+    assertLandsWithItsVariable(1);
+  }
+
+  @Test
+  @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
+  void theStateOfATpmIsSyncedAtItsLanding() throws IOException {
+    Process there = startTpm("a");
+    Process here = startTpm("b");
+    try {
+      bootWith(
+          "-chardev socket,id=c,path=HOST.tpm -tpmdev emulator,id=t,chardev=c -device"
+              + " tpm-tis,tpmdev=t");
+      copy(MEMORY_BYTES);
+      assertThat(Syncs.during(() -> destination.resume(VM, 1)))
+          .contains(root.resolve("b.state/tpm2-00.permall"), root.resolve("b.state"), root);
+    } finally {
+      there.destroyForcibly();
+      here.destroyForcibly();
+    }
+  }
+
+  static boolean hasSwtpm() {
+    return Files.isExecutable(Path.of("/usr/bin/swtpm_setup"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ram",
+        "memfd,share=on",
+        "file,share=on,mem-path=HOST.ram",
+        "file,share=on,mem-path=ROOT",
+        "file,share=off,mem-path=ROOT/ram"
+      })
+  void memoryThatIsEachHostsOwnArrivesWhole(String backend) throws IOException {
+    bootWith(MAIN_MEMORY.formatted(backend));
+    assertThat(source.guests().getFirst().obstacle()).isEmpty();
+    copy(MEMORY_BYTES);
+    assertThat(memory("b")).hasSameBinaryContentAs(root.resolve("data"));
+  }
+
+  @Test
+  void noCopyIsMadeIntoTheFileInWhichTheGuestRuns() throws IOException {
+    bootWith(MAIN_MEMORY.formatted("file,share=on,discard-data=on,mem-path=ROOT/ram"));
+    assertThatThrownBy(() -> copy(MEMORY_BYTES))
+        .isInstanceOf(GuestRefusedException.class)
+        .hasMessageContaining(root + "/ram, in which it still runs");
+    destination.destroy(VM, 1);
+    assertThat(memory("a")).hasSameBinaryContentAs(root.resolve("data"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-device VGA,vgamem_mb=32",
+        "-object memory-backend-ram,id=unused,size=32M",
+        "-object memory-backend-ram,id=m,size=8M -numa node,memdev=m"
+            + " -object memory-backend-ram,id=n,size=8M -numa node,memdev=n"
+      })
+  void anEmulatedGuestWhoseWritesQemuWouldMissIsListed(String options) throws IOException {
+    bootWith(options);
+    assertThat(source.guests().getFirst().obstacle()).contains("needs KVM");
+    assertThatIOException().isThrownBy(() -> copy(MEMORY_BYTES)).withMessageContaining("needs KVM");
+  }
+
+  private record Copy(ReadableByteChannel out, WritableByteChannel in) {
+    void relay() {
+      Thread.startVirtualThread(new FutureTask<>(() -> ByteStreams.copy(out, in)));
+    }
+  }
+
+  private Copy open(long attempt) throws IOException {
+    var _ = handshake(destination).prepare(VM, attempt, handshake(source).describe(VM));
+    WritableByteChannel in = destination.startReceiving(VM, attempt, MEMORY_BYTES);
+    return new Copy(source.startSending(VM, attempt), in);
+  }
+
+  private void finish(long attempt) throws IOException {
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    source.capability(ChangeCheck.class).orElseThrow().requireUnchanged(VM, attempt);
+  }
+
+  /** Another reader of a qcow2 image sees new clusters only once its writer has flushed. */
+  private void assertLandsWithItsVariable(long attempt) throws IOException {
+    assertThat(Syncs.during(() -> destination.resume(VM, attempt)))
+        .contains(root.resolve("b.vars"), root);
+    run("qemu-io", "-rU", "-cread -P 7 0 1", root + "/b.vars");
+  }
+
+  private void bootWithFlash() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/a.vars", "" + FLASH_BYTES);
+    run("qemu-img", "create", "-fqcow2", root + "/b.vars", "" + FLASH_BYTES);
+    fill("code", FLASH_BYTES);
+    bootWith(
+        "-drive if=pflash,format=raw,readonly=on,file=ROOT/code -drive if=pflash,file=HOST.vars"
+            + " -accel tcg -qtest unix:HOST.bus,server=on,wait=off");
+  }
+
+  /** Programs the first byte of the second flash over the bus, as firmware does. */
+  private void storeVariable() throws IOException {
+    try (var bus = SocketChannel.open(UnixDomainSocketAddress.of(root.resolve("a.bus")))) {
+      var answers = new BufferedReader(Channels.newReader(bus, UTF_8));
+      for (int value : new int[] {0x10, 7, 0xff}) {
+        bus.write(UTF_8.encode("writeb %d %d\n".formatted((1L << 32) - 2 * FLASH_BYTES, value)));
+        assertThat(answers.readLine()).isEqualTo("OK");
+      }
+    }
+  }
+
+  private Process startTpm(String host) throws IOException {
+    Path socket = root.resolve(host + ".tpm");
+    Path state = Files.createDirectory(root.resolve(host + ".state"));
+    Process tpm =
+        new ProcessBuilder(
+                "swtpm",
+                "socket",
+                "--tpm2",
+                "--ctrl",
+                "type=unixio,path=" + socket,
+                "--tpmstate",
+                "dir=" + state)
+            .start();
+    await().until(() -> Files.exists(socket));
+    return tpm;
+  }
+
+  /** Only the source is given the data in its memory. */
+  private void bootWith(String options) throws IOException {
+    String both = options.replace("ROOT", root.toString());
+    Files.writeString(
+        root.resolve("a.late"),
+        both.replace("HOST", root + "/a")
+            + " -device loader,force-raw=on,addr=0x200000,file="
+            + fill("data", 4 << 20));
+    Files.writeString(root.resolve("b.late"), both.replace("HOST", root + "/b"));
+    boot("[machine]\ntype = \"pc\"\n", MEMORY_BYTES);
+  }
+
+  private Path memory(String host) throws IOException {
+    Path dump = root.resolve("dump");
+    monitor(host, "pmemsave", Map.of("val", 2 * MIB, "size", 4 * MIB, "filename", dump.toString()));
+    return dump;
+  }
+
+  private Path fill(String name, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    Arrays.fill(bytes, HALT);
+    return Files.write(root.resolve(name), bytes);
+  }
+}
