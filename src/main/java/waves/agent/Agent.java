@@ -163,6 +163,7 @@ public final class Agent implements Closeable {
     String lastFailure = "";
     while (true) {
       try {
+        Rescue.await(config.hypervisor(), config.host());
         return config
             .driver()
             .attach(config.hypervisor(), config.host(), () -> lost.complete(true));

@@ -99,14 +99,20 @@ public final class HealthChecks {
 
   /**
    * Waits for the guest that has left. One that is not known to have answered before cannot fail,
-   * and passes only if each of its addresses answers now.
+   * and passes only if each of its addresses answers now. An agent that has restarted does not know
+   * what answered before, so then every probe must.
    */
   Result after(Attempt attempt) {
-    if (canCheck(attempt)) {
-      String failure = failure(attempt);
-      return new Result(failure.isEmpty(), failure);
-    }
+    String failure = failure(attempt);
     List<Target> targets = targets(attempt.getCheck().getAddressesList());
+    if (!failure.isEmpty()) {
+      return new Result(false, failure);
+    } else if (!passedBefore.containsKey(attempt.getId())
+        && probes.stream().anyMatch(HealthProbe.OfAddress.class::isInstance)) {
+      return new Result(!targets.isEmpty() && silent(targets).isEmpty(), "");
+    } else if (canCheck(attempt)) {
+      return new Result(true, "");
+    }
     long addresses = addresses(targets);
     targets.removeAll(silent(targets));
     return new Result(addresses > 0 && addresses(targets) == addresses, "");

@@ -10,11 +10,13 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.qemu.OwnSession;
 
 /** The operator's program for a guest that has moved. Its arguments are the VM and its new host. */
 public record HookProgram(Path program, Duration limit) {
@@ -39,9 +41,10 @@ public record HookProgram(Path program, Duration limit) {
     String failure;
     // Unlike a timer here, this limit holds after the agent has died, and for the program's
     // children too.
-    var command =
+    List<String> command = new ArrayList<>(OwnSession.PREFIX);
+    command.addAll(
         List.of(
-            "timeout", "--signal=KILL", Double.toString(limitS()), program.toString(), vm, host);
+            "timeout", "--signal=KILL", Double.toString(limitS()), program.toString(), vm, host));
     long beganNs = System.nanoTime();
     try {
       failure =

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.hypervisor.HypervisorDriver;
 
 class DeputyTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -61,6 +63,18 @@ class DeputyTest {
             .start();
     assertThat(shell.getInputStream()).isEmpty();
     assertThat(folder.resolve("2")).exists();
+  }
+
+  @Test
+  void aNewAgentWaitsForItsHostsRescue() throws Exception {
+    URI uri = URI.create("qemu:" + taken);
+    List<String> slowRescue =
+        new ArrayList<>(
+            List.of("/bin/sh", "-c", "echo; sleep 0.5; touch \"$0\"; :", taken + "/resumed"));
+    slowRescue.addAll(Rescue.command(taken, HypervisorDriver.of(uri), uri, "a"));
+    assertThat(new ProcessBuilder(slowRescue).start().inputReader().readLine()).isEmpty();
+    Rescue.await(uri, "a");
+    assertThat(taken.resolve("resumed")).exists();
   }
 
   @Test

@@ -78,6 +78,23 @@ class HealthChecksTest {
         .endsWith("ended with status 4: web on b");
   }
 
+  @Test
+  void aRestartedAgentPassesNoGuestThatAProbeMisses() throws IOException {
+    HealthChecks restarted;
+    try (var guest = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      restarted =
+          new HealthChecks(
+              List.of(
+                  new HealthProbe.Tcp(guest.getLocalPort()),
+                  HealthProbe.parse("/bin/true", Duration.ofMinutes(1))),
+              LIMIT);
+      Attempt one =
+          MOVE.toBuilder().setCheck(CheckTarget.newBuilder().addAddresses("127.0.0.1")).build();
+      assertThat(restarted.after(one).passed()).isTrue();
+    }
+    assertThat(restarted.after(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pong", "tcp", "tcp:70000", "/no/such/program"})
   void aProbeThatCouldNeverRunIsRefused(String text) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,22 @@ class HookProgramTest {
     assertThat(program("printf '%s|%s' \"$1\" \"$2\" > \"$0.args\"", AMPLE).run("a b; $(c)", "h"))
         .isEmpty();
     assertThat(folder.resolve("bind.args")).hasContent("a b; $(c)|h");
+  }
+
+  /** The batch policy stands in for the real-time one, which needs a privilege. */
+  @Test
+  void itDoesNotInheritTheAgentsPriority() throws Exception {
+    HookProgram hook = program("chrt -p $$ > \"$0.policy\"", AMPLE);
+    var run =
+        new FutureTask<>(() -> {
+          String thread = String.valueOf(Path.of("/proc/thread-self").toRealPath().getFileName());
+          assertThat(new ProcessBuilder("chrt", "--batch", "-p", "0", thread).start().waitFor())
+              .isZero();
+          return hook.run("vm", "h");
+        });
+    Thread.ofPlatform().start(run);
+    assertThat(run.get()).isEmpty();
+    assertThat(folder.resolve("bind.policy")).content().contains("SCHED_OTHER");
   }
 
   @Test

@@ -305,7 +305,9 @@ final class QemuGuest implements DrivenGuest {
         actInPause = null;
         ordered.set(true);
         qmp.call("stop");
-        latches.deactivateDisks();
+        if (copy.isOpen()) { // A block job that has just begun closes it.
+          latches.deactivateDisks();
+        }
       });
     } catch (IOException e) {
       throw ordered.get() ? e : new StopRefusedException(e);

@@ -38,7 +38,16 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     var settings = MigrationSettings.of(libvirt.monitor(domain));
     var disks = DiskLayout.read(libvirt.monitor(domain));
     notes.write(
-        new Note(vm, attempt, false, Stage.RUNNING, domain, Autostart.OFF, settings, disks));
+        new Note(
+            vm,
+            attempt,
+            false,
+            Stage.RUNNING,
+            domain,
+            Autostart.OFF,
+            settings,
+            disks,
+            System.currentTimeMillis()));
     Mark.COPY.write(libvirt, domain, Long.toString(attempt));
     definitions.announce(domain, attempt);
     // An agent's first reading of each takes tens of milliseconds, which its switchover lacks.

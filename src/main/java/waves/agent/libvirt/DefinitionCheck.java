@@ -13,6 +13,7 @@ import org.w3c.dom.Element;
 import org.w3c.dom.NamedNodeMap;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.qemu.QemuFeatures;
+import waves.agent.qemu.QemuProcess;
 
 /**
  * Refuses a definition that would reach into this host. libvirt does whatever one says, as root, so
@@ -80,8 +81,6 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
   private static final String PATH_ELEMENTS =
       "emulator|loader|nvram|kernel|initrd|shim|dtb|table|path|database";
 
-  private static final String EMULATORS =
-      "/usr/(local/)?(bin|libexec)/(qemu-system-\\w+|qemu-kvm|kvm)";
   private static final String READ_ONLY =
       "/usr/share/(qemu[^/]*|OVMF|ovmf|AAVMF|edk2[^/]*|seabios|ipxe|virtio-win)/.+"
           + "|/usr/lib/ipxe/.+|/boot/vmlinuz[^/]*"
@@ -277,7 +276,9 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
       // The path of a backing file often goes up, so it is judged by where it leads.
       boolean plain = !(text + "/").contains("/../");
       if (plain
-          && (shareable ? isProvided(text, element, place, onlyRead) : text.matches(EMULATORS))) {
+          && (shareable
+              ? isProvided(text, element, place, onlyRead)
+              : QemuProcess.isSystemQemu(text))) {
         return;
       } else if (!shareable) {
         within.add(text);

@@ -351,7 +351,7 @@ final class Departure implements ReadableByteChannel {
     if (open.getAndSet(false)) {
       Thread.startVirtualThread(() -> {
         end();
-        reboot.watch(performed);
+        reboot.watch(performed::isDone);
       });
     }
   }

@@ -8,7 +8,10 @@ import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a guest that has arrived the time that it lost in its pause, through its guest agent. */
+/**
+ * Gives a guest that runs again, at either end of its move, the time that it lost in its pause,
+ * through its guest agent.
+ */
 final class GuestClock {
   private static final Logger LOG = LoggerFactory.getLogger(GuestClock.class);
 

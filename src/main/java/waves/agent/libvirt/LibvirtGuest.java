@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.InvalidPathException;
@@ -78,7 +77,6 @@ final class LibvirtGuest implements DrivenGuest {
   private volatile @Nullable Reception latestReception;
   private volatile @Nullable Landing landing;
   private volatile Fitting fitting = new Fitting(List.of(), Map.of());
-  private volatile Stopwatch arrivalAge = Stopwatch.createUnstarted();
   private volatile Relocation relocation = Relocation.NONE;
   private volatile boolean preparing;
   private volatile @Nullable Instant turnedAt;
@@ -436,7 +434,6 @@ final class LibvirtGuest implements DrivenGuest {
     latestReception = reception;
     relocation = reception.relocation;
     fitting = reception.fitting;
-    arrivalAge = Stopwatch.createStarted();
     Path socket = attachment.streamSocket();
     preparing = true;
     try {
@@ -509,15 +506,17 @@ final class LibvirtGuest implements DrivenGuest {
     if (domain == null) {
       throw new IOException("this host has no copy of " + vm);
     }
-    boolean arrives = notes.read(vm, attempt).filter(Note::neverRan).isPresent();
+    Note note = notes.read(vm, attempt).orElse(null);
+    boolean arrives = note != null && note.neverRan();
     if (arrives) {
       finishArrival(domain);
     }
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
+    if (note != null && note.stage() != Note.Stage.RUNNING) {
+      Thread.startVirtualThread(() -> GuestClock.catchUp(attachment, domain, note.age()));
+    }
     if (arrives) {
       noteLanding(attempt, domain);
-      Duration move = arrivalAge.elapsed();
-      Thread.startVirtualThread(() -> GuestClock.catchUp(attachment, domain, move));
       BootFiles.sync(client().monitor(domain));
     }
   }

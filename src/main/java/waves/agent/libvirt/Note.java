@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.DiskLayout;
 
@@ -11,6 +12,7 @@ import waves.agent.qemu.DiskLayout;
  * @param owed the autostart that is held back
  * @param settings a source's, from before the copy
  * @param disks the same, for as long as they are the attempt's to mend
+ * @param beganEpochMs when the attempt began here, or 0 if that is not known
  */
 record Note(
     String vm,
@@ -20,7 +22,8 @@ record Note(
     @Nullable Domain domain,
     Autostart owed,
     @Nullable MigrationSettings settings,
-    @Nullable DiskLayout disks) {
+    @Nullable DiskLayout disks,
+    long beganEpochMs) {
   /** How far the copy has come. */
   enum Stage {
     /** The attempt has not stopped it, or has run it since. */
@@ -45,23 +48,28 @@ record Note(
     ORDERED
   }
 
+  /** No pause of the attempt has been longer. */
+  Duration age() {
+    return Duration.ofMillis(beganEpochMs == 0 ? 0 : System.currentTimeMillis() - beganEpochMs);
+  }
+
   boolean neverRan() {
     return stage == Stage.UNRUN || stage == Stage.REFUSED;
   }
 
   Note at(Stage next) {
-    return new Note(vm, attempt, arriving, next, domain, owed, settings, disks);
+    return new Note(vm, attempt, arriving, next, domain, owed, settings, disks, beganEpochMs);
   }
 
   Note of(Domain started) {
-    return new Note(vm, attempt, arriving, stage, started, owed, settings, disks);
+    return new Note(vm, attempt, arriving, stage, started, owed, settings, disks, beganEpochMs);
   }
 
   Note withoutDisks() {
-    return new Note(vm, attempt, arriving, stage, domain, owed, settings, null);
+    return new Note(vm, attempt, arriving, stage, domain, owed, settings, null, beganEpochMs);
   }
 
   Note owing(Autostart held) {
-    return new Note(vm, attempt, arriving, stage, domain, held, settings, disks);
+    return new Note(vm, attempt, arriving, stage, domain, held, settings, disks, beganEpochMs);
   }
 }

@@ -104,7 +104,8 @@ final class Notes {
                 null,
                 Autostart.OFF,
                 null,
-                null));
+                null,
+                0));
       }
       Files.delete(earlier.file(vm, "unrun"));
     }

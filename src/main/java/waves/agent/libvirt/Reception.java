@@ -88,7 +88,17 @@ final class Reception {
 
   /** Starts a QEMU that listens there, and returns Prepare's cookie. */
   byte[] prepare(Path socket) throws IOException {
-    notes.write(new Note(vm, attempt, true, Note.Stage.UNRUN, expected, Autostart.OFF, null, null));
+    notes.write(
+        new Note(
+            vm,
+            attempt,
+            true,
+            Note.Stage.UNRUN,
+            expected,
+            Autostart.OFF,
+            null,
+            null,
+            System.currentTimeMillis()));
     if (!found) { // One that is here is replaced only at the stop, so most aborts leave it alone.
       keep(described);
     }

@@ -28,6 +28,7 @@ record Resource(Kind kind, String name) implements Need {
     /** Its name is a UUID, or else a kind of usage and a name. */
     SECRET("libvirt secret"),
     FILE("file"),
+    TPM("swtpm for a TPM of version"),
 
     CPUS("CPU of the set"),
     NODES("NUMA node of the set");
@@ -53,6 +54,9 @@ record Resource(Kind kind, String name) implements Need {
         default -> {}
       }
       all.add(new Resource(Kind.FILTER, Xml.attribute(card, "filterref", "filter")));
+    }
+    for (Element tpm : children(child(domain, "devices"), "tpm")) {
+      all.add(new Resource(Kind.TPM, Xml.attribute(tpm, "backend", "version")));
     }
     for (Element part : Xml.descendants(domain)) {
       switch (part.getTagName()) {
@@ -107,9 +111,20 @@ record Resource(Kind kind, String name) implements Need {
       case SECRET -> findsSecret(libvirt);
       case FILE -> !name.startsWith("/") || !Files.notExists(RealPath.parse(name));
 
+      case TPM -> emulatesTpm(libvirt);
       case CPUS -> !Collections.disjoint(Topology.numbers(name), Topology.OWN.cpus());
       case NODES -> !Collections.disjoint(Topology.numbers(name), Topology.OWN.nodes());
     };
+  }
+
+  private boolean emulatesTpm(Libvirt libvirt) throws IOException {
+    var anyGuest = new XdrWriter().optional(null).optional(null).optional(null).optional(null);
+    Element offered =
+        Xml.parse(libvirt.call(Procedure.DOMAIN_CAPABILITIES, anyGuest.integer(0)).string());
+    return children(child(child(offered, "devices"), "tpm"), "enum").stream()
+        .filter(choice -> choice.getAttribute("name").equals("backendVersion"))
+        .flatMap(versions -> children(versions, "value").stream())
+        .anyMatch(version -> version.getTextContent().equals(name));
   }
 
   private boolean findsSecret(Libvirt libvirt) throws IOException {

@@ -2,7 +2,6 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.libvirt.Libvirt.State;
@@ -35,9 +34,9 @@ final class StalledReboot {
   }
 
   /** For a copy that has been given up, and so can never run elsewhere. It ends with Perform. */
-  void watch(Future<?> performed) {
+  void watch(Polling.Condition performed) {
     try {
-      while (!Polling.holdsWithin(POLL, performed::isDone)) {
+      while (!Polling.holdsWithin(POLL, performed)) {
         if (libvirt.state(domain) != State.RUNNING) {
           continue;
         }
@@ -45,9 +44,9 @@ final class StalledReboot {
         if (qmp.call("query-migrate").path("status").asText().equals("pre-switchover")
             && libvirt.state(domain) == State.RUNNING) {
           qmp.call("migrate_cancel");
-        } else if (waitsToReboot() && !Polling.holdsWithin(GRACE, performed::isDone)) {
+        } else if (waitsToReboot() && !Polling.holdsWithin(GRACE, performed)) {
           restart();
-        } else if (hasWoken() && !Polling.holdsWithin(GRACE, performed::isDone)) {
+        } else if (hasWoken() && !Polling.holdsWithin(GRACE, performed)) {
           // Perform waits for a stop, and then resumes the guest of its failed copy.
           libvirt.suspend(domain);
           if (libvirt.state(domain) == State.PAUSED) {
@@ -57,6 +56,14 @@ final class StalledReboot {
       }
     } catch (IOException e) {
       LOG.warn("cannot see a reboot through vm={} cause=\"{}\"", domain.name(), e.getMessage());
+    }
+  }
+
+  /** For a copy whose agent is frozen. It is given up only if its guest waits to reboot. */
+  void relieve(Polling.Condition performed) throws IOException {
+    if (waitsToReboot()) {
+      qmp.call("migrate_cancel");
+      watch(performed);
     }
   }
 

@@ -8,7 +8,8 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * One attachment's hold on a folder: a token in a file, which the next attachment replaces.
+ * One attachment's hold on a folder: a token, which the next attachment replaces. It is a link's
+ * target, since that can be written on a full file system.
  *
  * <p>It is checked after connecting to a monitor and before the first command there. So an old
  * attachment either sees the new token, or is already connected and gets thrown off.
@@ -17,14 +18,14 @@ public final class Claim {
   private static final String FILE = "agent";
 
   private final Path file;
-  private final String token = UUID.randomUUID().toString();
+  private final Path token = Path.of(UUID.randomUUID().toString());
   private final Runnable onLost;
   private final AtomicBoolean over = new AtomicBoolean();
 
   public Claim(Path folder, Runnable onLost) throws IOException {
     this.onLost = onLost;
     file = folder.resolve(FILE);
-    Path partial = Files.writeString(folder.resolve("agent-" + token), token);
+    Path partial = Files.createSymbolicLink(folder.resolve("agent-" + token), token);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -38,7 +39,7 @@ public final class Claim {
   public boolean holds() {
     boolean ours;
     try {
-      ours = token.equals(Files.readString(file));
+      ours = token.equals(Files.readSymbolicLink(file));
     } catch (IOException unreadable) {
       ours = false;
     }

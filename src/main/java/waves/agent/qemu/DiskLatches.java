@@ -74,6 +74,9 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
    * Gives the stopped guest's disks up. QEMU refuses that for a disk on which a job has just put
    * its filter, whereas a migration would give it up under the job. The nodes that already lay
    * above a disk, such as another disk that it backs, go before it.
+   *
+   * <p>It does give up a lower image under a job, which then skips its writes and would leave that
+   * image with holes. So such a job is cancelled. No other can begin from then on.
    */
   public void deactivateDisks() throws IOException {
     for (String node : disks.stream().flatMap(graph::downTo).distinct().toList()) {
@@ -85,6 +88,20 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
         }
         throw refusal;
       }
+    }
+    List<String> jobs =
+        qmp.call("query-block-jobs")
+            .valueStream()
+            .filter(job -> !job.path("status").asText().equals("concluded"))
+            .map(job -> job.path("device").asText())
+            .toList();
+    for (String job : jobs) {
+      qmp.call("job-cancel", Map.of("id", job));
+    }
+    if (!jobs.isEmpty()) {
+      throw new IOException(
+          "the block job %s began as the guest was stopped, and was cancelled"
+              .formatted(jobs.getFirst()));
     }
   }
 

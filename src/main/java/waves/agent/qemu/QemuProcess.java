@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,14 +26,31 @@ public record QemuProcess(long pid, List<String> words) {
 
   /** Every QEMU that has this text in its command line. */
   public static List<QemuProcess> all(String text) throws IOException {
-    return all(PROGRAM, text);
+    return all(PROGRAM.asMatchPredicate().or(QemuProcess::isSystemQemu), text);
+  }
+
+  /** Whether a path is the system's QEMU, or a link to it among the system's programs. */
+  public static boolean isSystemQemu(String path) {
+    return isSystemQemu(path, "");
+  }
+
+  static boolean isSystemQemu(String path, String root) {
+    String folder = Pattern.quote(root) + "/usr/(local/)?(bin|libexec)/";
+    String qemu = folder + "(qemu-system-\\w+|qemu-kvm|kvm)";
+    try {
+      return path.matches(qemu)
+          || (path.matches(folder + "[\\w.-]+")
+              && Path.of(path).toRealPath().toString().matches(qemu));
+    } catch (IOException absent) {
+      return false;
+    }
   }
 
   /**
    * Where each swtpm that serves a QEMU at this socket keeps its state. Its options are as QEMU's.
    */
   public static List<String> tpmStates(String socket) throws IOException {
-    return all(SWTPM, "").stream()
+    return all(SWTPM.asMatchPredicate(), "").stream()
         .filter(swtpm -> swtpm.parts("ctrl").anyMatch(("path=" + socket)::equals))
         .flatMap(swtpm -> swtpm.parts("tpmstate"))
         .filter(part -> part.matches(TPM_STATE + ".+"))
@@ -40,13 +58,13 @@ public record QemuProcess(long pid, List<String> words) {
         .toList();
   }
 
-  private static List<QemuProcess> all(Pattern program, String text) throws IOException {
+  private static List<QemuProcess> all(Predicate<String> program, String text) throws IOException {
     List<QemuProcess> found = new ArrayList<>();
     try (DirectoryStream<Path> folders = Files.newDirectoryStream(PROC, "[0-9]*")) {
       for (Path folder : folders) {
         String line = commandLine(folder);
         List<String> words = List.of(line.split("\0", -1));
-        if (program.matcher(words.getFirst()).matches() && line.contains(text)) {
+        if (line.contains(text) && program.test(words.getFirst())) {
           found.add(new QemuProcess(Long.parseLong(folder.getFileName().toString()), words));
         }
       }
@@ -111,7 +129,8 @@ public record QemuProcess(long pid, List<String> words) {
         .map(part -> part.group().replace(",,", ","));
   }
 
-  static String commandLine(long thread) {
+  /** Any process's or thread's words, each ended by a zero. */
+  public static String commandLine(long thread) {
     return commandLine(PROC.resolve(Long.toString(thread)));
   }
 

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -16,19 +17,23 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
 
 /**
  * A shell that shares the agent's end of a stream, so that the agent's death does not break the
- * migration. It then runs a program, whose standard input is that socket.
+ * migration. It then runs a program, whose standard input is that socket. While the agent is
+ * frozen, it runs that again and again, with {@link #FROZEN} as a last argument.
  *
  * <p>The C library starts it, since the JDK passes no socket on to a child.
  */
 public final class StreamKeeper {
-  /** It closes every other file that it has inherited. A line of input dismisses it. */
+  public static final String FROZEN = "frozen";
+
+  /** It closes every other file that it has inherited. An empty line of input dismisses it. */
   private static final String SCRIPT =
       """
       for file in /proc/self/fd/*; do
@@ -36,8 +41,16 @@ public final class StreamKeeper {
         ((n < 3 || n == $1)) || exec {n}<&-
       done
       exec >/dev/null 2>&1
-      read -r _ || exec "${@:3}" <&"$1" 2>>"$2"
-      """;
+      while :; do
+        if read -r -t 5 beat; then [[ $beat ]] || exit
+        elif (($? > 128)); then "${@:3}" %s </dev/null 2>>"$2"
+        else exec "${@:3}" <&"$1" 2>>"$2"
+        fi
+      done
+      """
+          .formatted(FROZEN);
+
+  private static final Duration BEAT = Duration.ofSeconds(1);
 
   private static final int AF_UNIX = 1;
   private static final int ADDRESS_BYTES = 128;
@@ -45,10 +58,12 @@ public final class StreamKeeper {
       libc("getsockname", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle POPEN = libc("popen", ADDRESS, ADDRESS, ADDRESS);
   private static final MethodHandle FPUTC = libc("fputc", JAVA_INT, JAVA_INT, ADDRESS);
+  private static final MethodHandle FFLUSH = libc("fflush", JAVA_INT, ADDRESS);
   private static final MethodHandle PCLOSE = libc("pclose", JAVA_INT, ADDRESS);
 
   private final MemorySegment input;
-  private final AtomicBoolean told = new AtomicBoolean();
+  private final CountDownLatch told = new CountDownLatch(1);
+  private volatile boolean dismissed;
 
   /** {@code log} takes the program's errors. */
   public StreamKeeper(Outgoing copy, List<String> program, Path log) throws IOException {
@@ -66,12 +81,14 @@ public final class StreamKeeper {
     if (input.equals(MemorySegment.NULL)) {
       throw new IOException("cannot start a shell to keep the stream open");
     }
+    Thread.ofPlatform().daemon().start(this::accompany);
   }
 
   /** Has it run its program now, or else end without that. Only the first call counts. */
-  public void end(boolean runProgram) {
-    if (!told.getAndSet(true)) {
-      Thread.ofPlatform().daemon().start(() -> awaitEnd(runProgram));
+  public synchronized void end(boolean runProgram) {
+    if (told.getCount() > 0) {
+      dismissed = !runProgram;
+      told.countDown();
     }
   }
 
@@ -82,9 +99,19 @@ public final class StreamKeeper {
     socket.drain();
   }
 
-  private void awaitEnd(boolean runProgram) {
+  /** For the program: breaks the stream, whoever else has its socket. */
+  public static void breakInherited() throws IOException {
+    ((SocketChannel) System.inheritedChannel()).shutdownInput().shutdownOutput();
+  }
+
+  private void accompany() {
     try {
-      if (!runProgram) {
+      while (!Uninterruptibles.awaitUninterruptibly(told, BEAT)) {
+        var _ = call(FPUTC, (int) '.', input);
+        var _ = call(FPUTC, (int) '\n', input);
+        var _ = call(FFLUSH, input);
+      }
+      if (dismissed) {
         var _ = call(FPUTC, (int) '\n', input);
       }
       var _ = call(PCLOSE, input);

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static waves.agent.hypervisor.Capable.handshake;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -18,13 +20,16 @@ import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.GuestRefusedException;
@@ -34,6 +39,7 @@ import waves.agent.hypervisor.GuestRefusedException;
 final class GuestPartsIT extends OrdinaryQemus {
   private static final long MEMORY_BYTES = 16 * MIB;
   private static final int FLASH_BYTES = 64 << 10;
+  private static final String BUS = " -accel tcg -qtest unix:HOST.bus,server=on,wait=off";
   private static final byte HALT = (byte) 0xf4;
   private static final String MAIN_MEMORY =
       "-machine memory-backend=m -object memory-backend-%s,id=m,size=16M";
@@ -68,7 +74,7 @@ final class GuestPartsIT extends OrdinaryQemus {
   void aVariableThatIsStoredBeforeTheFlashIsSentCostsNoAttempt() throws IOException {
     bootWithFlash();
     Copy copy = open(1);
-    copy.in.write(ByteBuffer.wrap(Channels.newInputStream(copy.out).readNBytes(64 << 10)));
+    copy.pass(64 << 10);
     storeVariable();
     assertThat(source.progress(VM).round()).isOne();
     copy.relay();
@@ -138,7 +144,48 @@ final class GuestPartsIT extends OrdinaryQemus {
     assertThatIOException().isThrownBy(() -> copy(MEMORY_BYTES)).withMessageContaining("needs KVM");
   }
 
+  /**
+   * The guest only counts, in a page at 15 MiB. A device makes round two long, so a look is
+   * prompted while that page waits, and finds no new one.
+   */
+  @Test
+  @KnownBug(value = "emulation-loses-writes", failsWith = "the guest's count")
+  void anEmulatedGuestLosesNoWriteToALookThatFindsNothingNew() throws IOException {
+    var bios = ByteBuffer.allocate(FLASH_BYTES);
+    bios.put(FLASH_BYTES - 16, HexFormat.of().parseHex("6766ff050000f000ebf6"));
+    bootWith("-bios " + Files.write(root.resolve("bios"), bios.array()) + BUS);
+    onBus("memset %d %d 1".formatted(MIB, 14 * MIB));
+    source.expectThrottle(VM);
+    try {
+      Copy copy = open(1);
+      copy.pass(10 << 20);
+      onBus("memset %d %d 2".formatted(MIB, 8 * MIB));
+      while (migration().at("/ram/dirty-sync-count").asInt() < 2) {
+        copy.pass(64 << 10);
+      }
+      var _ = source.progress(VM);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(600));
+      var _ = source.progress(VM);
+      copy.pass(4 << 20);
+      copy.relay();
+      await().until(() -> migration().at("/ram/remaining").asLong() < MIB / 8);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+      finish(1);
+    } catch (IOException e) {
+      assumeFalse(String.valueOf(e.getMessage()).contains("stood still"), "the machine stalled");
+      throw e;
+    }
+    var count = Map.of("command-line", "xp /1wx 0xf00000");
+    assertThat(monitor("b", "human-monitor-command", count).asText())
+        .as("the guest's count")
+        .isEqualTo(monitor("human-monitor-command", count).asText());
+  }
+
   private record Copy(ReadableByteChannel out, WritableByteChannel in) {
+    void pass(int bytes) throws IOException {
+      Channels.newOutputStream(in).write(Channels.newInputStream(out).readNBytes(bytes));
+    }
+
     void relay() {
       Thread.startVirtualThread(new FutureTask<>(() -> ByteStreams.copy(out, in)));
     }
@@ -169,17 +216,20 @@ final class GuestPartsIT extends OrdinaryQemus {
     fill("code", FLASH_BYTES);
     bootWith(
         "-drive if=pflash,format=raw,readonly=on,file=ROOT/code -drive if=pflash,file=HOST.vars"
-            + " -accel tcg -qtest unix:HOST.bus,server=on,wait=off");
+            + BUS);
   }
 
   /** Programs the first byte of the second flash over the bus, as firmware does. */
   private void storeVariable() throws IOException {
+    for (int value : new int[] {0x10, 7, 0xff}) {
+      onBus("writeb %d %d".formatted((1L << 32) - 2 * FLASH_BYTES, value));
+    }
+  }
+
+  private void onBus(String command) throws IOException {
     try (var bus = SocketChannel.open(UnixDomainSocketAddress.of(root.resolve("a.bus")))) {
-      var answers = new BufferedReader(Channels.newReader(bus, UTF_8));
-      for (int value : new int[] {0x10, 7, 0xff}) {
-        bus.write(UTF_8.encode("writeb %d %d\n".formatted((1L << 32) - 2 * FLASH_BYTES, value)));
-        assertThat(answers.readLine()).isEqualTo("OK");
-      }
+      bus.write(UTF_8.encode(command + "\n"));
+      assertThat(new BufferedReader(Channels.newReader(bus, UTF_8)).readLine()).isEqualTo("OK");
     }
   }
 

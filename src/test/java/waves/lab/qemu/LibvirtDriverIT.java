@@ -20,10 +20,13 @@ import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
 import java.net.URI;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,11 +34,13 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -44,18 +49,23 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
+import waves.agent.DeadAgent;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.libvirt.Autostart;
 import waves.agent.libvirt.Checkpoints;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
+import waves.agent.libvirt.LibvirtDriver;
+import waves.agent.qemu.QemuProcess;
+import waves.agent.qemu.Watchdog;
 import waves.audit.evidence.Event;
 import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
@@ -234,13 +244,23 @@ final class LibvirtDriverIT extends HypervisorContract {
 
     copyWhole(source, destination);
     Uninterruptibles.sleepUninterruptibly(pause);
-    destination.resume(VM, 1);
+    source.close();
+    source = attach(SOURCE, () -> {});
+    turnBack();
+    awaitClock(SOURCE, pause);
 
+    copyWhole(source, destination);
+    Uninterruptibles.sleepUninterruptibly(pause);
+    destination.resume(VM, 1);
+    awaitClock(DESTINATION, pause);
+  }
+
+  private void awaitClock(String host, Duration pause) {
     await()
         .atMost(LIMIT)
         .ignoreExceptions()
         .untilAsserted(() ->
-            assertThat(GuestAgentImage.lag(hosts.daemon(DESTINATION), VM))
+            assertThat(GuestAgentImage.lag(hosts.daemon(host), VM))
                 .isBetween(Duration.ZERO, pause.dividedBy(2)));
   }
 
@@ -905,6 +925,83 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(xml(SOURCE, Libvirt.XML_INACTIVE).contains("for its next start")).isEqualTo(stored);
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatRebootsNearTheEndOfItsCopyRunsAgainThoughItsAgentDies() throws IOException {
+    restartWith(
+        "<on_reboot>destroy", "<on_reboot>restart", "<on_poweroff>destroy", "<on_poweroff>restart");
+    shakeHands(source, destination);
+    try (ReadableByteChannel out = source.startSending(VM, 1)) {
+      var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
+      enterPowerState(POWER_OFF);
+      await().atMost(LIMIT).until(() -> migrationStatus().equals("pre-switchover"));
+      source.close();
+      await().atMost(LIMIT).ignoreExceptions().until(() -> runState().equals("running"));
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatRebootsInItsCopyRunsAgainThoughItsAgentIsFrozen() throws IOException {
+    restartWith(
+        "<on_reboot>destroy", "<on_reboot>restart", "<on_poweroff>destroy", "<on_poweroff>restart");
+    byte[] answer = handshake(destination).prepare(VM, 1, handshake(source).describe(VM));
+    source.close();
+    Process agent =
+        new ProcessBuilder(Watchdog.java(SendingAgent.class, List.of(uri(SOURCE).toString())))
+            .start();
+    try {
+      try (var input = agent.getOutputStream()) {
+        input.write(answer);
+      }
+      assertThat(agent.inputReader().lines().anyMatch("sending"::equals)).isTrue();
+      signal("STOP", agent.toHandle());
+      enterPowerState(POWER_OFF);
+      await()
+          .atMost(LIMIT)
+          .ignoreExceptions()
+          .until(() -> !migrationStatus().equals("active") && runState().equals("running"));
+    } finally {
+      agent.destroyForcibly();
+    }
+  }
+
+  /** Begins a copy by the answer on its input, and reads none of it. */
+  static final class SendingAgent {
+    private SendingAgent() {}
+
+    @SuppressWarnings("SystemOut")
+    public static void main(String[] args) throws Exception {
+      URI uri = URI.create(args[0]);
+      Hypervisor host = HypervisorDriver.of(uri).attach(uri, SOURCE, () -> {});
+      handshake(host).accept(VM, System.in.readAllBytes());
+      var _ = host.startSending(VM, 1);
+      System.out.println("sending");
+      Thread.sleep(LIMIT);
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aDeputyWaitsForADaemonThatRestarts() throws Exception {
+    copyWhole(source, destination);
+    source.close();
+    Path socket = root.resolve("late");
+    Path home = hosts.daemon(SOURCE).home;
+    Future<?> rescue;
+    try (var dying = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      dying.bind(UnixDomainSocketAddress.of(socket));
+      rescue =
+          beside(
+              () -> DeadAgent.leaves(LibvirtDriver.uri(socket, home, home + "/"), SOURCE, VM, 1));
+      dying.accept().close();
+    }
+    Files.delete(socket);
+    Files.createSymbolicLink(socket, LibvirtDaemon.socket(home));
+    assertThat(rescue).succeedsWithin(LIMIT);
+    assertThat(runState()).isEqualTo("running");
+  }
+
   /** libvirt waits only 30 s for the job, and a large guest's drain takes longer. */
   @Test
   @Execution(CONCURRENT)
@@ -1176,6 +1273,50 @@ final class LibvirtDriverIT extends HypervisorContract {
       await().atMost(LIMIT).ignoreExceptions().untilAsserted(this::turnBack);
     }
     assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "libvirt-resumes-suspended-guest", failsWith = "the suspended guest")
+  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsKeeperDiesWithItsAgent() throws IOException {
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      administer(SOURCE, Libvirt::suspend);
+      ProcessHandle keeper =
+          await()
+              .atMost(LIMIT)
+              .until(
+                  () ->
+                      ProcessHandle.current()
+                          .children()
+                          .filter(child ->
+                              QemuProcess.commandLine(child.pid())
+                                  .matches(
+                                      "(?s)bash.*waves-stream-keeper.*"
+                                          + Pattern.quote(root + "/")
+                                          + ".*"))
+                          .findAny(),
+                  Optional::isPresent)
+              .orElseThrow();
+      keeper.destroyForcibly();
+      source.close();
+      source = attach(SOURCE, () -> {});
+      await().atMost(LIMIT).ignoreExceptions().untilAsserted(this::turnBack);
+    }
+    assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "late-edit-stays-at-source", failsWith = "the destination's autostart")
+  void autostartThatIsTurnedOffInThePauseStaysOff() throws IOException {
+    copyWhole(source, destination);
+    virsh("autostart --disable");
+    destination.resume(VM, 1);
+    source.destroy(VM, 1);
+    forwardEdit();
+    land();
+    assertThat(definition(DESTINATION)).as("the destination's autostart").isEqualTo("manual");
   }
 
   /** A slow one would lengthen the pause by all of its time. */

@@ -188,6 +188,10 @@ final class LibvirtFitIT {
           {"<interface type='bridge'><source bridge='no-br7'/></interface>", "bridge no-br7"},
           {"<interface type='network'><source network='lan'/></interface>", "network lan"},
           {"<interface type='user'><filterref filter='clean'/></interface>", "filter clean"},
+          {
+            "<tpm><backend type='emulator' version='3.0'/></tpm>",
+            "no swtpm for a TPM of version 3.0"
+          },
           {"<disk type='volume'><source pool='vms' volume='web'/></disk>", "libvirt says"},
           {
             "<disk type='network'><auth><secret type='ceph' usage='vms'/></auth></disk>",
@@ -341,6 +345,17 @@ final class LibvirtFitIT {
   private static void limitFiles(String bytes) throws IOException {
     Programs.run(
         List.of("prlimit", "--fsize=" + bytes + ":", "--pid=" + ProcessHandle.current().pid()));
+  }
+
+  @Test
+  @EnabledIf(value = "waves.lab.qemu.GuestPartsIT#hasSwtpm", disabledReason = "needs swtpm")
+  void aSurveyAsksForTheEmulatorOfATpm() throws IOException {
+    boot(
+        "sealed",
+        DEVICES,
+        "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>" + DEVICES);
+    assertThat(terms("sealed")).anyMatch(need -> need.contains("TPM"));
+    assertThat(objections(terms("sealed"))).isEmpty();
   }
 
   @Test

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.agent.AgentJvm;
 import waves.agent.DeadAgent;
 import waves.agent.bare.QemuDriver;
@@ -46,10 +47,14 @@ import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.Pacing;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.Qmp;
+import waves.agent.qemu.Watchdog;
 import waves.world.GuestLoad;
 
 /** The ways in which a migration could cost a guest its disk, or its QEMU. */
@@ -367,6 +372,70 @@ final class QemuHazardsIT extends OrdinaryQemus {
     source.stopAndFinish(VM);
     Throwable refusal = catchThrowable(() -> monitor("block-stream", Map.of("device", "d")));
     assertThat(refusal).as("a block job after the stop").isInstanceOf(IOException.class);
+  }
+
+  /** Such a job skips its writes, and would then drop the image that has their data. */
+  @Test
+  void aJobOnALowerImageThatBeginsAtTheStopIsCancelled() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/base", "8M");
+    run("qemu-io", "-cwrite -P 7 0 8M", root + "/base");
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bbase", root + "/middle");
+    String config = withDisk() + "backing.node-name = \"middle\"\n";
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bmiddle", root + "/disk");
+    boot(config, 64 * MIB);
+    var latches = DiskLatches.close(commands(), root.resolve("latch"), false);
+    monitor("stop", Map.of());
+    monitor("block-stream", Map.of("job-id", "j", "device", "middle", "speed", 1));
+    assertThatIOException().isThrownBy(latches::deactivateDisks).withMessageContaining("job j");
+    await().until(() -> monitor("query-block-jobs", Map.of()).isEmpty());
+    DiskLatches.open(commands());
+    monitor("cont", Map.of());
+    run("qemu-io", "-rU", "-cread -P 7 0 8M", root + "/disk");
+    assertThat(runState("a")).isEqualTo("running");
+  }
+
+  /** QEMU before 10.0 cannot give its disks up at the stop, which is so left out here. */
+  @Test
+  void aJobThatNothingKeptOutOfThePauseCancelsTheCopy() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    Outgoing copy = startUnheardCopy();
+    var _ = discard(copy);
+    assertThatIOException()
+        .isThrownBy(() ->
+            copy.stop(() -> {
+              var socket = SocketChannel.open(UnixDomainSocketAddress.of(root.resolve("a.look")));
+              try (Qmp qmp = Qmp.over(socket, VM, LIMIT, copy::heard)) {
+                qmp.call("stop");
+                qmp.call(
+                    "drive-mirror",
+                    Map.of("device", "d", "target", root + "/mirror", "sync", "full"));
+              }
+            }))
+        .withMessageContaining("block job");
+    await().atMost(LIMIT).until(() -> copy.isOver() && runState("a").equals("paused"));
+    assertThat(migration().path("status").asText()).isIn("cancelled", "failed");
+    monitor("cont", Map.of());
+    await().until(() -> monitor("query-block-jobs", Map.of()).path(0).path("ready").asBoolean());
+  }
+
+  @Test
+  @KnownBug(value = "brief-stop-in-throttled-copy-leaves-guest-paused", failsWith = "not finalized")
+  void aContIsObeyedBeforeTheAgentHasHeardOfTheStop() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    try (Outgoing copy = startUnheardCopy()) {
+      var _ = discard(copy);
+      monitor("stop", Map.of());
+      await().atMost(LIMIT).until(() -> runState("a").equals("finish-migrate"));
+      assertThat(catchThrowable(() -> monitor("cont", Map.of()))).isNull();
+    }
+  }
+
+  /** It is given none of QEMU's events. */
+  private Outgoing startUnheardCopy() throws IOException {
+    Path socket = root.resolve("stream");
+    var unused = new Watchdog(getClass(), List.of(), root.resolve("watchdog"));
+    return Outgoing.start(
+        commands(), socket, Outgoing.launch(commands(), socket), new Pacing(), 64 * MIB, unused);
   }
 
   private QemuCommands commands() {
@@ -837,6 +906,27 @@ final class QemuHazardsIT extends OrdinaryQemus {
         .during(Duration.ofSeconds(6))
         .atMost(LIMIT)
         .until(() -> runState("a").equals("running"));
+  }
+
+  /** It shows that nothing deletes the timer, and not the abort, which is a race. */
+  @Test
+  @KnownBug(value = "frozen-qemu-loses-agent-and-watchdog", failsWith = "deletes the timer")
+  void theTimerIsDeletedThoughTheStandbyHasDiedToo() throws Exception {
+    var _ = bootBusy("-trace savevm_state_setup");
+    Process agent = startAgent();
+    run("kill", "-STOP", "" + agent.pid());
+    agent.descendants().forEach(ProcessHandle::destroyForcibly);
+    agent.destroyForcibly().waitFor();
+    assertThat(
+            Polling.holdsWithin(
+                Duration.ofSeconds(5),
+                () ->
+                    Files.readAllLines(root.resolve("a.log")).stream()
+                            .filter(line -> line.contains("savevm_state_setup"))
+                            .count()
+                        > 1))
+        .as("the migration that deletes the timer")
+        .isTrue();
   }
 
   /** QEMU then waits on the stream under its global lock, and answers no monitor. */
