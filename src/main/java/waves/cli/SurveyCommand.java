@@ -327,7 +327,6 @@ final class SurveyCommand extends SteeringCommand {
         "The agent has no address of its own for a link (--advertise one for each, by its name in"
             + " the files, or describe links that share their routes as one)",
         hosts.stream()
-            .filter(host -> !host.hall().equals(files.evacuation().from()))
             .filter(host -> !host.unreachableLinks().isEmpty())
             .map(host -> host.host() + " " + host.unreachableLinks())
             .toList());

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.host.HostEffects;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
@@ -209,6 +210,18 @@ class CanariesTest implements Parts {
     drill.ask(Command.newBuilder().setSetPaused(false));
     pass(200);
     assertThat(landed).hasSize(VMS);
+  }
+
+  /** Only the host of the one guest that answers has the trunk. */
+  @Test
+  @KnownBug(value = "missing-trunk-is-not-noticed", failsWith = "guests that are cut off")
+  void aTrunkThatOnlySomeHostsHaveCutsOffThree() {
+    silent = vm -> !vm.equals("vm0");
+    evacuate(vm -> List.of("10.0.0." + vm.substring(2)));
+    String trunked = drill.runs("vm0").getLast();
+    assertThat(landed.stream().filter(vm -> !drill.runs(vm).getLast().equals(trunked)))
+        .as("guests that are cut off")
+        .hasSizeLessThanOrEqualTo(3);
   }
 
   @Test

@@ -21,6 +21,7 @@ import waves.control.proto.CompressionSampled;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
 import waves.control.proto.IndexState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
@@ -615,7 +616,10 @@ public final class HostAgent {
       if (side.step == Step.DONE && !side.counted) {
         side.counted = true;
         member.census().attemptFinished(nowS);
-        if (side instanceof Destination destination && destination.keepsGuest()) {
+        // The destination of a reverted move may have run its program before it fell silent.
+        if (side instanceof Destination destination
+            ? destination.keepsGuest()
+            : side.outcome == Outcome.REVERTED && side.copy == GuestState.RUNNING) {
           programs.owe(side.attempt.getVm());
         } else if (side.outcome == Outcome.LANDED) {
           programs.forget(side.attempt.getVm());

@@ -439,6 +439,19 @@ class HostAgentTest {
     assertThat(did.take()).containsExactly("superseded");
   }
 
+  @ParameterizedTest
+  @CsvSource({"DONE, true", "FOREIGN, false"})
+  void aSourceRunsItsResumeProgramForAGuestThatItTakesBack(Answer.Kind resume, boolean runs) {
+    did.hasProgram = true;
+    stopped();
+    agent.confirmed(ID, 1.01);
+    tell(true, Outcome.REVERTED, 1.02);
+    agent.carriedOut(ID, new Answer(resume, ""), 1.03);
+    agent.carriedOut(ID, Answer.DONE, 1.04);
+    assertThat(step()).isEqualTo(Step.DONE);
+    assertThat(did.take().contains("program")).isEqualTo(runs);
+  }
+
   @Test
   void aSourceThatOwesItsRateIsReadyAtOnceAndDoneOnlyWhenItHasPaid() {
     stopped();

@@ -15,6 +15,7 @@ final class Transcript implements HostEffects {
   int polls;
   int listings;
   boolean deputyResumed;
+  boolean hasProgram;
   double owedUntilS = NOTHING_OWED;
 
   /** What has happened since the last call. */
@@ -39,6 +40,16 @@ final class Transcript implements HostEffects {
     if (message.hasReport()) {
       report = message.getReport();
     }
+  }
+
+  @Override
+  public boolean hasResumeProgram() {
+    return hasProgram;
+  }
+
+  @Override
+  public void runResumeProgram(String vm) {
+    lines.add("program");
   }
 
   @Override
