@@ -9,17 +9,20 @@ it read an old value, or its firmware hung on the hole.
 newest source). So the flash is sent once, and the destination writes that over its NVRAM at the resume. It is the device's own code, so KVM and
 every driver suffer it.
 
-**Fix.** `FlashWatch` sets a write threshold of one byte on each writable flash before the migration, and any write clears it. If that
-happens while the first pass has yet to reach the flash, which comes after all larger blocks, the threshold is set again. After that the attempt
-fails: at the next poll, or at the latest between the final copy and `READY`. The next attempt carries the variable.
+**Fix.** `FlashWatch` sets a write threshold of one byte on each writable flash before the migration, and any write clears it. A write is harmless
+while the first pass has yet to reach the flash, which comes after all larger blocks. For a later one, `FlashResend` follows the stream to the end of
+the final copy of memory, and adds a section with the flash's image. Where it cannot, as for a qcow2 image, the attempt fails before `READY`, and the next one carries the variable.
 
-| weighed, and not built | why not |
+| option | outcome |
 | --- | --- |
-| a dirty bitmap | It gives no event, so each poll would list the images and touch their storage. A dead agent would leave it behind. |
-| add the flash's pages to the end of the stream | The agent would have to find the end of the devices' state, which has no lengths, and could not read a flash that was stopped in mid-command. |
+| only fail the attempt | Built first. Nothing was lost, but a guest that stored variables without rest was blocked after three copies. |
+| **send the flash again** | That guest lands at its first attempt. |
+| add the section before the final copy | QEMU's next page need not name its block, and would land in the flash. |
+| read the flash through the monitor | QEMU answers nothing in a final copy, and a flash in mid-command reads as its status. |
+| a dirty bitmap in place of the threshold | It gives no event, so each poll would list the images and touch their storage. |
 | have QEMU mark the pages | No monitor command does. |
 
-**Cost.** A guest that stores a variable late in its copy is copied again. One that does so without rest never lands, and is blocked with that reason.
+**Cost.** About 0.5 MB more in the pause of a guest that has stored a variable, or a second copy where its NVRAM cannot be read.
 
 **Tests.** `GuestPartsIT.aVariableThatIsStored...`, which program the flash over its bus, and
-`LibvirtDriverIT.aCopyWhoseFlashWasWrittenAfterItWasSentIsNeverWhole`.
+`LibvirtDriverIT.aFlashThatIsWrittenAfterItWasSentIsSentAgain` with the test after it.

@@ -10,7 +10,7 @@ import java.util.List;
  * @param file as QEMU names it, which is a path only for a plain file
  * @param hasThreshold QEMU will tell of its next write
  */
-public record Flash(String node, String file, boolean hasThreshold) {
+public record Flash(String device, String node, String format, String file, boolean hasThreshold) {
   /** QEMU touches all storage to list its drives, so it is asked only if it has a flash. */
   public static List<Flash> all(QemuCommands qmp) throws IOException {
     return RamBlock.all(qmp).stream().anyMatch(RamBlock::isFlash) ? read(qmp) : List.of();
@@ -20,13 +20,18 @@ public record Flash(String node, String file, boolean hasThreshold) {
     return qmp.call("query-block")
         .valueStream()
         .filter(drive -> drive.path("qdev").asText().matches(BlockGraph.FLASH))
-        .map(drive -> drive.path("inserted"))
-        .filter(image -> !image.path("ro").asBoolean(true))
-        .map(image ->
+        .filter(drive -> !drive.at("/inserted/ro").asBoolean(true))
+        .map(drive ->
             new Flash(
-                image.path("node-name").asText(),
-                image.path("file").asText(),
-                image.path("write_threshold").asLong() > 0))
+                drive.path("qdev").asText(),
+                drive.at("/inserted/node-name").asText(),
+                drive.at("/inserted/drv").asText(),
+                drive.at("/inserted/file").asText(),
+                drive.at("/inserted/write_threshold").asLong() > 0))
         .toList();
+  }
+
+  boolean isRawFile() {
+    return format.matches("raw|file") && file.startsWith("/");
   }
 }

@@ -321,7 +321,7 @@ public final class Outgoing implements ReadableByteChannel {
     }
     int read;
     try {
-      read = socket.read(into);
+      read = flash.read(socket, into);
       scraps = read < PAGE_BYTES && into.hasRemaining() ? scraps + 1 : 0;
     } catch (IOException e) {
       requireOpen();

@@ -3,6 +3,8 @@ package waves.agent.reference;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static waves.agent.hypervisor.References.PAGE_BYTES;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +23,7 @@ public final class QemuPages implements PageFinder {
 
   private static final int SECTION_START = 0x01;
   private static final int SECTION_PART = 0x02;
+  private static final int SECTION_END = 0x03;
   private static final int SUBSECTION = 0x05;
   private static final int CONFIGURATION = 0x07;
   private static final int COMMAND = 0x08;
@@ -47,7 +50,9 @@ public final class QemuPages implements PageFinder {
   /** So much is passed over before the field. */
   private long skippedBytes;
 
-  private boolean pageBegins;
+  private final boolean toTheEnd;
+  private boolean inLastSection;
+  private boolean found;
   private int ramSection = -1;
   private long unseenBytes;
   private long blockBytes;
@@ -55,6 +60,11 @@ public final class QemuPages implements PageFinder {
   private int emptySections;
 
   public QemuPages() {
+    this(false);
+  }
+
+  private QemuPages(boolean toTheEnd) {
+    this.toTheEnd = toTheEnd;
     expect(
         Long.BYTES,
         () -> {
@@ -62,6 +72,28 @@ public final class QemuPages implements PageFinder {
             sectionAfter(0);
           }
         });
+  }
+
+  /** Follows every round, and finds no page, but only the end of the final copy of memory. */
+  public static QemuPages toTheEnd() {
+    return new QemuPages(true);
+  }
+
+  /** A section that sends a whole block. No page may follow it, since that may not name its own. */
+  public byte[] sectionOf(String block, byte[] contents) {
+    ByteArrayDataOutput out = ByteStreams.newDataOutput();
+    out.writeByte(SECTION_PART);
+    out.writeInt(ramSection);
+    for (int address = 0; address < contents.length; address += PAGE_BYTES) {
+      out.writeLong(address | PAGE);
+      out.writeByte(block.length());
+      out.write(block.getBytes(ISO_8859_1));
+      out.write(contents, address, PAGE_BYTES);
+    }
+    out.writeLong(END_OF_SECTION);
+    out.writeByte(FOOTER);
+    out.writeInt(ramSection);
+    return out.toByteArray();
   }
 
   @Override
@@ -79,8 +111,8 @@ public final class QemuPages implements PageFinder {
       field.flip();
       step = null;
       due.run();
-      if (pageBegins) {
-        pageBegins = false;
+      if (found) {
+        found = false;
         pageAt.accept(part.position());
       }
     }
@@ -125,6 +157,12 @@ public final class QemuPages implements PageFinder {
       case FOOTER -> sectionAfter(Integer.BYTES);
       case SECTION_START -> expect(Integer.BYTES, this::firstSection);
       case SECTION_PART -> expect(Integer.BYTES, this::laterSection);
+      case SECTION_END -> {
+        if (toTheEnd) {
+          inLastSection = true;
+          expect(Integer.BYTES, this::laterSection);
+        }
+      }
       default -> {}
     }
   }
@@ -154,7 +192,7 @@ public final class QemuPages implements PageFinder {
   }
 
   private void laterSection() {
-    if (field.getInt() == ramSection && emptySections++ < MOST_EMPTY_SECTIONS) {
+    if (field.getInt() == ramSection && (toTheEnd || emptySections++ < MOST_EMPTY_SECTIONS)) {
       recordAfter(0);
     }
   }
@@ -171,14 +209,22 @@ public final class QemuPages implements PageFinder {
       case PAGE | SAME_BLOCK, ZERO | SAME_BLOCK -> page(address, flags);
       case PAGE, ZERO ->
           expectName(name -> {
-            if (unbegun.remove(name) instanceof Long size) {
+            if (toTheEnd) {
+              page(address, flags);
+            } else if (unbegun.remove(name) instanceof Long size) {
               blockBytes = size;
               nextAddress = 0;
               page(address, flags);
             }
           });
       case MULTIFD_FLUSH -> recordAfter(0);
-      case END_OF_SECTION -> sectionAfter(0);
+      case END_OF_SECTION -> {
+        if (inLastSection) {
+          expect(1 + Integer.BYTES, () -> found = field.get() == FOOTER);
+        } else {
+          sectionAfter(0);
+        }
+      }
       default -> {}
     }
   }
@@ -202,13 +248,16 @@ public final class QemuPages implements PageFinder {
 
   /** Round one goes once through each block, from its start to its end. */
   private void page(long address, int flags) {
-    if (address >= nextAddress && address < blockBytes) {
+    int bytes = (flags & PAGE) != 0 ? PAGE_BYTES : 1;
+    if (toTheEnd) {
+      recordAfter(bytes);
+    } else if (address >= nextAddress && address < blockBytes) {
       nextAddress = address + PAGE_BYTES;
       emptySections = 0;
       unseenBytes -= PAGE_BYTES;
-      pageBegins = (flags & PAGE) != 0;
+      found = bytes == PAGE_BYTES;
       if (unseenBytes > 0) {
-        recordAfter(pageBegins ? PAGE_BYTES : 1);
+        recordAfter(bytes);
       }
     }
   }

@@ -48,7 +48,7 @@ final class GuestPartsIT extends OrdinaryQemus {
   @ValueSource(booleans = {false, true})
   void aVariableThatIsStoredAfterTheFlashWasSentArrivesByTheNextAttempt(boolean polled)
       throws IOException {
-    bootWithFlash();
+    bootWithFlash("qcow2");
     open(1).relay();
     await().until(() -> source.progress(VM).round() > 1);
     storeVariable();
@@ -71,8 +71,20 @@ final class GuestPartsIT extends OrdinaryQemus {
   }
 
   @Test
+  void aVariableThatIsStoredAfterARawFlashWasSentArrivesAllTheSame() throws IOException {
+    bootWithFlash("raw");
+    open(1).relay();
+    await().until(() -> source.progress(VM).round() > 1);
+    storeVariable();
+    assertThat(source.progress(VM).round()).isGreaterThan(1);
+    finish(1);
+    assertThat(memory("b")).hasSameBinaryContentAs(root.resolve("data"));
+    assertLandsWithItsVariable(1);
+  }
+
+  @Test
   void aVariableThatIsStoredBeforeTheFlashIsSentCostsNoAttempt() throws IOException {
-    bootWithFlash();
+    bootWithFlash("qcow2");
     Copy copy = open(1);
     copy.pass(64 << 10);
     storeVariable();
@@ -210,12 +222,14 @@ final class GuestPartsIT extends OrdinaryQemus {
     run("qemu-io", "-rU", "-cread -P 7 0 1", root + "/b.vars");
   }
 
-  private void bootWithFlash() throws IOException {
-    run("qemu-img", "create", "-fqcow2", root + "/a.vars", "" + FLASH_BYTES);
-    run("qemu-img", "create", "-fqcow2", root + "/b.vars", "" + FLASH_BYTES);
+  private void bootWithFlash(String format) throws IOException {
+    run("qemu-img", "create", "-f" + format, root + "/a.vars", "" + FLASH_BYTES);
+    run("qemu-img", "create", "-f" + format, root + "/b.vars", "" + FLASH_BYTES);
     fill("code", FLASH_BYTES);
     bootWith(
-        "-drive if=pflash,format=raw,readonly=on,file=ROOT/code -drive if=pflash,file=HOST.vars"
+        "-drive if=pflash,format=raw,readonly=on,file=ROOT/code -drive"
+            + " if=pflash,file=HOST.vars,format="
+            + format
             + BUS);
   }
 

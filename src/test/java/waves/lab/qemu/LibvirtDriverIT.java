@@ -30,6 +30,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
@@ -266,14 +267,30 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  void aCopyWhoseFlashWasWrittenAfterItWasSentIsNeverWhole() throws IOException {
-    restartWithNvram();
+  void aFlashThatIsWrittenAfterItWasSentIsSentAgain() throws IOException {
+    Path nvram = restartWithNvram();
+    copyAndHold(source, destination);
+    writeSentFlash();
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    assertThat(Files.readAllBytes(nvram)).startsWith(7);
+  }
+
+  private void writeSentFlash() throws IOException {
+    await().atMost(LIMIT).until(() -> source.progress(VM).round() > 1);
+    String write = "qemu-io -d /machine/system.flash1 \"write -P 7 0 512\"";
+    var _ = qemu("human-monitor-command", Map.of("command-line", write));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aCopyWhoseWrittenFlashCannotBeSentAgainIsNeverWhole() throws IOException {
+    Files.copy(root.resolve("template"), restartWithNvram(), StandardCopyOption.REPLACE_EXISTING);
     shakeHands(source, destination);
     ReadableByteChannel out = source.startSending(VM, 1);
     Future<?> sent = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
-    await().atMost(LIMIT).until(() -> source.progress(VM).round() > 1);
-    String write = "qemu-io -d /machine/system.flash1 \"write 0 512\"";
-    var _ = qemu("human-monitor-command", Map.of("command-line", write));
+    writeSentFlash();
     source.stopAndFinish(VM);
     assertThat(sent).failsWithin(LIMIT).withThrowableThat().withMessageContaining("UEFI variable");
     turnBack();
