@@ -1,5 +1,7 @@
 package waves.cli;
 
+import static waves.site.Dedicated.ORDINARY_MIB;
+
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
@@ -58,6 +60,10 @@ final class FoundSite {
         notes);
     Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
     List<Vm> vms = new ArrayList<>();
+    boolean hugePages =
+        found.hosts().stream()
+            .anyMatch(
+                host -> Dedicated.parse(host.dedicated()).amounts().containsKey(ORDINARY_MIB));
     Map<String, String> hostByVm = new HashMap<>();
     for (FoundHost host : found.hosts()) {
       for (FoundGuest guest : host.guests()) {
@@ -66,17 +72,28 @@ final class FoundSite {
               "Both %s and %s have a guest %s. If it is moving, try again; otherwise rename one."
                   .formatted(other, host.host(), guest.vm()));
         }
-        vms.add(vm(guest, host, limits));
+        vms.add(vm(guest, host, limits, hugePages));
       }
     }
     Set<String> used = new TreeSet<>();
     vms.forEach(vm -> used.addAll(vm.rules().dedicated().amounts().keySet()));
     List<Host> hosts =
-        found.hosts().stream()
-            .map(host -> host(host).withDedicated(Dedicated.parse(host.dedicated()).stating(used)))
-            .toList();
+        found.hosts().stream().map(host -> host(host).withDedicated(offered(host, used))).toList();
     return SiteCheck.require(
         new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
+  }
+
+  /** Only a host that has huge pages tells of its other memory, and lives on that itself. */
+  private static Dedicated offered(FoundHost host, Set<String> used) {
+    Dedicated all = Dedicated.parse(host.dedicated());
+    Map<String, Long> amounts = new HashMap<>(all.stating(used).amounts());
+    amounts.compute(
+        ORDINARY_MIB,
+        (name, _) ->
+            all.amounts().get(name) instanceof Long mib
+                ? Long.valueOf((long) (mib * (1 - RESERVE)))
+                : null);
+    return Dedicated.of(amounts);
   }
 
   private static Host host(FoundHost host) {
@@ -91,7 +108,11 @@ final class FoundSite {
             host.diskBytes() > 0 ? new HostDisks(host.diskBytes(), null) : HostDisks.UNSTATED);
   }
 
-  private static Vm vm(FoundGuest guest, FoundHost host, Limits limits) {
+  private static Vm vm(FoundGuest guest, FoundHost host, Limits limits, boolean hugePages) {
+    Map<String, Long> taken = new HashMap<>(Dedicated.parse(guest.dedicated()).amounts());
+    if (!hugePages) {
+      taken.remove(ORDINARY_MIB);
+    }
     return new Vm(
             guest.vm(),
             host.host(),
@@ -106,7 +127,7 @@ final class FoundSite {
             null,
             List.of())
         .withUuid(guest.uuid())
-        .withRules(VmRules.NONE.withDedicated(Dedicated.parse(guest.dedicated())))
+        .withRules(VmRules.NONE.withDedicated(Dedicated.of(taken)))
         .withDisks(VmDisks.UNSTATED.withBytes(guest.localDiskBytes()));
   }
 

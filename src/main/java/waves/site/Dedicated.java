@@ -20,6 +20,9 @@ import java.util.regex.Pattern;
 public record Dedicated(Map<String, Long> amounts) {
   public static final Dedicated NONE = new Dedicated(Map.of());
 
+  /** The name for memory that is not in huge pages. */
+  public static final String ORDINARY_MIB = "mib";
+
   private static final Pattern AMOUNT = Pattern.compile("(\\w{1,64})=(\\d{1,12})");
 
   public Dedicated {

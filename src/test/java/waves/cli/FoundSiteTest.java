@@ -62,4 +62,22 @@ class FoundSiteTest {
     assertThat(site.vms()).extracting(Vm::vcpus).containsExactly(1.0);
     assertThat(notes).singleElement().asString().contains("One vCPU is assumed");
   }
+
+  @Test
+  void ordinaryMemoryIsCountedWhereSomeHostHasHugePages() {
+    var guest = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "mib=1024");
+    var plain =
+        new FoundHosts.FoundHost("a", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(guest));
+    var paged =
+        new FoundHosts.FoundHost(
+            "b", "hall", "rack", 8L << 30, 4, 1e9, 0, "huge2048k_mib=6592 mib=1600", List.of());
+
+    Site site = FoundSite.of(new FoundHosts(List.of(plain, paged), List.of()), List.of(), _ -> {});
+    assertThat(site.hosts())
+        .map(host -> host.dedicated().toString())
+        .containsExactly("", "mib=1500");
+    assertThat(site.vms().getFirst().rules().dedicated()).hasToString("mib=1024");
+    site = FoundSite.of(new FoundHosts(List.of(plain), List.of()), List.of(), _ -> {});
+    assertThat(site.vms().getFirst().rules().dedicated()).hasToString("");
+  }
 }

@@ -33,7 +33,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
   private static final long SMALL_PAGE_KIB = 4;
 
   /**
-   * Memory that must be in huge pages, or on certain nodes.
+   * Memory of one kind.
    *
    * @param pageKib 0 for ordinary pages
    * @param nodes empty for any
@@ -44,13 +44,20 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
           && (nodes.isEmpty() || (!other.nodes.isEmpty() && nodes.containsAll(other.nodes)));
     }
 
+    boolean isPlain() {
+      return pageKib == 0 && nodes.isEmpty();
+    }
+
     /** Its name among {@link Dedicated} amounts, if it has at most one node. */
     String key() {
       return (nodes.isEmpty() ? "" : "node" + nodes.first() + "_")
-          + (pageKib > 0 ? "huge" + pageKib + "k_mib" : "mib");
+          + (pageKib > 0 ? "huge" + pageKib + "k_mib" : Dedicated.ORDINARY_MIB);
     }
 
     String words() {
+      if (isPlain()) {
+        return "memory outside its huge pages";
+      }
       return (pageKib > 0 ? "huge pages of %d KiB".formatted(pageKib) : "memory")
           + (nodes.isEmpty() ? "" : " on NUMA node " + Joiner.on(',').join(nodes));
     }
@@ -70,15 +77,11 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     if (memory.isEmpty()) {
       memory.add(pool(domain, 0, number(Xml.text(domain, "memory"))));
     }
-    memory.removeIf(pool -> pool.pageKib == 0 && pool.nodes.isEmpty());
     return new Allotment(cpus.size() <= vcpus ? cpus : new TreeSet<>(), memory);
   }
 
   /** What the plan adds up. Memory that may lie on several nodes counts on none of them. */
   Dedicated counted(Topology host) throws IOException {
-    if (!holdsAny()) {
-      return Dedicated.NONE;
-    }
     Map<String, Long> amounts = host.countCpus(cpus);
     for (Pool pool : drawnOn()) {
       if (pool.nodes.size() <= 1) {
@@ -89,8 +92,14 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     return Dedicated.of(amounts);
   }
 
+  /** Whether it has more than plain memory. */
   boolean holdsAny() {
-    return !cpus.isEmpty() || !memory.isEmpty();
+    return !cpus.isEmpty() || !memory.stream().allMatch(Pool::isPlain);
+  }
+
+  /** What a survey asks about. The plan adds up plain memory. */
+  Allotment withoutPlainMemory() {
+    return new Allotment(cpus, memory.stream().filter(pool -> !pool.isPlain()).toList());
   }
 
   @Override
@@ -112,13 +121,14 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
 
   /**
    * Returns a free CPU of the same node for each of its own that is taken or missing. It throws if
-   * there is no room.
+   * there is no room. On a host with no huge pages only its row limits plain memory, which the
+   * operator may overcommit.
    */
   Map<Integer, Integer> fit(Topology host, Collection<Allotment> others) throws IOException {
     for (Pool pool : drawnOn()) {
       long freeKib =
           host.sizeKib(pool) - others.stream().mapToLong(other -> other.kibIn(pool)).sum();
-      if (freeKib < kibIn(pool)) {
+      if (freeKib < kibIn(pool) && (!pool.isPlain() || host.hasHugePages())) {
         throw new GuestRefusedException(
             "it has %d MiB of %s left, and not %d"
                 .formatted(Math.max(0, freeKib) >> 10, pool.words(), kibIn(pool) >> 10));
@@ -158,12 +168,10 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     }
   }
 
-  /** The huge pages of a node are among the whole host's too. */
+  /** The pages of a node are among the whole host's too. */
   private List<Pool> drawnOn() {
     List<Pool> pools = new ArrayList<>(memory);
-    memory.stream()
-        .filter(pool -> pool.pageKib > 0)
-        .forEach(pool -> pools.add(new Pool(pool.pageKib, new TreeSet<>(), pool.kib)));
+    memory.forEach(pool -> pools.add(new Pool(pool.pageKib, new TreeSet<>(), pool.kib)));
     return pools;
   }
 

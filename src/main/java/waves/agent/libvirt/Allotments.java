@@ -38,7 +38,7 @@ final class Allotments {
    */
   Map<Integer, Integer> reserve(String vm, Element live) throws IOException {
     Allotment wanted = Allotment.of(live);
-    if (!wanted.holdsAny()) {
+    if (!wanted.holdsAny() && !Topology.OWN.hasHugePages()) {
       return Map.of();
     }
     synchronized (arriving) {

@@ -73,7 +73,7 @@ record Needs(Need.Host source, Domain domain) {
       var _ = check.admit(Xml.print(definition));
     }
     needs.addAll(Resource.of(definitions.getFirst()));
-    Optional.of(Allotment.of(definitions.getFirst()))
+    Optional.of(Allotment.of(definitions.getFirst()).withoutPlainMemory())
         .filter(Allotment::holdsAny)
         .ifPresent(needs::add);
     needs.addAll(known(definitions, true, movable));

@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import waves.site.Dedicated;
 
 /** A host's CPUs, NUMA nodes and huge pages, as its {@code /sys} shows them. */
@@ -21,6 +23,7 @@ record Topology(Path sys) {
 
   private static final String CPUS = "devices/system/cpu/";
   private static final String NODES = "devices/system/node/";
+  private static final String WHOLE = "kernel/mm/";
 
   Set<Integer> cpus() throws IOException {
     return numbers(read(CPUS + "online", "0"));
@@ -70,20 +73,40 @@ record Topology(Path sys) {
     Map<String, Long> amounts = countCpus(guestCpus());
     List<SortedSet<Integer>> places = new ArrayList<>(List.of(new TreeSet<>()));
     nodes().forEach(node -> places.add(new TreeSet<>(Set.of(node))));
-    List<Long> pageSizesKib = new ArrayList<>(List.of(0L));
-    if (sys.resolve("kernel/mm/hugepages").toFile().list() instanceof String[] sizes) {
-      for (String size : sizes) {
-        pageSizesKib.add(Long.valueOf(size.replaceAll("\\D", "")));
-      }
-    }
-    for (long pageKib : pageSizesKib) {
+    for (long pageKib : Iterables.concat(List.of(0L), hugePageSizesKib())) {
       for (SortedSet<Integer> place : places) {
         var pool = new Allotment.Pool(pageKib, place, 0);
         amounts.put(pool.key(), sizeKib(pool) >> 10);
       }
     }
     amounts.values().removeIf(amount -> amount == 0);
+    if (!hasHugePages()) {
+      amounts.remove(Dedicated.ORDINARY_MIB);
+    }
     return Dedicated.of(amounts);
+  }
+
+  boolean hasHugePages() throws IOException {
+    return hugeKib(WHOLE) > 0;
+  }
+
+  private List<Long> hugePageSizesKib() {
+    return sys.resolve(WHOLE + "hugepages").toFile().list() instanceof String[] sizes
+        ? Stream.of(sizes).map(size -> Long.valueOf(size.replaceAll("\\D", ""))).toList()
+        : List.of();
+  }
+
+  /** What the host, or a node, has set aside in huge pages of all sizes. */
+  private long hugeKib(String folder) throws IOException {
+    long kib = 0;
+    for (long pageKib : hugePageSizesKib()) {
+      kib += pagesKib(folder, pageKib, "nr_hugepages");
+    }
+    return kib;
+  }
+
+  private long pagesKib(String folder, long pageKib, String file) throws IOException {
+    return pageKib * count("%shugepages/hugepages-%dkB/%s".formatted(folder, pageKib, file));
   }
 
   /** How many these are in all, and on each node. */
@@ -101,19 +124,20 @@ record Topology(Path sys) {
 
   /** All the memory that a pool has, used or not. */
   long sizeKib(Allotment.Pool pool) throws IOException {
-    String huge = "hugepages/hugepages-%dkB/".formatted(pool.pageKib());
-    if (pool.nodes().isEmpty()) {
-      return pool.pageKib()
-          * (count("kernel/mm/" + huge + "nr_hugepages")
-              + count("kernel/mm/" + huge + "nr_overcommit_hugepages"));
+    long pageKib = pool.pageKib();
+    if (pool.isPlain()) {
+      return count("../proc/meminfo") - hugeKib(WHOLE);
+    } else if (pool.nodes().isEmpty()) {
+      return pagesKib(WHOLE, pageKib, "nr_hugepages")
+          + pagesKib(WHOLE, pageKib, "nr_overcommit_hugepages");
     }
     long kib = 0;
     for (int node : pool.nodes()) {
       String folder = NODES + "node" + node + "/";
       kib +=
-          pool.pageKib() > 0
-              ? pool.pageKib() * count(folder + huge + "nr_hugepages")
-              : count(folder + "meminfo");
+          pageKib > 0
+              ? pagesKib(folder, pageKib, "nr_hugepages")
+              : count(folder + "meminfo") - hugeKib(folder);
     }
     return kib;
   }

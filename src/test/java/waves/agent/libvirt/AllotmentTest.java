@@ -22,11 +22,12 @@ final class AllotmentTest {
       "<memoryBacking><hugepages><page size='2048'/></hugepages></memoryBacking>";
   private static final String BOUND = "<numatune><memory mode='%s' nodeset='%d'/></numatune>";
 
-  @TempDir Path sys;
+  @TempDir Path root;
 
   @BeforeEach
   void describeHost() throws IOException {
     write("devices/system/cpu/online", "0-7");
+    write("../proc/meminfo", "MemTotal:  8388608 kB\nMemFree: 7 kB");
     write("devices/system/node/online", "0-1");
     write("kernel/mm/hugepages/hugepages-2048kB/nr_hugepages", "1024");
     for (int cpu = 0; cpu < 8; cpu++) {
@@ -92,14 +93,30 @@ final class AllotmentTest {
     assertThat(fit(large)).isEmpty();
     assertThatIOException()
         .isThrownBy(() -> fit(large, large))
-        .withMessageContaining("1024 MiB of memory on NUMA node 1");
+        .withMessageContaining("has 0 MiB of memory on NUMA node 1");
+  }
+
+  @Test
+  void plainGuestsGetNothingOfTheHugePages() throws IOException {
+    Allotment plain = Allotment.of(domain(3, ""));
+    assertThat(fit(plain, plain, Allotment.of(domain(2, HUGE)))).isEmpty();
+    assertThatIOException()
+        .isThrownBy(() -> fit(Allotment.of(domain(1, "")), plain, plain))
+        .withMessage("it has 0 MiB of memory outside its huge pages left, and not 1024");
+    assertThat(new Topology(sys()).offered().amounts())
+        .containsEntry("mib", 6144L)
+        .containsEntry("node0_mib", 3072L);
+
+    write("kernel/mm/hugepages/hugepages-2048kB/nr_hugepages", "0");
+    assertThat(fit(plain, plain, plain)).isEmpty();
+    assertThat(new Topology(sys()).offered().amounts()).doesNotContainKey("mib");
   }
 
   @Test
   void thePlansSumsAgreeWithTheDestination() throws IOException {
-    var host = new Topology(sys);
+    var host = new Topology(sys());
     List<Allotment> kinds = new ArrayList<>();
-    for (int gib = 1; gib <= 3; gib++) {
+    for (int gib = 1; gib <= 4; gib++) {
       for (String rest :
           List.of(
               HUGE,
@@ -122,7 +139,7 @@ final class AllotmentTest {
   }
 
   private Map<Integer, Integer> fit(Allotment wanted, Allotment... others) throws IOException {
-    return wanted.fit(new Topology(sys), List.of(others));
+    return wanted.fit(new Topology(sys()), List.of(others));
   }
 
   private static Element domain(int gib, String rest) throws IOException {
@@ -130,7 +147,11 @@ final class AllotmentTest {
   }
 
   private void write(String file, String text) throws IOException {
-    MoreFiles.createParentDirectories(sys.resolve(file));
-    Files.writeString(sys.resolve(file), text + "\n");
+    MoreFiles.createParentDirectories(sys().resolve(file));
+    Files.writeString(sys().resolve(file), text + "\n");
+  }
+
+  private Path sys() {
+    return root.resolve("sys");
   }
 }
