@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import waves.control.ledger.Eras;
+import waves.scheduler.raft.wire.ColdStart;
 import waves.scheduler.raft.wire.Lineage;
 
 /**
@@ -77,7 +78,7 @@ final class DiskIdentity {
         return Lineages.merge(own, heard, except);
       }
       return joins && !own.getSealed()
-          ? Lineages.merge(own.toBuilder().clearFounders().build(), heard, except)
+          ? Lineages.merge(own.toBuilder().clearFounders().clearColdStarts().build(), heard, except)
           : own;
     });
     boolean kin = Lineages.areOfOneCluster(lineage, heard);
@@ -94,10 +95,18 @@ final class DiskIdentity {
     }
   }
 
-  /** Whether a leader is of this cluster, and neither its disk nor this one has been replaced. */
+  void record(ColdStart start) throws IOException {
+    change(own -> ColdStarts.add(own, start));
+  }
+
+  /**
+   * Whether a leader is of this cluster, and neither its disk nor this one has been replaced. A
+   * cold start that is news here must first be judged, by a poll.
+   */
   boolean admitsLeader(String peer, Lineage stamp) {
     Lineage own = lineage;
     return Lineages.areOfOneCluster(own, stamp)
+        && ColdStarts.last(stamp) <= ColdStarts.last(own)
         && !Lineages.isAhead(own, stamp, peer)
         && !Lineages.isAhead(stamp, own, self);
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
+import waves.scheduler.raft.wire.ColdStart;
 import waves.scheduler.raft.wire.Lineage;
 import waves.scheduler.raft.wire.Mark;
 import waves.scheduler.raft.wire.Report;
@@ -187,9 +188,22 @@ final class Guard {
       Report own = own();
       synchronized (this) {
         news.run();
+        boolean waited = rule.waiting();
         rule.advance(own);
+        if (waited && !rule.waiting()) {
+          rule.coldStart(own).ifPresent(this::record);
+        }
         mark();
       }
+    }
+  }
+
+  private void record(ColdStart start) {
+    try {
+      identity.record(start);
+    } catch (IOException e) {
+      shut();
+      onFailure.accept(e);
     }
   }
 

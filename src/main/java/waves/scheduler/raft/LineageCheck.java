@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
 import waves.scheduler.raft.wire.Lineage;
 import waves.scheduler.raft.wire.Report;
 
@@ -76,6 +77,12 @@ final class LineageCheck {
       blank.add(peer);
     }
     leaveIfAllAreBlank(heard);
+    if (isLeftBehindBy(heard)) {
+      onFailure.accept(
+          new IOException(
+              "the log in %s may hold entries that the cluster has gone on without, as after a restore. Move that folder away and start again, and the others will repair it"
+                  .formatted(folder)));
+    }
     boolean taken = meet(peer, heard, true, hasEntries);
     if (Lineages.areOfOneCluster(own(), heard)) {
       strangers.remove(peer);
@@ -108,7 +115,7 @@ final class LineageCheck {
 
   private boolean meet(String peer, Lineage heard, boolean takesItsDisk, boolean hasEntries) {
     try {
-      if (!guard.isOpen()) {
+      if (!guard.isOpen() || isLeftBehindBy(heard)) {
         return false;
       }
       if (!identity.meet(peer, heard, takesItsDisk, hasEntries && isBlank())) {
@@ -140,6 +147,18 @@ final class LineageCheck {
     } catch (IOException e) {
       onFailure.accept(e);
     }
+  }
+
+  private boolean isLeftBehindBy(Lineage heard) {
+    return guard.isOpen()
+        && ColdStarts.last(heard) > ColdStarts.last(own())
+        && Lineages.areOfOneCluster(own(), heard)
+        && isLeftBehindAt(raft.logEnd(), heard);
+  }
+
+  /** The log is read first, since it may grow once another thread has taken that news in. */
+  private boolean isLeftBehindAt(TermIndex logEnd, Lineage heard) {
+    return ColdStarts.leftBehind(self, own(), logEnd, heard);
   }
 
   private boolean isBlank() {

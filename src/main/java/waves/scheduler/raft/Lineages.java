@@ -38,7 +38,7 @@ final class Lineages {
 
   /** All that both know, but for what the second says of these members' disks. */
   static Lineage merge(Lineage own, Lineage heard, List<String> except) {
-    Lineage.Builder merged = own.toBuilder();
+    Lineage.Builder merged = ColdStarts.adopt(own, heard).toBuilder();
     if (!own.getSealed()) {
       var founders = new TreeSet<>(own.getFoundersList());
       founders.addAll(heard.getFoundersList());
@@ -57,7 +57,7 @@ final class Lineages {
   static RaftRpcRequestProto stamp(RaftRpcRequestProto request, Lineage sender) {
     var field =
         UnknownFieldSet.Field.newBuilder()
-            .addLengthDelimited(ByteString.copyFrom(sender.toByteArray()));
+            .addLengthDelimited(ByteString.copyFrom(ColdStarts.shorten(sender).toByteArray()));
     return request.toBuilder()
         .setUnknownFields(UnknownFieldSet.newBuilder().addField(STAMP_FIELD, field.build()).build())
         .build();

@@ -3,15 +3,18 @@ package waves.scheduler.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import waves.scheduler.raft.wire.ColdStart;
 import waves.scheduler.raft.wire.Report;
 
 /**
@@ -105,6 +108,24 @@ final class RestartRule {
       // reported here is enough. Only one from a leader of a later term is.
       lowerFloor(term, TermIndex.valueOf(term + 1, 0));
     }
+  }
+
+  /** What a majority has just gone on from, if none of those that were heard has a proved disk. */
+  Optional<ColdStart> coldStart(Report own) {
+    Map<String, Long> disks = new TreeMap<>(Map.of(self, generation));
+    reports.forEach((id, report) -> disks.put(id, Lineages.generation(report.getLineage(), id)));
+    Set<String> members = members(own).keySet();
+    if (all(own).anyMatch(Report::getCaughtUp)
+        || best(own).getLogEnd().getIndex() < 0
+        || members.stream().filter(disks::containsKey).count() <= members.size() / 2) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ColdStart.newBuilder()
+            .setNumber(Collections.max(disks.values()))
+            .setLogEnd(best(own).getLogEnd())
+            .putAllGenerations(disks)
+            .build());
   }
 
   /** Ends the repair once the disk itself holds all that the floor stood in for. */

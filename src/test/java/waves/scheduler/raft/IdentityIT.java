@@ -48,6 +48,69 @@ class IdentityIT {
   }
 
   @Test
+  void aDiskWithEntriesThatARestoreUndidIsRefusedEvenWithItsMark() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(5);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      for (String id : cluster.ids) {
+        cluster.network.backUp(id);
+      }
+      List<String> backedUp = List.copyOf(cluster.acknowledged);
+      cluster.start(cluster.ids);
+      cluster.write(5);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      cluster.network.changeMachine("s0");
+      for (String id : cluster.ids) {
+        cluster.network.rewind(id);
+      }
+      cluster.acknowledged.retainAll(backedUp);
+      cluster.start(cluster.ids);
+      cluster.write(20);
+      cluster.awaitAgreement();
+
+      cluster.stop("s0");
+      cluster.network.changeMachine("s0");
+      cluster.start("s0");
+
+      await().until(cluster.journal("s0").failure::isDone);
+      assertThat(cluster.journal("s0").failure.join()).hasMessageContaining("gone on without");
+      cluster.stop("s0");
+      cluster.network.wipe("s0");
+      cluster.start("s0");
+      cluster.write(5);
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aBackupFromBeforeARebootOfEveryMachineIsRepaired() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      for (int reboot = 0; reboot < 3; reboot++) {
+        cluster.write(5);
+        cluster.awaitAgreement();
+        cluster.stop("s0", "s1", "s2");
+        if (reboot == 1) {
+          cluster.network.backUp("s0");
+        }
+        for (String id : cluster.ids) {
+          cluster.network.reboot(id);
+        }
+        cluster.start(cluster.ids);
+      }
+      cluster.write(5);
+      cluster.awaitAgreement();
+
+      cluster.stop("s0");
+      cluster.network.rewind("s0");
+      cluster.start("s0");
+
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
   void disksThatAreEmptiedOneByOneFormAnotherCluster() throws IOException {
     try (Cluster cluster = Cluster.started(root, 3)) {
       cluster.write(10);

@@ -1,0 +1,22 @@
+# One follower's old disk forked the log of a restored cluster
+
+**Found by** a model-run test of the operator's tools. Every scheduler was restored from Monday's backup. Later one follower lost its
+disk, and was given Tuesday's. It kept Tuesday's entries, and when it next led, an acknowledged `pause` and `exclude` were gone.
+
+**Cause.** A restored cluster uses the lost terms and indexes again, so Raft's matching took two histories for one.
+
+**Fix.** When a majority starts and no disk is proved, each records a cold start in its lineage: the best log's end, and the disks
+that were compared. A disk that hears of one in which it had no part is an ancestor only if its log does not pass that end, and
+the last cold start that it went on from is known. Otherwise its scheduler stops, and says to move the folder away. It takes no
+entry until it has judged the leader's latest cold start.
+
+| also considered | why not |
+| --- | --- |
+| Skip to an unused term after a restore | Raft would then cut Tuesday's entries off, but they had committed: the follower has applied them, or has them in a snapshot. |
+| Empty every unproved disk | Each reboot would cost a copy of the log, and a margin of safety. |
+| Set such a folder aside unasked | The cluster cannot know that the restore was the right one, and two such disks would leave the third as the only truth. |
+
+**Tests.** In `IdentityIT`, `aDiskWithEntriesThatARestoreUndidIsRefusedEvenWithItsMark` and `aBackupFromBeforeARebootOfEveryMachineIsRepaired`.
+
+**Cost.** A scheduler that was down while the others were all vouched for stops too, if it had entries that they lacked. So does a backup
+that is 16 cold starts old. A restore that an earlier release made left no record.
