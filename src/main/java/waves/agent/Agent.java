@@ -75,6 +75,7 @@ public final class Agent implements Closeable {
   private void serve(Map<String, String> addresses, Deputy deputy)
       throws IOException, InterruptedException {
     Incarnation.End end = Incarnation.End.START_OVER;
+    Schedulers earlier = null;
     while (end == Incarnation.End.START_OVER) {
       var lost = new CompletableFuture<Boolean>();
       Hypervisor hypervisor = attach(lost);
@@ -82,6 +83,10 @@ public final class Agent implements Closeable {
       warmUpOnce(awaited);
       var loop = new Loop(config.clock());
       var schedulers = new Schedulers(config, description, settings.credentials(), loop, awaited);
+      if (earlier != null) {
+        schedulers.takeOver(earlier);
+      }
+      earlier = schedulers;
       try (var incarnation =
           new Incarnation(
               config.host(),

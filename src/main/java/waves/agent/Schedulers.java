@@ -2,7 +2,9 @@ package waves.agent;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Table;
+import com.google.common.collect.Tables;
 import com.google.common.collect.TreeBasedTable;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -41,7 +43,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
 
-  /** By scheduler, and then by who said so. */
+  /** By scheduler, and then by who said so. The next incarnation takes it over. */
   private final Table<String, String, Address> announced = TreeBasedTable.create();
 
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED);
@@ -190,6 +192,15 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     } else if (!heard.isEmpty() && Collections.disjoint(founders, heard)) {
       anotherCluster.complete(true);
     }
+  }
+
+  /** Dials those that an earlier incarnation was told of, which the cluster file may lack. */
+  void takeOver(Schedulers earlier) {
+    earlier.announced().columnMap().forEach(this::follow);
+  }
+
+  private synchronized Table<String, String, String> announced() {
+    return ImmutableTable.copyOf(Tables.transformValues(announced, Address::toString));
   }
 
   /** Schedulers differ while their files are being corrected, so each one's word is tried. */

@@ -169,21 +169,34 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
 
   @Test
   void dialsASchedulerThatItsFileLacks() throws Exception {
-    Identity fresh = Identity.scheduler("fresh");
-    CertificateAuthority.open(folder).issue(List.of(fresh));
     try (var port = new Acceptor(ANY_PORT, 4)) {
-      port.start(
-          Credentials.load(folder, fresh),
-          _ -> true,
-          Connection.handler(ToScheduler.parser(), this));
+      announceFresh(port);
 
-      var members = Members.newBuilder().putAddresses("fresh", "127.0.0.1:" + port.port());
-      connection.send(ToAgent.newBuilder().setMembers(members).build());
-
-      connection = connections.take();
       welcome(2);
       assertThat(running).succeedsWithin(Duration.ofSeconds(30));
     }
+  }
+
+  @Test
+  void stillDialsItOnceItHasStartedOver() throws Exception {
+    try (var port = new Acceptor(ANY_PORT, 4)) {
+      announceFresh(port);
+      scheduler.close();
+
+      MortalDriver.KILLERS.take().run();
+
+      assertThat(connections.poll(30, SECONDS)).as("a connection to the new one").isNotNull();
+    }
+  }
+
+  private void announceFresh(Acceptor port) throws Exception {
+    Identity fresh = Identity.scheduler("fresh");
+    CertificateAuthority.open(folder).issue(List.of(fresh));
+    port.start(
+        Credentials.load(folder, fresh), _ -> true, Connection.handler(ToScheduler.parser(), this));
+    var members = Members.newBuilder().putAddresses("fresh", "127.0.0.1:" + port.port());
+    connection.send(ToAgent.newBuilder().setMembers(members).build());
+    connection = connections.take();
   }
 
   @Test
