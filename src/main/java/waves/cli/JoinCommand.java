@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -221,15 +222,7 @@ final class JoinCommand implements Callable<Integer> {
     } else if (folder.setting(Role.AGENT, "HYPERVISOR").isEmpty()) {
       settings.put("HYPERVISOR", "libvirt:" + libvirtSocket() + "?folder=/run/waves-libvirt");
     }
-    if (listen != null) {
-      settings.put("LISTEN", Address.parse(listen).toString());
-    } else if (folder.setting(Role.AGENT, "LISTEN").isEmpty()) {
-      String address =
-          more.stream().anyMatch(word -> word.startsWith("--advertise"))
-              ? "0.0.0.0"
-              : addressTowards(cluster);
-      settings.put("LISTEN", new Address(address, STREAM_PORT).toString());
-    }
+    settings.put("LISTEN", listenAddress(cluster, folder));
     settings.putAll(
         options(
             folder.options(Role.AGENT),
@@ -276,14 +269,33 @@ final class JoinCommand implements Callable<Integer> {
             () -> new BadInput("libvirt does not run here. Start it, or give --hypervisor."));
   }
 
+  private String listenAddress(ClusterFile cluster, MachineFolder folder) throws IOException {
+    if (listen != null) {
+      return Address.parse(listen).toString();
+    }
+    Optional<String> earlier = folder.setting(Role.AGENT, "LISTEN");
+    Optional<String> usual =
+        cluster.schedulers().stream()
+            .flatMap(scheduler -> addressTowards(scheduler.agent()).stream())
+            .findFirst();
+    if (more.stream().anyMatch(word -> word.startsWith("--advertise"))) {
+      return earlier.filter(_ -> !earlier.equals(usual)).orElse("0.0.0.0:" + STREAM_PORT);
+    }
+    return earlier
+        .or(() -> usual)
+        .orElseThrow(() ->
+            new IOException(
+                "This machine has no route to any scheduler, or cannot look their names up."));
+  }
+
   /** Connecting a datagram socket only consults the routes, and sends nothing. */
-  private static String addressTowards(ClusterFile cluster) throws IOException {
-    Address scheduler = cluster.schedulers().getFirst().agent();
+  private static Optional<String> addressTowards(Address scheduler) {
     try (var socket = new DatagramSocket()) {
       socket.connect(scheduler.resolve());
-      return socket.getLocalAddress().getHostAddress();
-    } catch (IOException e) {
-      throw new IOException("This machine has no route to " + scheduler + ": " + e.getMessage(), e);
+      return Optional.of(
+          new Address(socket.getLocalAddress().getHostAddress(), STREAM_PORT).toString());
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 }

@@ -57,15 +57,14 @@ final class ReplicasCommand extends ClientCommand {
     } else if (dead != null || fresh != null) {
       throw new BadInput("--replace and --with go together.");
     } else if (vouch != null) {
-      Replica replica = client.vouch(scheduler(vouch).id());
+      Replica replica = client.vouch(vouch, locate(client, vouch));
       print(
           replica,
           out ->
               out.println("Done: vouched for " + replica.id() + ". Watch it join: waves replicas"));
       return Exit.OK;
     }
-    Map<String, Address> listed = new LinkedHashMap<>();
-    cluster.cluster().schedulers().forEach(one -> listed.put(one.id(), one.api()));
+    Map<String, Address> listed = listed();
     Map<String, Probe> found = probeAll(client, listed);
     probeAll(client, elsewhere(found, listed))
         .forEach((id, probe) -> {
@@ -85,6 +84,17 @@ final class ReplicasCommand extends ClientCommand {
             .anyMatch(
                 p -> p.replica() != null && p.replica().state() == ReplicaHealth.State.LEADER);
     return led ? Exit.OK : Exit.FAILED;
+  }
+
+  private Map<String, Address> listed() {
+    Map<String, Address> listed = new LinkedHashMap<>();
+    cluster.cluster().schedulers().forEach(one -> listed.put(one.id(), one.api()));
+    return listed;
+  }
+
+  private Address locate(ApiClient client, String id) {
+    Address given = elsewhere(probeAll(client, listed()), listed()).get(id);
+    return given != null ? given : scheduler(id).api();
   }
 
   private Scheduler scheduler(String id) {

@@ -116,6 +116,37 @@ class JoinIT {
   }
 
   @Test
+  void joiningAgainWithAddressesToAdvertiseListensOnThem() throws IOException {
+    String token = invite("a-1");
+    var machine = new MachineFolder(folder.resolve("a-1"));
+    assertThat(join(token, "a-1")).startsWith("exit 0");
+
+    assertThat(join(token, "a-1", "--", "--advertise=north=127.0.0.2:7410")).startsWith("exit 0");
+    assertThat(machine.setting(Role.AGENT, "LISTEN")).contains("0.0.0.0:7410");
+
+    assertThat(join(token, "a-1", "--listen=127.0.0.3:9")).startsWith("exit 0");
+    assertThat(join(token, "a-1", "--", "--advertise=north=127.0.0.2:7410")).startsWith("exit 0");
+    assertThat(machine.setting(Role.AGENT, "LISTEN")).contains("127.0.0.3:9");
+  }
+
+  @Test
+  void aHostJoinsThoughTheFirstSchedulerHasNoAddress() throws Exception {
+    JoinToken said = JoinToken.read(invite("a-1"));
+    // Java refuses this name by itself, and asks no resolver.
+    String gone =
+        said.cluster().replace(cluster.file.scheduler("s0").agent().toString(), "[:::]:1");
+    var token =
+        new JoinToken(
+            said.hosts(),
+            said.issuedEpochMs(),
+            said.issuedEpochMs() + 600_000,
+            gone,
+            said.authority());
+
+    assertThat(join(token.signedBy(cluster.credentials(OPERATOR)), "a-1")).startsWith("exit 0");
+  }
+
+  @Test
   void aTokenMayHaveBeenSavedOnWindows() throws IOException {
     String text = "\ufeff" + invite("a-1").replaceAll(".{80}", "$0\u00a0\r\n");
     Path file = Files.writeString(folder.resolve("token.txt"), text, StandardCharsets.UTF_16LE);

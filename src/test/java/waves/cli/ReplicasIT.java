@@ -92,6 +92,7 @@ class ReplicasIT {
           .startsWith("exit 0")
           .contains("the members are s0, s1, s3");
       assertThat(replicas(cluster, "")).contains("s3: a member that this cluster file lacks");
+      until(() -> replicas(cluster, "--vouch s3").contains("vouched for s3"));
       until(() -> next.file.scheduler("s3").agent().toString().equals(agent.members().get("s3")));
       until(() -> sharesItsPage("s1", "https://" + next.file.scheduler("s3").api()));
       cluster.stop("s0");

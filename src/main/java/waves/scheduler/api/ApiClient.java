@@ -209,11 +209,14 @@ public final class ApiClient implements AutoCloseable {
 
   /** Gives the operator's word that this scheduler's disk is intact. */
   public Replica vouch(String id) throws IOException {
+    return vouch(id, cluster.scheduler(id).api());
+  }
+
+  /** The same, at an address that another scheduler has given. */
+  public Replica vouch(String id, Address api) throws IOException {
     var request = post("application/json", new byte[0]);
     return read(
-        transport.to(
-            id, cluster.scheduler(id).api(), "/v1/replica/vouch", request, REPLICA_TIMEOUT),
-        Replica.class);
+        transport.to(id, api, "/v1/replica/vouch", request, REPLICA_TIMEOUT), Replica.class);
   }
 
   /** Swaps a dead member for a new one, and returns the members. */
