@@ -1,10 +1,13 @@
 package waves.scheduler.api;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
+import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.EventRecord;
+import waves.site.Json;
 
 /**
  * One line of the stream of events.
@@ -65,6 +68,12 @@ public record EventLine(
   public record LastEvent(long index, String cursor) {
     public LastEvent(Cursor last) {
       this(last.index(), last.toString());
+    }
+
+    /** A leader that has yet to be upgraded may give only the index. */
+    public static Cursor parse(byte[] json) throws IOException {
+      JsonNode last = Json.MAPPER.readTree(json);
+      return Cursor.parse(last.path(last.has("cursor") ? "cursor" : "index").asText());
     }
   }
 

@@ -177,7 +177,7 @@ final class EventStreams {
       if (answer.statusCode() != 200) {
         throw new IOException("The leader answered with status " + answer.statusCode() + ".");
       }
-      return Cursor.parse(Json.MAPPER.readValue(answer.body(), LastEvent.class).cursor());
+      return LastEvent.parse(answer.body());
     } catch (IOException e) {
       throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
     }

@@ -26,8 +26,11 @@ final class Schemas {
   }
 
   ObjectNode of(Type type) {
-    if (type instanceof ParameterizedType list) {
-      return arrayOf(of(list.getActualTypeArguments()[0]));
+    if (type instanceof ParameterizedType holder) {
+      ObjectNode values = of(List.of(holder.getActualTypeArguments()).getLast());
+      return holder.getRawType().equals(Map.class)
+          ? typed("object").set("additionalProperties", values)
+          : arrayOf(values);
     }
     Class<?> raw = (Class<?>) type;
     if (raw.isArray()) {
