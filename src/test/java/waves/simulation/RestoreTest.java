@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Eras;
 import waves.control.proto.Command;
@@ -220,6 +221,46 @@ class RestoreTest {
     assertThat(row().fix()).isEqualTo("waves resolve " + VM);
     assertThat(resolve().getResult()).isEqualTo(Reply.Result.ACCEPTED);
     assertThat(drill.pass(2).runs(VM)).containsExactly(SOURCE, destination, SOURCE);
+  }
+
+  private void leaveOnlyAStoppedCopyAtTheDestination() {
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    hypervisor(destination).stop(VM);
+    drill.simulation.halls.host(SOURCE).shutDown(VM);
+    restore();
+    drill.pass(60);
+  }
+
+  @Test
+  void resolveIsNeitherOfferedNorTakenWhereItWouldEndTheOnlyCopy() {
+    leaveOnlyAStoppedCopyAtTheDestination();
+
+    assertThat(row().fix()).isNull();
+    assertThat(resolve().getMessage()).contains("holds the only copy");
+    drill.pass(5);
+    assertThat(stateOn(destination)).isEqualTo(GuestState.PAUSED);
+
+    hypervisor(destination).resume(VM);
+    drill.pass(5);
+    assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
+  @Test
+  void aGuestThatWaitsInDoubtCountsAsStopped() {
+    leaveOnlyAStoppedCopyAtTheDestination();
+
+    assertThat(requireNonNull(row().copy()).stoppedForS()).isGreaterThan(50);
+  }
+
+  @Test
+  @KnownBug(value = "unnoticed-restore-runs-guest-twice", failsWith = "the source's copy")
+  void aSourceDoesNotResumeThoughNeitherDisksNorAgentsRememberTheCommit() {
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    drill.fault(Fault.Action.KILL, destination, 2);
+    restoreUnnoticed();
+    drill.pass(60);
+
+    assertThat(drill.runs(VM)).as("the source's copy").containsExactly(SOURCE, destination);
   }
 
   @Test

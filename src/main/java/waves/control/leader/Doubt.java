@@ -74,6 +74,11 @@ record Doubt(Flight flight, Held source, Held destination) {
     return isHeard() && ruling() == null;
   }
 
+  /** Whether either host says that it runs the guest. */
+  boolean guestRuns() {
+    return source == Held.RUNNING_GUEST || destination == Held.RUNNING_GUEST;
+  }
+
   /** For status: what the doubt waits for. */
   String words() {
     String from = flight.sender.host;
@@ -88,7 +93,7 @@ record Doubt(Flight flight, Held source, Held destination) {
     return source == Held.STOPPED_COPY
         ? "%s keeps a stopped copy, and the guest may have run on %s since. If its disks may have changed, end that copy and boot it; to resolve it resumes that copy"
             .formatted(from, to)
-        : "%s keeps a stopped copy, which may be older than its disks. If it is not, resume it by hand; to resolve it drops that copy"
+        : "%s keeps a stopped copy, which may be older than its disks. If it is not, resume it by hand. Otherwise end that copy and boot it"
             .formatted(to);
   }
 }

@@ -144,16 +144,18 @@ public final class LeaderView {
     Attempt attempt = flight.attempt;
     Hindrance hindrance = hindrance(flight);
     boolean stopped =
-        switch (attempt.getOutcome()) {
-          case COMMITTED -> true;
-          case REVERTED -> !attempt.getSourceSettled();
-          case UNDECIDED, ABORTED ->
-              (flight.reports.stopped()
-                      || hindrance.keepsStopped()
-                      || wasLeftStopped(attempt, flight.reports.sourceStep()))
-                  && !attempt.getSourceSettled();
-          case LANDED, UNRECOGNIZED -> false;
-        };
+        attempt.getDoubted()
+            ? !Doubt.of(flight, ledger).guestRuns()
+            : switch (attempt.getOutcome()) {
+              case COMMITTED -> true;
+              case REVERTED -> !attempt.getSourceSettled();
+              case UNDECIDED, ABORTED ->
+                  (flight.reports.stopped()
+                          || hindrance.keepsStopped()
+                          || wasLeftStopped(attempt, flight.reports.sourceStep()))
+                      && !attempt.getSourceSettled();
+              case LANDED, UNRECOGNIZED -> false;
+            };
     double knownS = Math.min(flight.switchover.stoppedAtS(), flight.switchover.unansweredSinceS());
     double sinceS = knownS < Flight.NEVER ? knownS : flight.seenAtS;
     return new Unsettled(
@@ -167,7 +169,9 @@ public final class LeaderView {
   /** That of the host which should run the guest comes first. */
   private Hindrance hindrance(Flight flight) {
     if (flight.attempt.getDoubted()) {
-      return new Hindrance(Doubt.of(flight, ledger).words(), GuestState.UNKNOWN, false);
+      Doubt doubt = Doubt.of(flight, ledger);
+      boolean noCopy = doubt.source() == Doubt.Held.NOTHING;
+      return new Hindrance(doubt.words(), noCopy ? GuestState.ABSENT : GuestState.UNKNOWN, false);
     }
     String source = flight.reports.source().getTrouble();
     String destination = flight.reports.destination().getTrouble();

@@ -139,12 +139,9 @@ final class Resolutions {
         .orElse(null);
   }
 
-  /**
-   * Whether the destination has the committed guest whole, and the source has nothing to resume.
-   */
+  /** Whether the destination has the guest whole, and the source has nothing to resume. */
   private boolean holdsOnlyCopy(Flight flight) {
-    return !flight.attempt.getDoubted()
-        && !ledger.agent(flight.receiver.host).getOff()
+    return !ledger.agent(flight.receiver.host).getOff()
         && flight.reports.destination().getCopy() == GuestState.PAUSED
         && (ledger.agent(flight.sender.host).getOff()
             || flight.reports.source().getCopy() == GuestState.ABSENT);

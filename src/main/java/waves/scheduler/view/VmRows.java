@@ -429,7 +429,10 @@ record VmRows(
       return new Reason(
           "Most schedulers were rebooted or restored in its move, so the log may lack how that ended. %s."
               .formatted(cause),
-          flight.destination() == Step.IN_DOUBT ? Shell.command("waves resolve", vm.name()) : null);
+          flight.destination() == Step.IN_DOUBT
+                  && flight.hindrance().sourceCopy() != GuestState.ABSENT
+              ? Shell.command("waves resolve", vm.name())
+              : null);
     }
     String what =
         controls.off().contains(host)
