@@ -7,7 +7,7 @@
 **Cause.** Nothing took huge pages off the ordinary memory, for the host or for a NUMA node. `Allotment` dropped a guest's memory unless it was huge or bound.
 
 **Fix.** Ordinary memory is a pool like the others, named `mib`. A libvirt host that has huge pages offers what they leave, and refuses a guest beyond that, whatever the files say.
-`--write-site` writes `mib` for every guest once some host offers it. A node's `nodeN_mib` leaves out its huge pages.
+`--write-site` writes `mib` for every guest once some host has huge pages. A node's `nodeN_mib` leaves out its huge pages.
 Lowering `memory_gib` would not do: guests in huge pages count against it too.
 
 **Test.** `AllotmentTest.plainGuestsGetNothingOfTheHugePages`, `FoundSiteTest.ordinaryMemoryIsCountedWhereSomeHostHasHugePages`.

@@ -60,10 +60,7 @@ final class FoundSite {
         notes);
     Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
     List<Vm> vms = new ArrayList<>();
-    boolean hugePages =
-        found.hosts().stream()
-            .anyMatch(
-                host -> Dedicated.parse(host.dedicated()).amounts().containsKey(ORDINARY_MIB));
+    boolean hugePages = found.hosts().stream().anyMatch(FoundSite::hasHugePages);
     Map<String, String> hostByVm = new HashMap<>();
     for (FoundHost host : found.hosts()) {
       for (FoundGuest guest : host.guests()) {
@@ -83,16 +80,18 @@ final class FoundSite {
         new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
   }
 
-  /** Only a host that has huge pages tells of its other memory, and lives on that itself. */
+  private static boolean hasHugePages(FoundHost host) {
+    return host.dedicated().contains("huge");
+  }
+
+  /** Ordinary memory needs a limit of its own only beside huge pages. The host lives on it too. */
   private static Dedicated offered(FoundHost host, Set<String> used) {
     Dedicated all = Dedicated.parse(host.dedicated());
     Map<String, Long> amounts = new HashMap<>(all.stating(used).amounts());
-    amounts.compute(
-        ORDINARY_MIB,
-        (name, _) ->
-            all.amounts().get(name) instanceof Long mib
-                ? Long.valueOf((long) (mib * (1 - RESERVE)))
-                : null);
+    amounts.remove(ORDINARY_MIB);
+    if (hasHugePages(host) && all.amounts().get(ORDINARY_MIB) instanceof Long mib) {
+      amounts.put(ORDINARY_MIB, (long) (mib * (1 - RESERVE)));
+    }
     return Dedicated.of(amounts);
   }
 

@@ -80,9 +80,6 @@ record Topology(Path sys) {
       }
     }
     amounts.values().removeIf(amount -> amount == 0);
-    if (!hasHugePages()) {
-      amounts.remove(Dedicated.ORDINARY_MIB);
-    }
     return Dedicated.of(amounts);
   }
 

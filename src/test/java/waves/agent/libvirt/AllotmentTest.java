@@ -109,7 +109,6 @@ final class AllotmentTest {
 
     write("kernel/mm/hugepages/hugepages-2048kB/nr_hugepages", "0");
     assertThat(fit(plain, plain, plain)).isEmpty();
-    assertThat(new Topology(sys()).offered().amounts()).doesNotContainKey("mib");
   }
 
   @Test
