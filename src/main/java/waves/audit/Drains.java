@@ -35,7 +35,10 @@ record Drains(Night night) {
             .filter(back ->
                 guest.pauses.stream()
                     .noneMatch(move ->
-                        move.moved() && back.atS() < move.stopS() && move.resumeS() < fromS))
+                        move.moved()
+                            && night.hall(move.to()).equals(night.hall(to))
+                            && back.atS() < move.stopS()
+                            && move.resumeS() < fromS))
             .filter(back ->
                 night.requests.stream()
                     .noneMatch(cancel ->

@@ -81,7 +81,7 @@ final class NoRoom {
     String where = needs.isEmpty() ? hall : hall + " with the labels " + needs;
     if (capacities.stream()
         .allMatch(free -> misfit.rules().emptiedHosts().contains(free.host.name()))) {
-      return "every host of %s that takes VMs is being evacuated; send it elsewhere, or repeat its move back"
+      return "every host of %s that takes VMs is being evacuated, or has been since this move was asked for; send it elsewhere, repeat its move back, or end its drain and ask for it again"
           .formatted(hall);
     } else if (hosts.suitable == 0) {
       return "%s needs the labels %s, and no host that takes VMs in %s has them all; add or label one, or change its needs"

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
 import waves.scheduler.api.Verdict;
+import waves.site.Site;
 import waves.site.SiteReader;
 import waves.world.World;
 
@@ -36,5 +40,20 @@ class ReturnFromHallsTest {
 
     drill.finish();
     assertThat(drill.runs("backup")).hasSize(2);
+  }
+
+  @Test
+  void aTrialMoveAndItsMoveBackAreNoReturn() throws IOException {
+    Site site = SiteReader.read(Path.of("examples/drains"), _ -> {});
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    for (boolean back : List.of(false, true)) {
+      drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("mail").setBack(back)));
+      drill.pass(120);
+    }
+
+    assertThat(drill.runs("mail")).hasSize(3);
+    assertThat(drill.lookAtRacks().status().verdict().caveats()).isNotEmpty();
+    drill.finish();
   }
 }

@@ -7,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
@@ -39,6 +40,18 @@ class WrongClockTest {
 
     drill.schedulers().forEach(node -> node.wallOffsetS = 0);
     assertThat(evacuate(drill, Evacuate.newBuilder()).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void norDoADrainsWindows() {
+    Drill drill = withSchedulersAhead(WINDOWED, -27).pass(2);
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(WINDOWED.site())));
+
+    assertThat(
+            drill
+                .ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")))
+                .getMessage())
+        .contains("the leader's clock differs");
   }
 
   /** A large inventory reaches the leader without the rows that the ledger has already. */

@@ -144,7 +144,7 @@ final class DiskDependents {
         Optional.ofNullable(servedBy(name, _ -> true))
             .or(() ->
                 stores.get().entrySet().stream()
-                    .filter(each -> fleet.hostDrains().takeDown(host, each.getKey()))
+                    .filter(each -> fleet.takesDown(host, each.getKey()))
                     .map(Map.Entry::getValue)
                     .findFirst())
             .or(() -> doubts.computeIfAbsent(beside, _ -> Optional.ofNullable(doubt(beside))))

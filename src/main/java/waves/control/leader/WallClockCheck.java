@@ -114,7 +114,7 @@ final class WallClockCheck {
   }
 
   private boolean restsOnStamp(Command command) {
-    if (!command.hasEvacuate()) {
+    if (!command.hasEvacuate() && !command.hasDrain()) {
       return command.getSetSchedule().getStartEpochMs() != 0;
     }
     Evacuate evacuate = command.getEvacuate();

@@ -81,7 +81,7 @@ public final class Backlogs {
           .filter(host ->
               controls.takesVms(host.name())
                   && usable.test(host.name())
-                  && (!hall.equals(fleet.files().fromHall()) || fleet.drains().emptying(host) == 0))
+                  && !fleet.drains().closes(host))
           .map(host ->
               Map.entry(
                   host.name(),

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import com.google.common.base.Ascii;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Action;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Attempt;
-import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.DrainPause;
@@ -72,7 +72,9 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
               ? earlier.getKind().equals(kind)
               : earlier.getFingerprint() == fingerprint;
       boolean sameOptions =
-          !earlier.hasOptions() || earlier.getOptions() == Details.options(command);
+          (!earlier.hasOptions() || earlier.getOptions() == Details.options(command))
+              && (!earlier.hasMoreOptions()
+                  || earlier.getMoreOptions() == Details.moreOptions(command));
       String taken =
           "the id %s was used for `%s`; give each command an id of its own"
               .formatted(earlier.getId(), earlier.getDetail());
@@ -84,11 +86,15 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         throw new Refusal(entry.getVeto());
       }
       SiteIndex before = ledger.fleet().files();
+      boolean wasShut = intake != null && Inbound.of(ledger).filler().isEmpty();
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
       if (!before.equals(ledger.fleet().files())) {
         boolean fromFiles = intake != null && !command.getEvacuate().getBack();
         addNote(reply, new OffHosts(ledger, moves, hosts).follow(before, fromFiles));
-        new DrainCommands(ledger, epochMs).followFiles();
+        addNote(reply, new DrainCommands(ledger, epochMs).followFiles(before));
+        if (wasShut) {
+          keepShut(before);
+        }
       }
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.followDrains();
@@ -110,10 +116,23 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     // An evacuation that is vetoed is logged without its inventory.
     if (entry.getVeto().isEmpty()) {
       action.setOptions(Details.options(command));
+      if (!ledger.isFormat4()) {
+        action.setMoreOptions(Details.moreOptions(command));
+      }
     }
     ledger.history().add(action.build());
 
     return action.getReply();
+  }
+
+  /** Files that put a drain's host in the hall that is being emptied do not open the hall to it. */
+  private void keepShut(SiteIndex before) {
+    Fleet fleet = ledger.fleet();
+    if (!ledger.isFormat4()
+        && before.fromHall().equals(fleet.files().fromHall())
+        && !Inbound.of(ledger).filler().isEmpty()) {
+      fleet.keepHallShut();
+    }
   }
 
   /** The reply to a command that changes nothing. */
@@ -136,7 +155,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     return reply;
   }
 
-  private static void addNote(Reply.Builder reply, String note) {
+  static void addNote(Reply.Builder reply, String note) {
     if (!note.isEmpty()) {
       reply.setMessage(reply.getMessage().isEmpty() ? note : reply.getMessage() + "; " + note);
     }
@@ -209,7 +228,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case STEER_DRAIN -> {
         SteerDrain change = command.getSteerDrain();
         if (change.getEnd() && change.getName().equals(Goal.EVACUATION)) {
-          return requests().cancel(Cancel.newBuilder().setEverything(true).build());
+          return requests().endEvacuation();
         }
         if (change.getName().equals(Goal.EVACUATION) && (change.getResume() || change.hasPause())) {
           drains.pauseEvacuation(change.getPause());
@@ -258,14 +277,13 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     } else if (!change.getGroup().isEmpty()) {
       throw new Refusal("name one group, or all of them, but not both");
     }
+    boolean ahead = change.getAllowed() && ledger.isBetweenEvacuations();
     if (!change.getAllowed() && ledger.fleet().site().limits().allowStaging()) {
       throw new Refusal(
           "the inventory allows staging for every group; `waves survey` a site without"
               + " allow_staging first");
     } else if (change.getEverything()) {
-      boolean ahead =
-          change.getAllowed()
-              && (ledger.fleet().vmsLeft() == 0 || ledger.clock().acknowledgedEpochMs() == 0);
+
       ledger.changeSettings(s -> s.setStagingAll(change.getAllowed()).setStagingAhead(ahead));
       return;
     } else if (!change.getAllowed() && ledger.controls().stagingAll()) {
@@ -273,7 +291,16 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     }
     Set<String> groups =
         toggled(ledger.controls().stagingGroups(), change.getGroup(), change.getAllowed());
-    ledger.changeSettings(s -> s.clearStagingGroups().addAllStagingGroups(groups));
+    Set<String> groupsAhead =
+        toggled(
+            ledger.settings().getStagingGroupsAheadList(),
+            change.getGroup(),
+            ahead && !ledger.isFormat4());
+    ledger.changeSettings(s ->
+        s.clearStagingGroups()
+            .addAllStagingGroups(groups)
+            .clearStagingGroupsAhead()
+            .addAllStagingGroupsAhead(groupsAhead));
   }
 
   private void cordon(Cordon change) throws Refusal {
@@ -294,6 +321,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     }
     Set<String> cordoned = toggled(before, host, change.getCordoned());
     ledger.changeSettings(s -> s.clearCordoned().addAllCordoned(cordoned));
+    if (!change.getCordoned() && ledger.fleet().drains().keptEmpty().contains(host)) {
+      ledger.fleet().reopen(kept -> kept.name().equals(host));
+      ledger.revise();
+    }
   }
 
   private void revoke(String identity) throws Refusal {
@@ -307,7 +338,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     ledger.hostKeys().revoked(identity);
   }
 
-  private static Set<String> toggled(Set<String> names, String name, boolean on) {
+  private static Set<String> toggled(Collection<String> names, String name, boolean on) {
     Set<String> next = new TreeSet<>(names);
     FleetIndex.list(next, name, on);
     return next;

@@ -60,6 +60,16 @@ final class Details {
         .asLong();
   }
 
+  /** What {@link #options} leaves out. */
+  static long moreOptions(Command command) {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putBoolean(command.getAnyway())
+        .putUnencodedChars(String.join("\n", Intake.inventoryOf(command).getMoreToHallsList()))
+        .hash()
+        .asLong();
+  }
+
   private static String words(Command command) {
     return switch (command.getBodyCase()) {
       case SURVEY -> "survey";

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
+import waves.control.proto.HostDrain;
 import waves.control.proto.Scope;
 import waves.planner.DiskMove;
 import waves.planner.Goal;
@@ -50,7 +51,7 @@ public record DiskRules(
         evacuated.add(store.name());
       }
       fleet.hostDrains().open().stream()
-          .filter(drain -> takesDown(drain.getAsked(), store))
+          .filter(drain -> takesDown(drain, store, fleet.files()))
           .forEach(drain -> drained.put(drain.getId(), store.name()));
     }
     return new DiskRules(
@@ -61,12 +62,20 @@ public record DiskRules(
         drained);
   }
 
-  /** A rolling drain, or one of single hosts, leaves every rack its power. */
-  static boolean takesDown(AskDrain drain, Store store) {
-    return HostDrains.emptiesAll(drain, store.hall())
-        || (drain.getAtOnce() == 0
-            && drain.getHall().equals(store.hall())
-            && !Collections.disjoint(drain.getRacksList(), store.racks()));
+  /**
+   * A drain of single hosts, or one that rolls through a rack or hall, leaves the racks their
+   * power.
+   */
+  static boolean takesDown(HostDrain drain, Store store, SiteIndex files) {
+    AskDrain asked = HostDrains.inEffect(drain);
+    return HostDrains.emptiesAll(asked, store.hall())
+        || (asked.getAtOnce() == 0
+            && asked.getHall().equals(store.hall())
+            && !Collections.disjoint(asked.getRacksList(), store.racks()))
+        || drain.getWithRackList().stream()
+            .anyMatch(name ->
+                files.findHost(name) instanceof Host host
+                    && store.standsIn(host.hall(), host.rack()));
   }
 
   /** Where the VM is due, or else where a preparation expects it to be. */
@@ -79,7 +88,7 @@ public record DiskRules(
   /** Whether a request or a preparation stands for the VM, though it may rest for now. */
   public boolean isExpectedToMove(VmState vm) {
     return vm.goal() != null
-        || (vm.pending() && !vm.excluded())
+        || ((vm.pending() || vm.request().hasUndo()) && !vm.excluded())
         || !vm.drains().isEmpty()
         || isPreparedFor(vm);
   }

@@ -37,18 +37,37 @@ record DrainCommands(Ledger ledger, long epochMs) {
       throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
     }
     List<String> hosts = hostsOf(asked);
-    requireWayOut(asked, hosts);
-    long nightMs = ledger.fleet().vmsLeft() > 0 ? ledger.clock().acknowledgedEpochMs() : 0;
-    put(
+    HostDrain.Builder drain =
         HostDrain.newBuilder()
             .setId(drains().lastId() + 1)
             .setAsked(asked)
             .setAskedEpochMs(epochMs)
-            .setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs)
-            .addAllWaiting(hosts),
-        "asked for");
-    List<String> halls = drains().halls(asked, ledger.fleet().host(hosts.getFirst()).hall());
+            .addAllWaiting(hosts);
+    Fleet fleet = ledger.fleet();
+    if (!ledger.isFormat4()) {
+      fixReach(drain, fleet.files());
+    }
+    requireWayOut(HostDrains.inEffect(drain), hosts);
+    long nightMs = fleet.vmsLeft() > 0 ? ledger.clock().acknowledgedEpochMs() : 0;
+    put(drain.setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs), "asked for");
+    HostDrain opened = drain.build();
+    Set<String> filled =
+        Set.copyOf(
+            Sets.filter(
+                fleet.site().halls(), hall -> HostDrains.mayFill(opened, hall, fleet.files())));
+    fleet.reopen(host -> filled.contains(host.hall()));
+    List<String> halls =
+        drains().halls(HostDrains.inEffect(drain), fleet.host(hosts.getFirst()).hall());
     return reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+  }
+
+  /** Notes what loses power with the drain, so that no later files can hide it. */
+  static void fixReach(HostDrain.Builder drain, SiteIndex files) {
+    drain
+        .setAllAtOnce(
+            drain.getAsked().getAtOnce()
+                >= drain.getWaitingCount() + drain.getOutCount() + drain.getBackCount())
+        .addAllWithRack(HostDrains.withRack(drain.getAsked(), files));
   }
 
   private Reply.Builder reply(String name, String what) {
@@ -251,13 +270,49 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .ofDrain(Kind.DRAIN, night, "", why.isEmpty() ? "resumed" : "paused: " + why);
   }
 
-  /** A drain takes the hosts that new files put in its racks, and waits for none that they drop. */
-  void followFiles() {
+  /**
+   * A drain keeps its hosts whatever rack new files put them in, and takes those that they put in
+   * its racks. It waits for none that they drop, but does not count that as done. Returns what the
+   * operator should be told, or nothing.
+   */
+  String followFiles(SiteIndex before) {
+    SiteIndex files = ledger.fleet().files();
+    String note = "";
     for (HostDrain drain : drains().open()) {
+      HostDrain.Builder next = drain.toBuilder();
       Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getAsked()));
+      if (!ledger.isFormat4()) {
+        List<String> owed =
+            Stream.concat(drain.getWaitingList().stream(), drain.getDroppedList().stream())
+                .toList();
+        Set<String> renamed =
+            new TreeSet<>(AddedHosts.successors(ledger, before, files, owed).keySet());
+        Iterables.concat(owed, drain.getOutList(), drain.getBackList()).forEach(renamed::remove);
+        owed.stream().filter(host -> files.findHost(host) != null).forEach(waiting::add);
+        waiting.addAll(renamed);
+        next.clearDropped()
+            .addAllDropped(
+                owed.stream()
+                    .filter(host -> files.findHost(host) == null)
+                    .skip(renamed.size())
+                    .toList());
+        next.clearWithRack()
+            .addAllWithRack(
+                Stream.concat(
+                        drain.getWithRackList().stream(),
+                        HostDrains.withRack(drain.getAsked(), files).stream())
+                    .distinct()
+                    .toList());
+        if (next.getDroppedCount() > drain.getDroppedCount()) {
+          note =
+              "the files lack %s, which drain %s has yet to empty"
+                  .formatted(next.getDropped(0), drain.getAsked().getName());
+        }
+      }
       Iterables.concat(drain.getOutList(), drain.getBackList()).forEach(waiting::remove);
-      put(drain.toBuilder().clearWaiting().addAllWaiting(waiting), "");
+      put(next.clearWaiting().addAllWaiting(waiting), "");
     }
+    return note;
   }
 
   /** Stores the drain, with as many hosts out as it may have. With none left, it ends. */
@@ -273,6 +328,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .clearWaiting()
         .addAllWaiting(waiting.subList(going, waiting.size()));
     boolean ends = next.getOutCount() + next.getWaitingCount() == 0;
+    if (ends) {
+      next.setGivenUp(next.getGivenUp() + next.getDroppedCount());
+    }
     HostDrain old =
         requireNonNullElse(drains().find(asked.getName()), HostDrain.getDefaultInstance());
     drains().put(next.setEndedEpochMs(ends ? epochMs : 0).build());
@@ -283,7 +341,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Set<String> now = new TreeSet<>(next.getOutList());
     boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
-    if (ends && HostDrains.emptiesAll(asked, asked.getHall())) {
+    if (ends && HostDrains.emptiesAll(HostDrains.inEffect(next), asked.getHall())) {
       // Other drains of that hall no longer send their guests after this one's.
       ledger.fleet().refreshOn(drains().out());
     }

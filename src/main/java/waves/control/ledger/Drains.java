@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Drain;
@@ -31,9 +34,16 @@ final class Drains {
   private final Multiset<Long> assigned = HashMultiset.create();
   private final Set<Long> perhapsUnused = new HashSet<>();
   private final Map<Long, List<String>> emptiedAfter = new HashMap<>();
+  private final SortedSet<String> keptEmpty = new TreeSet<>();
+  private final Map<List<String>, List<String>> closedIn = new HashMap<>();
+  private @Nullable Set<String> fillable;
+
+  /** The files for which {@link #emptiedAfter}, {@link #closedIn} and {@link #fillable} hold. */
   private @Nullable SiteIndex emptiedIn;
+
   private long lastId;
   String paused = "";
+  private boolean openUntilStart;
 
   /** With id 0, one that asks for nothing. */
   Drain get(long id) {
@@ -62,15 +72,14 @@ final class Drains {
 
   /** Where the guests go if all of this hall is being emptied, or else nothing. */
   List<String> waysOutOf(String hall) {
-    return get(latestByPart.getOrDefault(new Part(hall, "", ""), 0L)).getToHallsList();
+    return openUntilStart
+        ? List.of()
+        : get(latestByPart.getOrDefault(new Part(hall, "", ""), 0L)).getToHallsList();
   }
 
   /** The hosts that later drains empty. The later request outranks the earlier. */
   List<String> emptiedAfter(long drain, SiteIndex files) {
-    if (!files.equals(emptiedIn)) {
-      emptiedIn = files;
-      emptiedAfter.clear();
-    }
+    follow(files);
     return emptiedAfter.computeIfAbsent(
         drain,
         id ->
@@ -79,6 +88,79 @@ final class Drains {
                 .map(Host::name)
                 .sorted()
                 .toList());
+  }
+
+  /**
+   * Whether no host drain, and no move that undoes one, may send a guest there. Plans, admission
+   * and the racks' states all go by this.
+   */
+  boolean closes(Host host) {
+    return (!openUntilStart && emptying(host) != 0) || keptEmpty.contains(host.name());
+  }
+
+  /** The hosts of these halls that it {@link #closes}. */
+  List<String> closedIn(List<String> halls, SiteIndex files) {
+    follow(files);
+    return closedIn.computeIfAbsent(
+        halls,
+        _ ->
+            halls.stream()
+                .flatMap(hall -> files.hostsOf(hall).stream())
+                .filter(this::closes)
+                .map(Host::name)
+                .distinct()
+                .sorted()
+                .toList());
+  }
+
+  /** The other hosts of the hall that is being emptied. Any thread may read them. */
+  Set<String> fillable(SiteIndex files) {
+    follow(files);
+    if (fillable == null) {
+      fillable =
+          files.racksToEmpty().values().stream()
+              .filter(host -> !closes(host))
+              .map(Host::name)
+              .collect(ImmutableSet.toImmutableSet());
+    }
+    return fillable;
+  }
+
+  /** As in {@link waves.control.proto.RequestedTable}. */
+  Set<String> keptEmpty() {
+    return Collections.unmodifiableSet(keptEmpty);
+  }
+
+  /** As in {@link waves.control.proto.RequestedTable}. */
+  boolean isOpenUntilStart() {
+    return openUntilStart;
+  }
+
+  void setOpenUntilStart(boolean open) {
+    openUntilStart = open;
+    emptiedIn = null;
+  }
+
+  /** The caller then has the fleet follow the scopes. */
+  void keepEmpty(Collection<String> hosts) {
+    keptEmpty.addAll(hosts);
+    emptiedIn = null;
+  }
+
+  /** Undoes {@link #keepEmpty}, and says whether that changed anything. */
+  boolean reopen(Predicate<String> hosts) {
+    boolean changed = keptEmpty.removeIf(hosts);
+    emptiedIn = changed ? null : emptiedIn;
+    return changed;
+  }
+
+  private void follow(SiteIndex files) {
+    if (!files.equals(emptiedIn)) {
+      emptiedIn = files;
+      emptiedAfter.clear();
+      closedIn.clear();
+      fillable = null;
+    }
   }
 
   /** All that is being emptied, with the hosts that its racks have in these files. */
@@ -124,7 +206,7 @@ final class Drains {
       }
       scope.getRacksList().forEach(r -> latestByPart.put(new Part(scope.getHall(), r, ""), id));
       scope.getHostsList().forEach(h -> latestByPart.put(new Part(scope.getHall(), "", h), id));
-      emptiedAfter.clear();
+      emptiedIn = null;
     }
   }
 
@@ -132,8 +214,9 @@ final class Drains {
   void stopEmptying() {
     byScope.values().forEach(this::dropScope);
     byScope.clear();
+    openUntilStart = false;
     latestByPart.clear();
-    emptiedAfter.clear();
+    emptiedIn = null;
   }
 
   private void dropScope(long id) {

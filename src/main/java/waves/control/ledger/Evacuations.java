@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Assignment;
 import waves.control.proto.Drain;
@@ -13,6 +14,7 @@ import waves.control.proto.PublishedMove;
 import waves.control.proto.Reply;
 import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
+import waves.planner.Goal;
 import waves.site.Evacuation;
 import waves.site.Vm;
 
@@ -22,13 +24,19 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
     if (request.getBack()) {
       requireOne(ledger.fleet().files());
-      return ledger.fleet().files().toHalls().size() > 1 ? moveAllBack(request) : goBack(request);
+      return ledger.isFormat4() && ledger.fleet().files().toHalls().size() > 1
+          ? moveAllBack(request)
+          : goBack(request);
     }
-    InventoryChange stock = intake == null ? null : new InventoryChange(ledger, intake, epochMs);
+    boolean turns = ledger.fleet().returnsUnswapped();
+    Intake files =
+        intake == null && turns ? new Intake(ledger.fleet().files().inventory()) : intake;
+    InventoryChange stock =
+        files == null ? null : new InventoryChange(ledger, files, turns, epochMs);
     SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();
     requireOne(next);
     Set<String> scope = scope(next, request);
-    boolean goesOn = stock == null || stock.difference().keepsHalls();
+    boolean goesOn = stock == null || stock.goesOn();
     boolean adds =
         !goesOn || addsVms(next, stock == null ? List.of() : stock.difference().rows(), scope);
     boolean idle = !goesOn || ledger.fleet().vmsLeft() == 0;
@@ -44,15 +52,37 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     } else {
       empties.addAllRacks(new TreeSet<>(request.getRacksList())).addAllHosts(scope);
     }
+    if (empties.getWholeHall()) {
+      leaveOpenUntil(start != null ? start : ledger.clock().startEpochMs());
+    }
     List<VmState> leaving = requests.onOrBoundFor(scope);
     Reply.Builder reply =
         send(leaving, Drain.newBuilder().setEmpties(empties).addAllToHalls(next.toHalls()))
             .setMessage(note);
     requests.liftCancels(scope);
+    List<String> ended = ledger.isFormat4() ? List.of() : new MovesBack(ledger).callOff(scope);
+    Stream.concat(
+            ended.stream(),
+            leaving.stream().filter(vm -> vm.request().hasUndo()).map(VmState::name))
+        .findFirst()
+        .ifPresent(
+            vm -> Commands.addNote(reply, "this calls off moves back, such as that of " + vm));
     follow(request.getLikeList());
     setClock(leaving, start, adds, idle);
     renewStaging(request, adds, idle && adds);
     return reply;
+  }
+
+  /** To schedule the night does not send an open drain's guests out of the hall ahead of it. */
+  private void leaveOpenUntil(long startEpochMs) {
+    Fleet fleet = ledger.fleet();
+    if (!ledger.isFormat4()
+        && epochMs < startEpochMs
+        && fleet.hostDrains().filling(fleet.files()) != null
+        && !ledger.emptying().getWholeHall()) {
+      fleet.keepEmptied();
+      fleet.drains().setOpenUntilStart(true);
+    }
   }
 
   static void requireOne(SiteIndex files) throws Refusal {
@@ -89,13 +119,16 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /** New work after a finished or cancelled evacuation needs leave that was given for it. */
   private void renewStaging(Evacuate request, boolean adds, boolean newWork) {
-    ledger.changeSettings(settings ->
-        settings
-            .setStagingAll(
-                request.getAllowStaging()
-                    || settings.getStagingAhead()
-                    || (settings.getStagingAll() && !newWork))
-            .setStagingAhead(settings.getStagingAhead() && !adds));
+    if (newWork) {
+      ledger.endStaging();
+    }
+    ledger.changeSettings(settings -> {
+      settings.setStagingAll(
+          request.getAllowStaging() || settings.getStagingAhead() || settings.getStagingAll());
+      if (adds) {
+        settings.clearStagingAhead().clearStagingGroupsAhead();
+      }
+    });
   }
 
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
@@ -108,12 +141,12 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
                 .anyMatch(vm -> vm.present() && !vm.excluded() && vm.cancelled());
     Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
     if (begins) {
-      swapHalls();
+      turnRound();
     } else if (start != null && !adds) {
       requireStartsAbout(start);
     }
     Reply.Builder reply =
-        send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().files().toHall()));
+        send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().evacuationHall()));
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
     List<String> displaced =
@@ -121,14 +154,38 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
             .filter(vm -> vm.due() && !isOpen(vm.assignment().getOriginalHost()))
             .map(VmState::name)
             .toList();
-    return displaced.isEmpty()
-        ? reply
-        : reply.setMessage(
-            "%,d of them, such as %s, will get another host, since their own is gone, off or cordoned"
-                .formatted(displaced.size(), displaced.getFirst()));
+    if (!displaced.isEmpty()) {
+      reply.setMessage(
+          "%,d of them, such as %s, will get another host, since their own is gone, off or cordoned"
+              .formatted(displaced.size(), displaced.getFirst()));
+    }
+    if (!ledger.isFormat4()) {
+      Commands.addNote(reply, fetchFromOtherHalls());
+    }
+    return reply;
   }
 
-  /** Several halls cannot be swapped with one, so the VMs move back within this evacuation. */
+  /** A drain may have taken VMs on to a hall that is no part of the evacuation. */
+  private String fetchFromOtherHalls() {
+    Fleet fleet = ledger.fleet();
+    String hall = fleet.evacuationHall();
+    List<VmState> away =
+        returning().stream()
+            .filter(vm -> vm.present() && !fleet.files().isEitherHall(vm.host().hall()))
+            .filter(vm ->
+                fleet.withMates(List.of(vm)).stream()
+                    .anyMatch(one -> one.observed().hasDrainedFrom()))
+            .toList();
+    away.forEach(vm -> new MovesBack(ledger).fetch(vm, hall));
+    away.forEach(vm -> new MovesBack(ledger).follow(vm.name()));
+    fleet.reopen(host -> host.hall().equals(hall));
+    return away.isEmpty()
+        ? ""
+        : "%,d more, such as %s, come back from other halls; `waves drains` shows them as %s"
+            .formatted(away.size(), away.getFirst().name(), Goal.MOVES_BACK);
+  }
+
+  /** Under {@link Format4}, the VMs of several halls move back within the same evacuation. */
   private Reply.Builder moveAllBack(Evacuate request) throws Refusal {
     Fleet fleet = ledger.fleet();
     WayBack way = WayBack.of(ledger, epochMs);
@@ -146,16 +203,18 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     return reply;
   }
 
-  private void swapHalls() throws Refusal {
+  /** Closes the way out, and notes for each VM where it is to return to. */
+  private void turnRound() throws Refusal {
     Fleet out = ledger.fleet();
     WayBack way = WayBack.of(ledger, epochMs);
-    var stock = new InventoryChange(ledger, new Intake(way.inventory()), epochMs);
+    var stock = new InventoryChange(ledger, new Intake(way.inventory()), true, epochMs);
     if (way.moving().isEmpty()) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"
-              .formatted(out.files().fromHall(), out.files().toHall()));
+              .formatted(out.files().fromHall(), String.join(" or ", out.files().toHalls())));
     }
     stock.apply(hosts);
+    ledger.transfers().setPreparingSince(0);
     Fleet back = ledger.fleet();
     for (VmState vm : back.copyOfAll()) {
       // The way back has opened the windows of the inventory's rows, and this VM has none there.
@@ -175,7 +234,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   private boolean isOpen(String host) {
     return ledger.fleet().findHost(host) != null
-        && !ledger.fleet().files().isBeingEmptied(host)
+        && ledger.fleet().files().isBeingEmptied(host) == ledger.fleet().returnsUnswapped()
         && ledger.controls().takesVms(host);
   }
 

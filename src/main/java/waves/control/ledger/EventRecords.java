@@ -2,13 +2,17 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
+import waves.control.proto.HostDrain;
+import waves.planner.Goal;
 import waves.site.Host;
 
 /**
@@ -36,7 +40,33 @@ public record EventRecords(Ledger ledger, long epochMs) {
     return new Sum(
         ledger.events().lastIndex(),
         Iterables.concat(
-            Iterables.transform(vms, vm -> located(vm).setEpochMs(epochMs).build()), standing));
+            Iterables.transform(vms, vm -> located(vm).setEpochMs(epochMs).build()),
+            standing,
+            ledger.fleet().hostDrains().open().stream()
+                .flatMap(EventRecords::sumOf)
+                .map(event -> event.setEpochMs(epochMs).build())
+                .toList(),
+            paused(Goal.EVACUATION, ledger.fleet().evacuationPaused())
+                .map(event -> event.setEpochMs(epochMs).build())
+                .toList()));
+  }
+
+  private static Stream<EventRecord.Builder> sumOf(HostDrain drain) {
+    String name = drain.getAsked().getName();
+    return Streams.concat(
+        Stream.of(aboutDrain(Kind.DRAIN, name).setReason("asked for")),
+        drain.getOutList().stream().map(host -> aboutDrain(Kind.HOST_OUT, name).setHost(host)),
+        paused(name, drain.getPaused()));
+  }
+
+  private static Stream<EventRecord.Builder> paused(String drain, String why) {
+    return why.isEmpty()
+        ? Stream.of()
+        : Stream.of(aboutDrain(Kind.DRAIN, drain).setReason("paused: " + why));
+  }
+
+  private static EventRecord.Builder aboutDrain(Kind kind, String name) {
+    return EventRecord.newBuilder().setKind(kind).setDrain(name);
   }
 
   void ofMove(Kind kind, Attempt attempt, String reason) {
@@ -52,12 +82,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
   }
 
   void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
-    add(
-        EventRecord.newBuilder()
-            .setKind(kind)
-            .setDrain(drain.getName())
-            .setHost(host)
-            .setReason(reason));
+    add(aboutDrain(kind, drain.getName()).setHost(host).setReason(reason));
   }
 
   void ofVm(Kind kind, String vm, String reason) {

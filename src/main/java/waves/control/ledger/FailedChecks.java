@@ -152,7 +152,9 @@ public final class FailedChecks {
       String left =
           vm.observed().getFailedCheck().getDrainsList().contains(EVACUATION)
               ? vm.leftHost()
-              : vm.observed().getDrainJourney().getLeftHost();
+              : ledger.isFormat4()
+                  ? vm.observed().getDrainJourney().getLeftHost()
+                  : vm.observed().getDrainedFrom().getHost();
       for (HostDrain drain : ledger.fleet().hostDrains().havingOut(left)) {
         String name = drain.getAsked().getName();
         steps.add(

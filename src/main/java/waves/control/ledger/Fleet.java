@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState.Absentee;
@@ -26,6 +27,7 @@ import waves.control.proto.SplitState;
 import waves.planner.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.Store;
 import waves.site.Vm;
 
 /**
@@ -166,6 +168,16 @@ public final class Fleet {
     return index.returning > 0;
   }
 
+  /** Whether it is a way back from several halls, which cannot be swapped with one. */
+  boolean returnsUnswapped() {
+    return isReturning() && files.toHalls().size() > 1;
+  }
+
+  /** The first hall to which the present evacuation takes its VMs. */
+  String evacuationHall() {
+    return returnsUnswapped() ? files.fromHall() : files.toHall();
+  }
+
   public List<String> members(String group) {
     return Collections.unmodifiableList(index.members.get(group));
   }
@@ -193,6 +205,13 @@ public final class Fleet {
   /** Whether the evacuation empties the host, or a drain has it out. */
   public boolean isDrained(Host host) {
     return drains.emptying(host) != 0 || hostDrains().out().contains(host.name());
+  }
+
+  /** Whether the store stands beside the host, and goes down with it by one of its drains. */
+  public boolean takesDown(Host host, Store store) {
+    return store.standsIn(host.hall(), host.rack())
+        && hostDrains.havingOut(host.name()).stream()
+            .anyMatch(drain -> DiskRules.takesDown(drain, store, files));
   }
 
   public HostDrains hostDrains() {
@@ -370,6 +389,36 @@ public final class Fleet {
     refreshOn(hostDrains.out());
   }
 
+  /**
+   * Before the evacuation may cease to empty some hosts. Those that are empty stay closed to
+   * earlier drains.
+   */
+  void keepEmptied() {
+    if (!isFormat4() && !drains.isOpenUntilStart()) {
+      drains.keepEmpty(
+          drains.emptiedAfter(0, files).stream()
+              .filter(host -> residents(host).isEmpty())
+              .toList());
+    }
+  }
+
+  /** The same for all the hall that is being emptied, when no command is behind a move into it. */
+  void keepHallShut() {
+    drains.keepEmpty(
+        racksToEmpty().values().stream()
+            .map(Host::name)
+            .filter(host -> residents(host).isEmpty())
+            .toList());
+    followScopes();
+  }
+
+  /** For a command that asks for guests on these hosts. */
+  void reopen(Predicate<Host> hosts) {
+    if (drains.reopen(name -> findHost(name) instanceof Host host && hosts.test(host))) {
+      followScopes();
+    }
+  }
+
   /** Holds the evacuation's moves out of the hall for this reason, or with none lets them go on. */
   void pauseEvacuation(String why) {
     drains.paused = why;
@@ -391,8 +440,13 @@ public final class Fleet {
   /** Says whether that may have changed a goal. */
   boolean setBeforeStart(boolean isBefore) {
     boolean before = isBefore && !hostDrains.out().isEmpty();
+    boolean closes = !isBefore && drains.isOpenUntilStart();
+    if (closes) {
+      drains.setOpenUntilStart(false);
+      followScopes();
+    }
     if (hostDrains.beforeStart == before) {
-      return false;
+      return closes;
     }
     hostDrains.beforeStart = before;
     refreshOn(hostDrains.out());

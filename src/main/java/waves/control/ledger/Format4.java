@@ -1,10 +1,15 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.control.proto.HostSetAside;
 import waves.control.proto.SetAside;
+import waves.control.proto.Undo;
 
 /**
  * The rules of log format 4 that format 5 has replaced. Only the replay of old entries uses them,
@@ -27,5 +32,34 @@ public final class Format4 {
         .filter(before.getDeletingList()::contains)
         .distinct()
         .toList();
+  }
+
+  static boolean wasLastDrained(VmState vm) {
+    return vm.switchedEpochMs() > vm.journey().getSwitchedEpochMs()
+        && !vm.observed().getDrainJourney().getLeftHost().isEmpty();
+  }
+
+  /** By VM, what a {@code move --back} of these asks for. */
+  static Map<String, Undo> undos(Fleet fleet, List<VmState> named) {
+    Map<String, Undo> undos = new TreeMap<>();
+    for (VmState vm : named) {
+      String hall =
+          requireNonNullElse(
+                  fleet.findHost(vm.observed().getDrainJourney().getLeftHost()), vm.host())
+              .hall();
+      boolean crosses = !hall.equals(vm.host().hall());
+      for (VmState one : crosses ? fleet.withMates(List.of(vm)) : List.of(vm)) {
+        if (!crosses || !hall.equals(one.host().hall())) {
+          undos.put(
+              one.name(),
+              Undo.newBuilder()
+                  .setFromHost(one.host().name())
+                  .setToHall(hall)
+                  .setToHost(one.observed().getDrainJourney().getLeftHost())
+                  .build());
+        }
+      }
+    }
+    return undos;
   }
 }

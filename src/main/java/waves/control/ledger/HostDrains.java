@@ -4,6 +4,8 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import java.util.Collection;
@@ -21,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.HostDrain;
+import waves.control.proto.HostDrainOrBuilder;
 import waves.planner.Controls;
 import waves.planner.DrainTerms;
 import waves.site.Host;
-import waves.site.Store;
 
 /**
  * The drains of hosts. Each claims the VMs that are on the hosts which it has out, so any number
@@ -57,7 +59,10 @@ public final class HostDrains {
   private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
   private final Map<String, Long> byName = new HashMap<>();
   private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
-  private @Nullable Map<String, String> reserved;
+  private @Nullable String filling;
+
+  /** The files for which {@link #filling} holds. */
+  private @Nullable SiteIndex fillingIn;
 
   /** Whether the evacuation's start lay ahead at the last entry. */
   boolean beforeStart;
@@ -93,6 +98,10 @@ public final class HostDrains {
     return requireNonNull(byId.get(id));
   }
 
+  boolean has(long id) {
+    return byId.containsKey(id);
+  }
+
   @Nullable HostDrain find(String name) {
     return byId.get(byName.getOrDefault(name, 0L));
   }
@@ -110,13 +119,6 @@ public final class HostDrains {
     return byOutHost.get(host).stream().map(this::get).toList();
   }
 
-  /** Whether the store stands beside the host, and goes down with it by one of its drains. */
-  public boolean takeDown(Host host, Store store) {
-    return store.standsIn(host.hall(), host.rack())
-        && havingOut(host.name()).stream()
-            .anyMatch(drain -> DiskRules.takesDown(drain.getAsked(), store));
-  }
-
   /** Oldest first, those on a VM of this host. */
   List<Claim> claims(Host host, Collection<Long> cancelled) {
     if (!byOutHost.containsKey(host.name())) {
@@ -124,7 +126,7 @@ public final class HostDrains {
     }
     return havingOut(host.name()).stream()
         .map(drain -> {
-          List<String> halls = halls(drain.getAsked(), host.hall());
+          List<String> halls = halls(inEffect(drain), host.hall());
           boolean active = drain.getPaused().isEmpty() && !cancelled.contains(drain.getId());
           return new Claim(drain.getId(), halls, !halls.contains(host.hall()), active);
         })
@@ -135,7 +137,7 @@ public final class HostDrains {
   List<String> halls(AskDrain asked, String hall) {
     Stream<List<String>> others =
         byId.values().stream()
-            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(other.getAsked(), hall))
+            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(inEffect(other), hall))
             .map(other -> other.getAsked().getToHallsList());
     return Stream.concat(Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall)), others)
         .map(halls ->
@@ -147,31 +149,50 @@ public final class HostDrains {
         .orElse(List.of(hall));
   }
 
+  /** What was asked, without a limit on the hosts at once that held none back. */
+  static AskDrain inEffect(HostDrainOrBuilder drain) {
+    return drain.getAllAtOnce()
+        ? drain.getAsked().toBuilder().clearAtOnce().build()
+        : drain.getAsked();
+  }
+
+  /** The hosts of those racks that it names, and that it may have out whole. */
+  static List<String> withRack(AskDrain asked, SiteIndex files) {
+    ListMultimap<String, Host> racks = Multimaps.index(files.hostsOf(asked.getHall()), Host::rack);
+    return asked.getRacksList().stream()
+        .distinct()
+        .map(racks::get)
+        .filter(rack -> asked.getAtOnce() == 0 || rack.size() <= asked.getAtOnce())
+        .flatMap(List::stream)
+        .map(Host::name)
+        .toList();
+  }
+
   static boolean emptiesAll(AskDrain asked, String hall) {
     return asked.getHall().equals(hall)
         && asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() == 0;
   }
 
-  /** By host of the hall being evacuated, a drain that may send it a guest. */
-  Map<String, String> reserved(SiteIndex files) {
-    if (reserved == null) {
-      reserved = new TreeMap<>();
-      HostDrain first = Iterables.find(open(), drain -> mayFillHall(drain, files), null);
-      for (Host host : first == null ? List.<Host>of() : files.racksToEmpty().values()) {
-        if (evacuation.emptying(host) == 0 && !out().contains(host.name())) {
-          reserved.put(host.name(), requireNonNull(first).getAsked().getName());
-        }
-      }
+  /** The name of a drain that may send guests into the hall that is being emptied, if any may. */
+  @Nullable String filling(SiteIndex files) {
+    if (!files.equals(fillingIn)) {
+      fillingIn = files;
+      filling =
+          open().stream()
+              .filter(drain -> mayFill(drain, files.fromHall(), files))
+              .map(drain -> drain.getAsked().getName())
+              .findFirst()
+              .orElse(null);
     }
-    return reserved;
+    return filling;
   }
 
-  private static boolean mayFillHall(HostDrain drain, SiteIndex files) {
+  static boolean mayFill(HostDrain drain, String hall, SiteIndex files) {
     List<String> halls = drain.getAsked().getToHallsList();
-    return halls.contains(files.fromHall())
+    return halls.contains(hall)
         || (halls.isEmpty()
             && Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
-                .anyMatch(files::isBeingEmptied));
+                .anyMatch(host -> files.hasHostIn(hall, host)));
   }
 
   /**
@@ -180,7 +201,7 @@ public final class HostDrains {
    * @param nightMs the deadline of an evacuation that has work left, or 0
    */
   Controls into(Controls controls, long nightMs) {
-    reserved = null;
+
     var night = new Urgency(0, nightMs == 0 ? Long.MAX_VALUE : nightMs);
     List<Urgency> ranks =
         Stream.concat(Stream.of(night), open().stream().map(night::of))
@@ -203,6 +224,7 @@ public final class HostDrains {
       remove(old);
     }
     byId.put(drain.getId(), drain);
+    fillingIn = null;
     byName.put(drain.getAsked().getName(), drain.getId());
     drain.getOutList().forEach(host -> byOutHost.put(host, drain.getId()));
   }

@@ -191,8 +191,14 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   /** Gives these VMs their requests. A group that copies without one of them begins again. */
   void takeIn(List<String> vms) {
     Newcomers.takeIn(ledger.fleet(), vms);
+    var movesBack = new MovesBack(ledger);
+    vms.forEach(movesBack::follow);
+    vms.forEach(vm -> movesBack.rejoin(vm, presences.epochMs()));
     Set<String> groups =
-        ledger.fleet().get(vms).stream().filter(VmState::due).map(VmState::group).collect(toSet());
+        ledger.fleet().get(vms).stream()
+            .filter(vm -> vm.due() || (!ledger.isFormat4() && vm.drainsOnly() && !vm.staysInHall()))
+            .map(VmState::group)
+            .collect(toSet());
     for (Attempt attempt : ledger.attempts().undecided()) {
       String group = ledger.fleet().get(attempt.getVm()).group();
       if (!attempt.getStaged() && !group.isEmpty() && groups.contains(group)) {

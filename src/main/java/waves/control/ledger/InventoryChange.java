@@ -30,16 +30,29 @@ final class InventoryChange {
   private final SiteIndex next;
   private final long epochMs;
 
+  /** Whether the same evacuation goes on. */
+  private final boolean goesOn;
+
   /** Checks the inventory, and changes nothing until {@link #apply}. */
   InventoryChange(Ledger ledger, Intake intake, long epochMs) throws Refusal {
+    this(ledger, intake, false, epochMs);
+  }
+
+  /** With {@code begins}, it begins the next evacuation even if the halls are the same. */
+  InventoryChange(Ledger ledger, Intake intake, boolean begins, long epochMs) throws Refusal {
     this.ledger = ledger;
     this.epochMs = epochMs;
     fleet = ledger.fleet();
     change = intake.from(fleet.files());
     next = change.next();
-    if (!change.isNone()) {
-      new InventoryCheck(ledger, change, epochMs).run();
+    goesOn = change.keepsHalls() && !begins;
+    if (!change.isNone() || begins) {
+      new InventoryCheck(ledger, change, goesOn, epochMs).run();
     }
+  }
+
+  boolean goesOn() {
+    return goesOn;
   }
 
   Difference difference() {
@@ -49,13 +62,14 @@ final class InventoryChange {
   /** Returns what the operator should be told of it, or nothing. */
   String apply(HostRecords hosts) {
     var told = new EventRecords(ledger, epochMs);
-    if (change.isNone()) {
+    if (change.isNone() && goesOn) {
       return "";
     }
     String note = AddedHosts.cordon(ledger, change);
     change.hosts().forEach(host -> hosts.noteDropped(host, change));
     SequencedMap<String, Optional<VmState>> before = affected();
-    if (!change.keepsHalls()) {
+    fleet.keepEmptied();
+    if (!goesOn) {
       closeEvacuation();
     }
     declare(before);
@@ -65,16 +79,19 @@ final class InventoryChange {
       old.ifPresent(vm -> groups.add(vm.group()));
       if (fleet.find(name) instanceof VmState vm) {
         groups.add(vm.group());
-        if (change.keepsHalls() && settleIn(old.orElse(null), vm)) {
+        if (goesOn ? settleIn(old.orElse(null), vm) : sharesRequests(old.orElse(null), vm)) {
           newcomers.add(name);
         }
       }
     });
     for (String group : groups) {
-      if (!change.keepsHalls()) {
+      if (!goesOn) {
         fleet.groups().update(group, null);
       }
       fleet.groups().review(group, epochMs);
+    }
+    if (next.toHalls().contains(change.old().fromHall())) {
+      fleet.reopen(host -> host.hall().equals(change.old().fromHall()));
     }
     fleet.followScopes();
     hosts.takeIn(newcomers);
@@ -88,7 +105,7 @@ final class InventoryChange {
     Stream.of(
             change.rows().stream(),
             fleet.index().offRow.stream(),
-            change.keepsHalls()
+            goesOn
                 ? change.hosts().stream().flatMap(h -> fleet.allOn(h).stream()).map(VmState::name)
                 : fleet.all().stream().map(VmState::name))
         .flatMap(names -> names)
@@ -96,16 +113,20 @@ final class InventoryChange {
     return vms;
   }
 
-  /** Other halls make another evacuation, with a record and a clock of its own. */
+  /** The next evacuation has a record and a clock of its own. */
   private void closeEvacuation() {
     if (fleet.all().stream().anyMatch(vm -> vm.journey().getAttempts() > 0)) {
       ledger.archive().close(ledger, epochMs);
     }
     ledger.history().clearUsage();
-    fleet.drains().paused = "";
-    ledger.transfers().setPreparingSince(0);
+    if (ledger.isFormat4()) {
+      fleet.drains().paused = "";
+    }
+    if (ledger.isFormat4() || !next.fromHall().equals(change.old().fromHall())) {
+      ledger.transfers().setPreparingSince(0);
+    }
     fleet.drains().stopEmptying();
-    ledger.changeSettings(settings -> settings.setStagingAll(settings.getStagingAhead()));
+    ledger.endStaging();
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));
   }
 
@@ -156,7 +177,7 @@ final class InventoryChange {
       // Limits that were allowed for one guest may harm another. An exclusion or a cancel cannot.
       request.clearMaxDowntimeS().clearMaxThrottle();
     }
-    if (!change.keepsHalls()) {
+    if (!goesOn) {
       observed.setJourney(nextJourney(known, observed.getHost())).clearUnlanded();
       request.clearAssignment();
     } else if (next.findHost(observed.getHost()) == null && known.standing() == Standing.MET) {
@@ -193,6 +214,12 @@ final class InventoryChange {
     return (dropped || next.isBeingEmptied(original)) && !next.isBeingEmptied(owner)
         ? Journey.newBuilder().setOwedHome(true).setHome(original).build()
         : Journey.getDefaultInstance();
+  }
+
+  /** Exclusions and the moves that undo a drain's outlast an evacuation, and bind new mates too. */
+  private boolean sharesRequests(@Nullable VmState old, VmState vm) {
+    return !ledger.isFormat4()
+        && (vm.request().hasUndo() || !vm.group().equals(old == null ? "" : old.group()));
   }
 
   /**

@@ -13,16 +13,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import waves.control.ledger.Intake.Difference;
 import waves.control.proto.Attempt;
+import waves.control.proto.Undo;
 import waves.site.Link;
 import waves.site.Shell;
 import waves.site.Vm;
 
 /** Refuses files that would undo a command, or take away what a move or a VM still needs. */
-record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
+record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epochMs) {
 
   void run() throws Refusal {
     List<Attempt> underWay = OffHosts.underWay(ledger);
-    if (!change.keepsHalls()) {
+    if (!goesOn) {
       requireOver(
           underWay.stream()
               .filter(one -> !one.getDrainsOnly() || !MoveRecords.isInHall(ledger.fleet(), one))
@@ -45,10 +46,10 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
       }
     }
     requireBudgetsKept();
-    if (change.keepsHalls()) {
+    if (goesOn) {
       new SplitCheck(ledger, fleet, change.next(), epochMs).ofFiles();
-      requireGroupsAgreed();
     }
+    requireGroupsAgreed();
   }
 
   private void requireOver(List<Attempt> underWay) throws Refusal {
@@ -57,7 +58,9 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
           "VMs are still to move between %s and %s; wait for them or cancel them"
               .formatted(change.old().fromHall(), change.old().toHall()));
     } else if (ledger.fleet().groups().open().stream()
-        .anyMatch(split -> !split.getToHall().isEmpty())) {
+        .anyMatch(split ->
+            !split.getToHall().isEmpty()
+                && (ledger.isFormat4() || ledger.fleet().isCrossing(split.getGroup())))) {
       throw new Refusal("a drain has split a group; wait until it is whole");
     } else if (!underWay.isEmpty()) {
       Attempt last = underWay.getFirst();
@@ -112,6 +115,12 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
       members.removeIf(
           vm -> next.row(vm.name()) instanceof Vm row && !row.affinityGroup().equals(group));
       members.addAll(joining.get(group));
+      if (!ledger.isFormat4()) {
+        requireOneWayBack(group, members);
+      }
+      if (!goesOn) {
+        continue;
+      }
       requireNoneHeldBack(group, members);
       // One that is due has more to conflict with than one that is excluded or gone.
       Optional<VmState> asked =
@@ -119,6 +128,23 @@ record InventoryCheck(Ledger ledger, Difference change, long epochMs) {
       if (asked.isPresent()) {
         for (VmState mate : members) {
           requireAlike(group, asked.get(), mate);
+        }
+      }
+    }
+  }
+
+  /** A move back to another hall takes the whole group along. */
+  private static void requireOneWayBack(String group, List<VmState> members) throws Refusal {
+    if (MovesBack.sharedBy(members) instanceof Undo shared) {
+      for (VmState vm : members) {
+        String hall =
+            vm.request().hasUndo()
+                ? vm.request().getUndo().getToHall()
+                : vm.due() ? vm.askedHall() : shared.getToHall();
+        if (!hall.equals(shared.getToHall())) {
+          throw new Refusal(
+              "the files put %s, which was asked to move to %s, in group %s, which is to move back to %s; `waves cancel` one of them, and give the files again"
+                  .formatted(vm.name(), hall, group, shared.getToHall()));
         }
       }
     }

@@ -275,6 +275,21 @@ public final class Ledger {
     return EvacuationClock.of(settings);
   }
 
+  /** Whether leave that is given now is meant for the next evacuation. */
+  boolean isBetweenEvacuations() {
+    return fleet.vmsLeft() == 0 || settings.getAcknowledgedEpochMs() == 0;
+  }
+
+  /** Ends all leave to stage, but for what was given ahead of the evacuation that begins. */
+  void endStaging() {
+    changeSettings(next -> {
+      next.setStagingAll(settings.getStagingAhead());
+      if (!isFormat4()) {
+        next.clearStagingGroups().addAllStagingGroups(settings.getStagingGroupsAheadList());
+      }
+    });
+  }
+
   public Settings settings() {
     return settings;
   }

@@ -14,7 +14,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
 
   /** Or a series of inventories, each within the limits, could fill any memory. */
   void requireBounded() throws Refusal {
-    int listed = Math.max(files.site().vms().size(), ledger.fleet().cloud().vms().size());
+    int listed = listed();
     Collection<VmState> known = ledger.fleet().all();
     if (known.size() <= listed + SPARE_VMS) {
       return;
@@ -44,9 +44,20 @@ record LeftOut(Ledger ledger, SiteIndex files) {
     boolean goesOn = ledger.fleet().files().hasHallsOf(files);
     boolean hasHost = files.findHost(vm.host().name()) != null;
     return isSingledOut(vm)
+        || (!ledger.isFormat4() && (vm.request().hasUndo() || mayBeMovedBack(vm)))
         || !ledger.attempts().ofVm(vm.name()).isEmpty()
         || (hasHost && (vm.due() || (vm.seen() && (vm.present() || vm.awaited()))))
         || (goesOn && (vm.journey().getAttempts() > 0 || (vm.seen() && vm.pending())));
+  }
+
+  /** Most such VMs were deleted, so they never take more than half of the spare room. */
+  private boolean mayBeMovedBack(VmState vm) {
+    return vm.observed().hasDrainedFrom()
+        && ledger.fleet().all().size() <= listed() + SPARE_VMS / 2;
+  }
+
+  private int listed() {
+    return Math.max(files.site().vms().size(), ledger.fleet().cloud().vms().size());
   }
 
   /** Takes VMs out of the ledger. A row with rules counts again if a guest of its name is found. */

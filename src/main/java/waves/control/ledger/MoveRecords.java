@@ -2,7 +2,6 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +25,6 @@ import waves.control.proto.Journey;
 import waves.control.proto.ObservedVm.Check;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.Outcome;
-import waves.control.proto.RequestedVm;
 import waves.control.proto.Revert;
 import waves.control.proto.Ruling;
 import waves.control.proto.Settle;
@@ -103,12 +101,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     attempt.clearDrains().addAllDrains(vm.drains()).setDrainsOnly(vm.drainsOnly());
     List<Long> before = vm.observed().getMovedForList();
     if (!before.containsAll(vm.drains())) {
-      Journey kept =
-          Collections.disjoint(before, vm.drains())
-              ? Journey.getDefaultInstance()
-              : vm.observed().getDrainJourney();
-      fleet.observe(
-          vm.name(), row -> row.clearMovedFor().addAllMovedFor(vm.drains()).setDrainJourney(kept));
+      DrainJourneys.begin(fleet, vm);
     }
     fleet
         .hostDrains()
@@ -180,7 +173,8 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     named.replaceAll(attempt -> enlist(attempt.toBuilder()).build());
     // The hosts that a group left in an earlier crossing may have been called safe since.
     named.stream()
-        .filter(attempt -> attempt.getDrainsOnly() && !isInHall(fleet, attempt))
+        .filter(attempt ->
+            (attempt.getDrainsOnly() || !ledger.isFormat4()) && !isInHall(fleet, attempt))
         .map(attempt -> fleet.get(attempt.getVm()).group())
         .distinct()
         .filter(group -> !fleet.isCrossing(group))
@@ -202,7 +196,8 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     VmState vm = fleet.get(attempt.getVm());
     boolean leaves =
         fleet.files().isBeingEmptied(attempt.getSource())
-            && fleet.groups().of(vm.group()).retreatsTo() == null;
+            && fleet.groups().of(vm.group()).retreatsTo() == null
+            && (ledger.isFormat4() || !new MovesBack(ledger).meets(attempt));
     fleet.changeJourney(
         attempt,
         journey -> {
@@ -242,7 +237,10 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
             journey.clearLeftHost();
           }
         });
-    if (attempt.getDrainsOnly() && vm.standing() == Standing.MET && fleet.get(vm.name()).unmet()) {
+    if (attempt.getDrainsOnly()
+        && vm.standing() == Standing.MET
+        && fleet.get(vm.name()).unmet()
+        && (ledger.isFormat4() || !hasMateToMove(vm))) {
       // The host drain came later, so the evacuation does not fetch the VM again.
       fleet.assign(vm.name(), Assignment.Builder::clearDrain);
     }
@@ -251,6 +249,12 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         .count(
             attempt, drain -> drain.setMoved(drain.getMoved() + 1).setLastSwitchEpochMs(epochMs));
     told.ofMove(Kind.SWITCHOVER, attempt, "");
+  }
+
+  /** Whether its request, which is its whole group's, has yet to be met for another member. */
+  private boolean hasMateToMove(VmState vm) {
+    return ledger.fleet().withMates(List.of(vm)).stream()
+        .anyMatch(mate -> mate.id() != vm.id() && mate.due());
   }
 
   /**
@@ -402,15 +406,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         next.setDestinationSettled(true);
         if (attempt.getOutcome() == Outcome.COMMITTED) {
           next.setOutcome(Outcome.LANDED);
-          if (ledger
-              .fleet()
-              .get(attempt.getVm())
-              .request()
-              .getUndo()
-              .getFromHost()
-              .equals(attempt.getSource())) {
-            ledger.fleet().request(attempt.getVm(), RequestedVm.Builder::clearUndo);
-          }
+
           told.ofMove(Kind.RESUMED, attempt, "");
           ledger
               .fleet()
@@ -424,6 +420,9 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         }
       }
       put(next);
+      if (next.getOutcome() != attempt.getOutcome()) {
+        new MovesBack(ledger).landed(attempt);
+      }
       Costs.chargeSettling(ledger.fleet(), attempt, host, cost);
       if (attempt.getSource().equals(host) && attempt.getOutcome() == Outcome.LANDED) {
         FailedChecks.note(ledger, attempt, cost, epochMs);
@@ -492,6 +491,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
                 .setLastFailure(reason));
     fleet.hostDrains().count(attempt, drain -> drain.setMoved(drain.getMoved() - 1));
     told.ofMove(Kind.REVERTED, attempt, reason);
+    new MovesBack(ledger).follow(attempt.getVm());
     review(fleet.get(attempt.getVm()).group(), attempt);
     ledger.revise();
   }
@@ -518,8 +518,12 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
 
   private void review(String group, Attempt cause) {
     Fleet fleet = ledger.fleet();
+    boolean outlivedItsRequest =
+        !ledger.isFormat4()
+            && cause.getDoubted()
+            && fleet.get(cause.getVm()).standing() == Standing.UNASKED;
     String toHall =
-        cause.getDrainsOnly() && !isInHall(fleet, cause)
+        (cause.getDrainsOnly() || outlivedItsRequest) && !isInHall(fleet, cause)
             ? fleet.host(cause.getDestination()).hall()
             : "";
     fleet.groups().reviewMoved(group, fleet.host(cause.getSource()).hall(), toHall, epochMs);

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Assignment;
+import waves.control.proto.DrainedFrom;
 import waves.control.proto.Journey;
 import waves.site.Host;
 
@@ -47,8 +48,29 @@ record Newcomers(Fleet fleet, Set<String> names) {
             journey.clearSwitchedTo();
           }
         });
+    if (before != null && !fleet.isFormat4()) {
+      noteColdMove(fleet, before, host);
+    }
     if (before != null && endsMoveBack(fleet, before, host)) {
       fleet.assign(name, Assignment.Builder::clearDrain);
+    }
+  }
+
+  /**
+   * A guest that starts where a drain was to take it counts as moved by that drain, so that its
+   * group follows.
+   */
+  private static void noteColdMove(Fleet fleet, VmState before, Host host) {
+    for (HostDrains.Claim claim : fleet.hostDrains().claims(before.host(), List.of())) {
+      if (claim.crosses() && claim.halls().contains(host.hall()) && !before.pending()) {
+        var origin =
+            DrainedFrom.newBuilder()
+                .setHost(before.host().name())
+                .setDrain(claim.drain())
+                .setWindowsFromEpochMs(
+                    fleet.hostDrains().get(claim.drain()).getWindowsFromEpochMs());
+        fleet.observe(before.name(), row -> row.setDrainedFrom(origin));
+      }
     }
   }
 

@@ -148,20 +148,14 @@ public record PowerOff(
             cordoned,
             drained,
             inbound.groupByHost().keySet(),
-            inbound.drainByHost().keySet(),
+            inbound.fillable(),
             inbound.startingByHost().keySet())
         .flatMap(Set::stream);
   }
 
   /** What keeps the whole hall open to guests, if anything does. */
   public @Nullable String hallReservation() {
-    var vm = inbound.returning();
-    if (vm == null) {
-      return null;
-    }
-    return vm.name()
-        + (vm.present() ? "" : ", which may yet run again,")
-        + " was asked to move back";
+    return inbound.returning() instanceof VmState vm ? Inbound.askedBack(vm) : null;
   }
 
   private @Nullable String reservation(Host host) {
@@ -170,8 +164,8 @@ public record PowerOff(
       return null;
     } else if (inbound.groupByHost().get(host.name()) instanceof String group) {
       return "group " + group + " may turn back";
-    } else if (inbound.drainByHost().get(host.name()) instanceof String drain) {
-      return "drain " + drain + " may send guests";
+    } else if (!out && inbound.fillable().contains(host.name())) {
+      return inbound.filler();
     } else if (inbound.startingByHost().get(host.name()) instanceof String vm) {
       return "the control plane may be starting " + vm;
     }

@@ -1,16 +1,13 @@
 package waves.control.ledger;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import waves.control.ledger.VmState.Standing;
+import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Drain;
 import waves.control.proto.Exclude;
@@ -19,7 +16,7 @@ import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.control.proto.RequestedVm;
-import waves.control.proto.Undo;
+import waves.control.proto.Scope;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
 record Requests(Ledger ledger, Fleet fleet) {
@@ -90,7 +87,10 @@ record Requests(Ledger ledger, Fleet fleet) {
    */
   List<VmState> ask(List<VmState> vms, Drain.Builder asked) {
 
-    Drain drain = fleet.drains().open(asked);
+    Drain drain =
+        fleet
+            .drains()
+            .open(asked.setAfterHostDrain(ledger.isFormat4() ? 0 : fleet.hostDrains().lastId()));
     List<String> assigned = new ArrayList<>();
     for (VmState vm : fleet.withMates(vms)) {
       if (vm.request().hasUndo()) {
@@ -125,14 +125,15 @@ record Requests(Ledger ledger, Fleet fleet) {
 
   Reply.Builder move(MoveVms request) throws Refusal {
     List<VmState> named = lookUp(request.getVmsList());
-    boolean undoes = request.getBack() && named.stream().allMatch(Requests::wasLastDrained);
+    var movesBack = new MovesBack(ledger);
+    boolean undoes = request.getBack() && named.stream().allMatch(movesBack::isFor);
     if (!undoes) {
       Evacuations.requireOne(fleet.files());
     }
     for (VmState vm : named) {
       if (vm.excluded()) {
         throw new Refusal(vm.name() + " is excluded; include it again first");
-      } else if (request.getBack() && !undoes && wasLastDrained(vm)) {
+      } else if (request.getBack() && !undoes && movesBack.isFor(vm)) {
         throw new Refusal(
             "a drain moved %s last, and not all the others; move it back by itself"
                 .formatted(vm.name()));
@@ -142,7 +143,7 @@ record Requests(Ledger ledger, Fleet fleet) {
       }
     }
     if (undoes) {
-      return undo(named);
+      return movesBack.ask(named);
     }
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
@@ -150,45 +151,8 @@ record Requests(Ledger ledger, Fleet fleet) {
         request.getBack() ? List.of(fleet.files().fromHall()) : fleet.files().toHalls();
     named.forEach(vm -> fleet.groups().endRetreat(vm.group()));
     Drain.Builder drain = Drain.newBuilder().addAllToHalls(halls).setPriority(priority);
+
     return Reply.newBuilder().setVms(ask(named, drain).size());
-  }
-
-  private static boolean wasLastDrained(VmState vm) {
-    return vm.switchedEpochMs() > vm.journey().getSwitchedEpochMs()
-        && !vm.observed().getDrainJourney().getLeftHost().isEmpty();
-  }
-
-  /** Sends each VM back to where a host drain took it from. To another hall, its group goes too. */
-  private Reply.Builder undo(List<VmState> named) {
-    Map<String, Undo> undos = new TreeMap<>();
-    for (VmState vm : named) {
-      String hall =
-          requireNonNullElse(
-                  fleet.findHost(vm.observed().getDrainJourney().getLeftHost()), vm.host())
-              .hall();
-      boolean crosses = !hall.equals(vm.host().hall());
-      for (VmState one : crosses ? fleet.withMates(List.of(vm)) : List.of(vm)) {
-        if (!crosses || !hall.equals(one.host().hall())) {
-          undos.put(
-              one.name(),
-              Undo.newBuilder()
-                  .setFromHost(one.host().name())
-                  .setToHall(hall)
-                  .setToHost(one.observed().getDrainJourney().getLeftHost())
-                  .build());
-        }
-      }
-    }
-    undos.forEach((vm, undo) -> fleet.request(vm, row -> row.setUndo(undo)));
-    boolean closed =
-        undos.values().stream().map(Undo::getToHost).anyMatch(fleet.hostDrains().out()::contains);
-    return Reply.newBuilder()
-        .setVms(undos.size())
-        .setMessage(
-            "this undoes a drain's move"
-                + (closed
-                    ? ", to another host of that hall while the drain has the old one out"
-                    : ""));
   }
 
   /** It marks the VMs. {@link VmStates} says when that holds them, and when they must go on. */
@@ -199,6 +163,40 @@ record Requests(Ledger ledger, Fleet fleet) {
                 .filter(vm -> vm.standing() != Standing.UNASKED || vm.request().hasUndo())
                 .toList()
             : fleet.withMates(lookUp(namedBy(request)));
+    return cancel(named, request.getEverything());
+  }
+
+  /** Calls off the evacuation, and leaves the moves that were asked for beside it. */
+  Reply.Builder endEvacuation() throws Refusal {
+    if (ledger.isFormat4()) {
+      return cancel(Cancel.newBuilder().setEverything(true).build());
+    }
+    Scope scope = ledger.emptying();
+    Set<String> hosts = Set.copyOf(scope.getHostsList());
+    List<VmState> own =
+        fleet.all().stream()
+            .filter(vm ->
+                vm.standing() != Standing.UNASKED && vm.askedHall().equals(fleet.evacuationHall()))
+            .filter(vm ->
+                vm.assignment().hasOriginalHost()
+                    || scope.getWholeHall()
+                    || hosts.contains(vm.host().name())
+                    || hosts.contains(vm.home()))
+            .toList();
+    List<VmState> named = fleet.withMates(own);
+    Reply.Builder reply =
+        cancel(named.stream().filter(vm -> !vm.request().hasUndo()).toList(), true);
+    for (VmState vm : named) {
+      if (vm.request().hasUndo()) {
+        fleet.assign(vm.name(), next -> next.setCancelled(true));
+        fleet.groups().followRequests(vm.group());
+      }
+    }
+    return reply;
+  }
+
+  /** With {@code ends}, no host is to be empty any longer. */
+  private Reply.Builder cancel(List<VmState> named, boolean ends) throws Refusal {
     Reply.Builder reply = Reply.newBuilder();
     boolean stopsAny = false;
     for (VmState vm : named) {
@@ -211,20 +209,21 @@ record Requests(Ledger ledger, Fleet fleet) {
     }
     if (reply.getContinuingCount() > 0) {
       String why = "a declared group that is split finishes crossing; it can be moved back instead";
-      if (!stopsAny && !request.getEverything()) {
+      if (!stopsAny && !ends) {
         throw new Refusal(why);
       }
       reply.setMessage(why);
     } else if (!stopsAny) {
       reply.setMessage("no move was called off, since none was due; what has crossed stays");
     }
-    if (request.getEverything()) {
+    if (ends) {
+      fleet.keepEmptied();
       fleet.drains().stopEmptying();
       fleet.followScopes();
     }
     List<Long> open = fleet.hostDrains().open().stream().map(HostDrain::getId).toList();
     for (VmState vm : named) {
-      List<Long> held = request.getEverything() ? vm.request().getCancelledDrainsList() : open;
+      List<Long> held = ends ? vm.request().getCancelledDrainsList() : open;
       fleet.request(
           vm.name(),
           row ->
@@ -260,7 +259,7 @@ record Requests(Ledger ledger, Fleet fleet) {
       if (fleet.isCrossing(vm.group())) {
         throw new Refusal(
             "group %s is split, and excluding it would leave it so".formatted(vm.group()));
-      } else if (fleet.members(vm.group()).size() > 1 && ledger.attempts().mayRevert(vm.name())) {
+      } else if (fleet.members(vm.group()).size() > 1 && isSwitching(vm)) {
         throw new Refusal(
             "%s is switching over, and group %s is split if that fails; exclude it once it runs"
                 .formatted(vm.name(), vm.group()));
@@ -271,6 +270,12 @@ record Requests(Ledger ledger, Fleet fleet) {
       Newcomers.takeIn(fleet, named.stream().map(VmState::name).toList());
     }
     return Reply.newBuilder().setVms(named.size());
+  }
+
+  private boolean isSwitching(VmState vm) {
+    return ledger.attempts().mayRevert(vm.name())
+        || (!ledger.isFormat4()
+            && ledger.attempts().ofVm(vm.name()).stream().anyMatch(Attempt::getDoubted));
   }
 
   List<VmState> lookUp(List<String> names) throws Refusal {

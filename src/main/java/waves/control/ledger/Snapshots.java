@@ -45,6 +45,8 @@ public final class Snapshots {
             .setLastDrainId(fleet.drains().lastId())
             .addAllHostDrains(fleet.hostDrains().all())
             .setEvacuationPaused(fleet.evacuationPaused())
+            .addAllKeptEmpty(fleet.drains().keptEmpty())
+            .setOpenUntilStart(fleet.drains().isOpenUntilStart())
             .setBeforeStart(fleet.hostDrains().beforeStart)
             .setSettings(ledger.settings());
     Snapshot rest =
@@ -136,6 +138,8 @@ public final class Snapshots {
     requests.getHostDrainsList().forEach(fleet.hostDrains()::put);
     fleet.hostDrains().beforeStart = requests.getBeforeStart();
     fleet.drains().paused = requests.getEvacuationPaused();
+    fleet.drains().keepEmpty(requests.getKeptEmptyList());
+    fleet.drains().setOpenUntilStart(requests.getOpenUntilStart());
     fleet.setLastId(in.getDeclared().getLastVmId());
     var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
     var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);

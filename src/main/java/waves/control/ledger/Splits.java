@@ -127,7 +127,9 @@ final class Splits {
             .setFromHall(fromHall)
             .setToHall(toHall)
             .build();
-    if (split != null && !toHall.isEmpty() && split.getToHall().isEmpty()) {
+    if (split != null
+        && !toHall.isEmpty()
+        && (split.getToHall().isEmpty() || (!fleet.isFormat4() && !of(group).isCrossing()))) {
       split = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs()).build();
     }
     update(group, split != null || !runsInBothHalls(group, begun) ? split : begun);
@@ -142,6 +144,13 @@ final class Splits {
       closeWayBack(group);
     }
     reviewMoved(group, fleet.files().fromHall(), "", epochMs);
+  }
+
+  /** The same, for a group that a drain has left in these two halls. */
+  void reviewDrained(String group, String fromHall, String toHall, long epochMs) {
+    closeWayBack(group);
+    followRequests(group);
+    reviewMoved(group, fromHall, toHall, epochMs);
   }
 
   void closeWayBack(String group) {
@@ -165,6 +174,13 @@ final class Splits {
     SplitState.Builder split = requireNonNull(of(group).split()).toBuilder();
     update(group, split.setFromHall(due.get().host().hall()).setRetreating(true).build());
     return true;
+  }
+
+  /** Sends a group that a drain has split on or back, whichever leads to that hall. */
+  void turnTo(String group, String hall) {
+    if (of(group).drainedTo() != null && of(group).split() instanceof SplitState split) {
+      update(group, split.toBuilder().setRetreating(hall.equals(split.getFromHall())).build());
+    }
   }
 
   void endRetreat(String group) {

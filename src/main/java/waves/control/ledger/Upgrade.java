@@ -1,11 +1,19 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import waves.control.proto.AgentState;
 import waves.control.proto.DrainPause;
 import waves.control.proto.HostDrain;
 import waves.control.proto.HostSetAside;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.Reply;
+import waves.control.proto.RequestedVm;
 import waves.control.proto.Snapshot;
 
 /**
@@ -34,7 +42,76 @@ public final class Upgrade {
     next.getDiskTableBuilder()
         .getSetAsideBuilderList()
         .forEach(HostSetAside.Builder::clearDeleting);
+    next.getRequestedBuilder()
+        .getHostDrainsBuilderList()
+        .forEach(drain -> DrainCommands.fixReach(drain, old.fleet().files()));
+    Map<Long, VmState> vms = Maps.uniqueIndex(old.fleet().all(), VmState::id);
+    next.getObservedBuilder()
+        .getVmsBuilderList()
+        .forEach(row -> fillDrainedFrom(row, requireNonNull(vms.get(row.getId()))));
+    next.getRequestedBuilder()
+        .getVmsBuilderList()
+        .forEach(row -> fillUndo(row, requireNonNull(vms.get(row.getId()))));
+    if (isReturningUnswapped()) {
+      for (RequestedVm.Builder row : next.getRequestedBuilder().getVmsBuilderList()) {
+        VmState vm = requireNonNull(vms.get(row.getId()));
+        if (vm.askedHall().equals(old.fleet().files().fromHall())) {
+          row.getAssignmentBuilder().setOriginalHost(vm.home());
+        }
+      }
+    }
+    if (old.isBetweenEvacuations()) {
+      next.getRequestedBuilder()
+          .getSettingsBuilder()
+          .addAllStagingGroupsAhead(old.settings().getStagingGroupsList());
+    }
     return next.build();
+  }
+
+  /** Only the history told a return from several halls from other moves back. */
+  private boolean isReturningUnswapped() {
+    return old.fleet().files().toHalls().size() > 1
+        && Streams.findLast(
+                old.history().actions().stream()
+                    .filter(action ->
+                        action.getKind().equals("evacuate")
+                            && action.getReply().getResult() == Reply.Result.ACCEPTED))
+            .filter(action ->
+                action.getDetail().startsWith("return") && old.clock().acknowledgedEpochMs() != 0)
+            .isPresent();
+  }
+
+  private void fillDrainedFrom(ObservedVm.Builder row, VmState vm) {
+    if (Format4.wasLastDrained(vm)) {
+      row.getDrainedFromBuilder()
+          .setHost(row.getDrainJourney().getLeftHost())
+          .setDrain(row.getMovedForList().stream().reduce(1L, Math::max))
+          .setWindowsFromEpochMs(windowsFromEpochMs(vm));
+    }
+  }
+
+  /**
+   * Under format 4 a move back ended, though its row stayed, when its VM turned up on another host.
+   */
+  private void fillUndo(RequestedVm.Builder row, VmState vm) {
+    if (row.hasUndo()
+        && (row.getUndo().getFromHost().equals(vm.host().name())
+            || old.attempts().mayRevert(vm.name()))) {
+      row.getUndoBuilder()
+          .setWindowsFromEpochMs(windowsFromEpochMs(vm))
+          .setAfterHostDrain(old.fleet().hostDrains().lastId());
+    } else {
+      row.clearUndo();
+    }
+  }
+
+  private long windowsFromEpochMs(VmState vm) {
+    HostDrains drains = old.fleet().hostDrains();
+    return vm.observed().getMovedForList().stream()
+        .filter(drains::has)
+        .mapToLong(id -> drains.get(id).getWindowsFromEpochMs())
+        .max()
+        .orElse(0);
   }
 
   private void fillEmptied(HostDrain.Builder drain) {

@@ -19,6 +19,7 @@ import waves.control.proto.RequestedVm;
 import waves.control.proto.Undo;
 import waves.planner.Goal;
 import waves.site.Host;
+import waves.site.Moment;
 import waves.site.Vm;
 import waves.site.VmRules;
 
@@ -67,6 +68,10 @@ final class VmStates {
 
     boolean askedBack = standing == Standing.PENDING && hall.equals(files.fromHall());
     Vm vm = inForce(listed, host, observed, request, declared.getSource());
+    if (group.mustGoOn() && !fleet.isFormat4()) {
+      // Its window had opened when the first member crossed, whatever the clock counts from now.
+      vm = vm.withRules(vm.rules().withWindow(null, vm.rules().notAfter()));
+    }
     if (askedBack) {
       vm = vm.withRules(vm.rules().withEmptiedHosts(drains.emptiedAfter(drain.getId(), files)));
     }
@@ -113,13 +118,22 @@ final class VmStates {
               vm, heldBy == null ? goal(state, drain, halls, group, fleet) : null, heldBy, false);
     }
     Undo undo = request.getUndo();
-    if (state.undoing() && !group.mustGoOn()) {
+    if (state.undoing()
+        && !group.mustGoOn()
+        && (fleet.isFormat4() || !yieldsToADrain(state, claims))) {
       List<String> back = List.of(undo.getToHall());
       Absentee mate =
           group.absenteeIn(other -> !back.contains(other) && !back.contains(host.hall()));
       return mate != null
           ? state.heading(vm, null, mate, false)
-          : sent(state, back, undo.getToHost(), null, fleet);
+          : sent(
+              state,
+              back,
+              undo.getToHost(),
+              fleet.isFormat4()
+                  ? null
+                  : mostUrgent(back.contains(host.hall()) ? own : claims, fleet),
+              fleet);
     }
     boolean drained = !claims.isEmpty() || group.drainedTo() != null;
     return drained && present && !state.excluded()
@@ -127,23 +141,37 @@ final class VmStates {
         : state;
   }
 
+  /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
+  private static boolean yieldsToADrain(VmState vm, List<Claim> claims) {
+    Undo undo = vm.request().getUndo();
+    return claims.stream()
+        .filter(claim -> claim.active() && vm.drains().contains(claim.drain()))
+        .anyMatch(claim ->
+            claim.drain() > undo.getAfterHostDrain()
+                && !claim.halls().equals(List.of(undo.getToHall())));
+  }
+
+  private static @Nullable HostDrain mostUrgent(List<Claim> claims, Fleet fleet) {
+    return claims.stream()
+        .filter(Claim::active)
+        .map(claim -> fleet.hostDrains().get(claim.drain()))
+        .min(URGENCY)
+        .orElse(null);
+  }
+
   /**
    * Weighs the host drains against the evacuation. A group that is split goes its way first. Then
-   * comes the latest drain to another hall, then the evacuation once it has started, and last a
-   * move within the hall. Whichever it is, the move is as urgent as the most urgent drain that it
-   * serves.
+   * comes the latest drain to another hall or a later move back, then the evacuation once it has
+   * started, and last a move within the hall. Whichever it is, the move is as urgent as the most
+   * urgent drain that it serves.
    */
   private static VmState drained(
       VmState vm, List<Claim> own, List<Claim> claims, GroupState group, Fleet fleet) {
     String here = vm.host().hall();
     List<Claim> active = claims.stream().filter(Claim::active).toList();
-    HostDrain urgent =
-        active.stream()
-            .map(claim -> fleet.hostDrains().get(claim.drain()))
-            .min(URGENCY)
-            .orElse(null);
+    HostDrain urgent = mostUrgent(claims, fleet);
     if (group.drainedTo() instanceof String hall) {
-      String home = group.retreatsTo() == null ? "" : vm.cameFrom();
+      String home = group.retreatsTo() == null ? vm.request().getUndo().getToHost() : vm.cameFrom();
       return hall.equals(here) ? vm : sent(vm, List.of(hall), home, urgent, fleet);
     } else if (urgent == null) {
       return vm;
@@ -159,6 +187,11 @@ final class VmStates {
       if (night != null && !shared.isEmpty()) {
         var goal = new Goal(shared, night.home(), night.priority(), null, name);
         return vm.heading(vm.vm(), goal, null, false);
+      } else if (night != null
+          && vm.askedHall().equals(fleet.files().fromHall())
+          && crossing.drain()
+              <= fleet.drains().get(vm.assignment().getDrain()).getAfterHostDrain()) {
+        return vm.heading(vm.vm(), night.forRequest(name), null, false);
       } else if (!halls.contains(here)) {
         Absentee mate = group.absenteeIn(other -> !halls.equals(List.of(other)));
         return mate != null
@@ -183,16 +216,21 @@ final class VmStates {
   private static VmState sent(
       VmState vm, List<String> halls, String home, @Nullable HostDrain drain, Fleet fleet) {
     VmRules listed = vm.listed().rules();
-    boolean intoHall = halls.contains(fleet.files().fromHall());
-    VmRules rules =
-        vm.vm()
-            .rules()
-            .withEmptiedHosts(intoHall ? fleet.drains().emptiedAfter(0, fleet.files()) : List.of());
-    if (drain != null) {
-      rules =
-          rules
-              .withWindow(listed.notBefore(), listed.notAfter())
-              .onTheClock(drain.getWindowsFromEpochMs());
+    GroupState group = fleet.groups().of(vm.group());
+    VmRules rules = vm.vm().rules().withEmptiedHosts(fleet.drains().closedIn(halls, fleet.files()));
+    long fromMs =
+        drain != null
+            ? drain.getWindowsFromEpochMs()
+            : vm.request().getUndo().getWindowsFromEpochMs();
+    if (fromMs != 0) {
+      rules = rules.withWindow(listed.notBefore(), listed.notAfter());
+      if (!fleet.isFormat4() && group.mustGoOn()) {
+        rules = rules.withWindow(null, listed.notAfter());
+      } else if (!fleet.isFormat4() && listed.hasWindow() && listed.notBefore() == null) {
+        // A window's margin is a share of its length, which would count from the evacuation.
+        rules = rules.withWindow(Moment.after(0), listed.notAfter());
+      }
+      rules = rules.onTheClock(fromMs);
     }
     var goal =
         new Goal(halls, home, 0, null, drain == null ? Goal.MOVES : drain.getAsked().getName());
@@ -241,11 +279,14 @@ final class VmStates {
     }
     Assignment assignment = vm.assignment();
     boolean outward = vm.askedHall().equals(files.toHall());
-    if (outward && paused && !group.mustGoOn()) {
+    boolean seenSplit = !fleet.isFormat4() && group.isSplit() && group.seenHalls().size() > 1;
+    if (outward && paused && !group.mustGoOn() && !seenSplit) {
       return null;
     }
     String home =
-        outward && assignment.hasOriginalHost() ? assignment.getOriginalHost() : vm.home();
+        outward == (files.toHalls().size() == 1) && assignment.hasOriginalHost()
+            ? assignment.getOriginalHost()
+            : vm.home();
     var goal = new Goal(halls, home, drain.getPriority(), null, Goal.EVACUATION);
     return outward && assignment.hasPublished()
         ? goal.like(assignment.getPublished().getHost(), assignment.getPublished().getSwitchS())

@@ -16,7 +16,7 @@ import waves.site.Site;
 /**
  * The evacuation that undoes the present one.
  *
- * @param inventory the same, with the halls swapped
+ * @param inventory the same, with the halls swapped unless the night had several targets
  * @param hosts by VM that is to return, the host that it began on. It is empty for one that only
  *     goes with its group
  * @param moving those of them that run in the other hall and are not excluded
@@ -62,7 +62,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
       if (hosts.containsKey(vm.name())
           && vm.present()
           && !vm.excluded()
-          && vm.host().hall().equals(out.getToHall())) {
+          && ledger.fleet().files().toHalls().contains(vm.host().hall())) {
         moving.add(vm.name());
       }
     }
@@ -87,8 +87,10 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
    */
   private static Inventory swapped(
       Inventory out, Collection<VmState> vms, EvacuationClock clock, long epochMs) {
-    Inventory.Builder back =
-        out.toBuilder().setFromHall(out.getToHall()).setToHall(out.getFromHall());
+    Inventory.Builder back = out.toBuilder();
+    if (out.getMoreToHallsCount() == 0) {
+      back.setFromHall(out.getToHall()).setToHall(out.getFromHall());
+    }
     if (out.hasByEpochMs()) {
       long beganMs = Math.max(clock.acknowledgedEpochMs(), clock.startEpochMs());
       back.setWithinS(Math.max(1, Math.abs(out.getByEpochMs() - beganMs) / 1e3));

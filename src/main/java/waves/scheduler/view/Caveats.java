@@ -96,11 +96,8 @@ final class Caveats {
   private boolean isReturn() {
     return facts.site() instanceof Site site
         && site.evacuation().targets().size() > 1
-        && !facts.emptying().getWholeHall()
-        && facts.emptying().getHostsCount() == 0
         && index.involved(facts.vms(), facts.rows().fromHall()).stream()
-            .filter(vm -> vm.present() && !vm.askedHall().isEmpty())
-            .allMatch(vm -> isInHall(vm.askedHall()) && (vm.due() || isInHall(vm.host().hall())));
+            .anyMatch(vm -> vm.assignment().hasOriginalHost());
   }
 
   private void ofHosts() {

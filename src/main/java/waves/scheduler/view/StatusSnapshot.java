@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import static java.util.Objects.requireNonNullElse;
 import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.DrainJourneys;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
@@ -99,7 +101,7 @@ public final class StatusSnapshot {
         .toList();
   }
 
-  /** The report of one drain of hosts. A VM is in that of the last drains to move it. */
+  /** The report of one drain of hosts. */
   public Report reportOfDrain(String name) {
     HostDrain drain =
         facts.rows().drains().values().stream()
@@ -111,16 +113,14 @@ public final class StatusSnapshot {
     List<VmStatus> vms =
         facts.vms().stream()
             .filter(vm ->
-                vm.drains().contains(drain.getId())
-                    || vm.observed().getMovedForList().contains(drain.getId()))
+                vm.drains().contains(drain.getId()) || DrainJourneys.of(vm, drain.getId()) != null)
             .map(vm ->
                 facts
                     .rows()
                     .row(
                         vm,
-                        vm.observed().getMovedForList().contains(drain.getId())
-                            ? vm.observed().getDrainJourney()
-                            : Journey.getDefaultInstance()))
+                        requireNonNullElse(
+                            DrainJourneys.of(vm, drain.getId()), Journey.getDefaultInstance())))
             .toList();
     List<Action> since =
         actions().stream()

@@ -26,7 +26,7 @@ import waves.site.Site;
 
 /** Drains of hosts, beside each other and beside an evacuation, in three halls. */
 class HostDrainsTest {
-  private static final Site SITE =
+  static final Site SITE =
       LedgerFixture.SITE
           .withLinks(
               List.of(
@@ -38,8 +38,8 @@ class HostDrainsTest {
               Stream.of("a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2")
                   .map(HostDrainsTest::host)
                   .toList());
-  private static final Site NO_EVACUATION = SITE.withEvacuation(Evacuation.NONE);
-  private static final Site INTO_TWO =
+  static final Site NO_EVACUATION = SITE.withEvacuation(Evacuation.NONE);
+  static final Site INTO_TWO =
       SITE.withEvacuation(new Evacuation("a", List.of("b", "c"), 3600.0, null));
 
   private LedgerFixture log = surveyed(SITE);
@@ -48,7 +48,7 @@ class HostDrainsTest {
     return new Host(name, name.substring(0, 1), "rack-" + name.charAt(0), 32 * GIB, 8, 3e9);
   }
 
-  private static LedgerFixture surveyed(Site site) {
+  static LedgerFixture surveyed(Site site) {
     LedgerFixture log = LedgerFixture.surveyed(site);
     site.hosts().forEach(host -> log.restart(host.name()));
     return log;

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.TextFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Settle;
+import waves.planner.Goal;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Limits;
@@ -108,6 +110,25 @@ final class LedgerFixture {
     }
     return Objects.requireNonNull(
         apply(Entry.newBuilder().setCommand(command.setUser("ops"))).reply());
+  }
+
+  /** A command in protobuf's text format. */
+  Reply send(String text) {
+    try {
+      return command(TextFormat.parse(text, Command.class).toBuilder());
+    } catch (TextFormat.ParseException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  /** The same, for commands that must be accepted. */
+  void give(String... texts) {
+    Arrays.stream(texts).forEach(text -> assertAccepted(send(text)));
+  }
+
+  /** The halls of the VM's goal, or none. */
+  List<String> boundFor(String vm) {
+    return get(vm).goal() instanceof Goal goal ? goal.halls() : List.of();
   }
 
   Reply evacuate(Site site) {

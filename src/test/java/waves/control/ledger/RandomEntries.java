@@ -38,6 +38,7 @@ public final class RandomEntries {
   private long epochMs = 1_000_000;
   private int commands;
   private boolean drains;
+  private boolean landings;
   private @Nullable RandomDisksAndClouds more;
 
   /** It settles nothing, so its attempts stay while all else goes on. */
@@ -60,11 +61,51 @@ public final class RandomEntries {
     return withDrains();
   }
 
+  /** The same, and half of the entries take a move a step further, as a sane leader's would. */
+  RandomEntries withLandings() {
+    landings = true;
+    return withEverything();
+  }
+
+  private void advance(Entry.Builder entry) {
+    List<Attempt> open = List.copyOf(ledger.attempts().all());
+    if (open.isEmpty() || oneIn(4)) {
+      if (oneIn(3)
+          && ledger.agents().stream().filter(agent -> !agent.getOff()).count() < HOSTS.size()) {
+        join(entry);
+      } else {
+        admit(entry);
+      }
+      return;
+    }
+    Attempt attempt = any(open);
+    if (MoveRecords.undecided(attempt)) {
+      String group = ledger.fleet().get(attempt.getVm()).group();
+      ledger.attempts().undecided().stream()
+          .filter(one ->
+              one.equals(attempt)
+                  || (!attempt.getStaged() && ledger.fleet().members(group).contains(one.getVm())))
+          .forEach(one -> entry.getCommitBuilder().addAttempts(cost(one)));
+    } else {
+      String host =
+          attempt.getDestinationSettled() ? attempt.getSource() : attempt.getDestination();
+      entry
+          .getSettleBuilder()
+          .setHost(host)
+          .setIncarnation(incarnation(host))
+          .addAttempts(cost(attempt));
+    }
+  }
+
   public Entry next() {
     epochMs += oneIn(40) ? 1_000_000 : 1_000;
     silent = oneIn(ledger.attempts().awaiting(silent).isEmpty() ? 10 : 100) ? any(HOSTS) : silent;
     Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs);
-    if (more != null && ledger.hasInventory() && oneIn(3)) {
+    if (more != null && landings && ledger.hasInventory() && oneIn(2)) {
+      advance(entry);
+      more.widen(entry);
+      return entry.build();
+    } else if (more != null && ledger.hasInventory() && oneIn(3)) {
       more.draw(entry);
       return entry.build();
     }

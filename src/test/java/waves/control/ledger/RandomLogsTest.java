@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
+import waves.control.proto.Proof;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
 import waves.site.Host;
@@ -21,16 +23,23 @@ class RandomLogsTest {
   @Test
   void theLedgerStaysWholeAndASnapshotLosesNothing() {
     LongStream.range(0, Long.getLong("replay.seeds", 100))
-        .forEach(seed -> replayTwice(seed, false));
+        .forEach(seed -> replayTwice(seed, UnaryOperator.identity()));
+  }
+
+  @Test
+  void andWithDisksCloudsAndMovesThatLand() {
+    LongStream.range(0, Long.getLong("replay.seeds", 60))
+        .forEach(seed -> replayTwice(seed, RandomEntries::withLandings));
   }
 
   @Test
   void soItDoesWithDrainsOfHostsWhichGetNoGuestOnceEmpty() {
-    LongStream.range(0, Long.getLong("replay.seeds", 200)).forEach(seed -> replayTwice(seed, true));
+    LongStream.range(0, Long.getLong("replay.seeds", 200))
+        .forEach(seed -> replayTwice(seed, RandomEntries::withDrains));
   }
 
   /** The hosts that a read could call empty, of those that are out or in the hall to evacuate. */
-  private static Set<String> emptyHosts(Ledger ledger) {
+  static Set<String> emptyHosts(Ledger ledger) {
     if (!ledger.hasInventory()) {
       return Set.of();
     }
@@ -59,11 +68,10 @@ class RandomLogsTest {
     return unsound;
   }
 
-  private static void replayTwice(long seed, boolean drains) {
+  private static void replayTwice(long seed, UnaryOperator<RandomEntries> kinds) {
     var ledger = new Ledger();
     var restored = new Ledger();
-    var entries = new RandomEntries(seed, ledger);
-    entries = drains ? entries.withDrains() : entries;
+    var entries = kinds.apply(new RandomEntries(seed, ledger));
     Set<String> empty = new HashSet<>();
     for (int i = 0; i < ENTRIES; i++) {
       Entry entry = entries.next();
@@ -95,20 +103,23 @@ class RandomLogsTest {
       assertThat(restored.apply(entry)).as("seed %d", seed).isEqualTo(applied);
       Snapshot after = Snapshots.take(ledger);
       assertThat(Snapshots.take(restored)).as("seed %d", seed).isEqualTo(after);
-      if (!endsAWait
-          && applied.reply() != null
-          && applied.reply().getResult() == Reply.Result.REFUSED) {
-        assertThat(withoutTime(after))
+      if (applied.reply() != null && applied.reply().getResult() == Reply.Result.REFUSED) {
+        assertThat(after.toBuilder().clearActions().build())
             .as("seed %d: a refusal changes nothing", seed)
-            .isEqualTo(withoutTime(before));
+            .isEqualTo(at(entry.getEpochMs(), before));
       }
     }
   }
 
-  /** Without what any command changes: the history, and whether the start has come. */
-  private static Snapshot withoutTime(Snapshot whole) {
-    Snapshot.Builder rest = whole.toBuilder().clearActions();
-    rest.getRequestedBuilder().clearBeforeStart();
-    return rest.build();
+  /** What time alone makes of it, without the history. */
+  private static Snapshot at(long epochMs, Snapshot before) {
+    Ledger ledger = Snapshots.restore(before);
+    ledger.apply(
+        Entry.newBuilder()
+            .setVersion(Ledger.FORMAT_VERSION)
+            .setEpochMs(epochMs)
+            .setProof(Proof.getDefaultInstance())
+            .build());
+    return Snapshots.take(ledger).toBuilder().clearActions().build();
   }
 }

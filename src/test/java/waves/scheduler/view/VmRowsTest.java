@@ -224,7 +224,8 @@ class VmRowsTest {
           new Inbound(
               random.nextBoolean() ? null : vm("back", DESTINATION),
               random.nextBoolean() ? Map.of() : Map.of(SOURCE.name(), "g"),
-              Map.of(),
+              "",
+              Set.of(),
               Map.of());
       var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), false);
       HostRows.Sheet sheet = index.hosts(site, VmTable.of(vms), hosts, rule);

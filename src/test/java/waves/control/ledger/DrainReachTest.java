@@ -1,0 +1,161 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.HostDrainsTest.INTO_TWO;
+import static waves.control.ledger.HostDrainsTest.SITE;
+import static waves.control.ledger.HostDrainsTest.surveyed;
+import static waves.control.ledger.LedgerFixture.GIB;
+import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.with;
+import static waves.control.ledger.LedgerFixture.without;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Outcome;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.Store;
+
+/** What a drain empties, takes down and may fill, whatever cancels and files follow it. */
+class DrainReachTest {
+  /** The empty a3 has a rack to itself. */
+  private static final Site RACKS = with(SITE, host("a3", "last"));
+
+  private LedgerFixture log = surveyed(RACKS);
+
+  private static Host host(String name, String rack) {
+    return new Host(name, name.substring(0, 1), rack, 32 * GIB, 8, 3e9);
+  }
+
+  private @Nullable String objection() {
+    return new SafeRacks(log.ledger).objectionInLog("last");
+  }
+
+  private HostDrain drain() {
+    return log.ledger.fleet().hostDrains().all().getLast();
+  }
+
+  private void survey(Site files, String added) {
+    assertAccepted(log.survey(files));
+    log.restart(added);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"cancel { everything: true }", "steer_drain { name: 'evacuation' end: true }", ""})
+  void aRackThatTheEvacuationEmptiedStaysSafeOnceThatIsOver(String ending) {
+    log.give("evacuate { racks: 'last' }", "drain { hosts: 'a1' }");
+    assertThat(objection()).isNull();
+
+    assertAccepted(
+        ending.isEmpty()
+            ? log.survey(RACKS.withEvacuation(INTO_TWO.evacuation()))
+            : log.send(ending));
+    log.give(
+        "steer_drain { name: 'a1' resume: true }",
+        "drain { hosts: 'a1' }",
+        "drain { hosts: 'b1' }");
+    assertThat(objection()).isNull();
+    assertThat(log.get("lone").vm().rules().emptiedHosts()).containsExactly("a3");
+    assertThat(log.admit("lone", "a3", false)).isZero();
+
+    log.give(ending.isEmpty() ? "cordon { host: 'a3' }" : "drain { hosts: 'a2' }");
+    assertThat(objection()).contains("may send guests");
+    assertThat(log.admit("lone", "a3", false)).isPositive();
+  }
+
+  @Test
+  void aHostThatFilesAddToASafeRackComesCordoned() {
+    log.give("drain { hosts: 'a3' }", "drain { hosts: 'a1' }");
+    survey(with(RACKS, host("a4", "last")), "a4");
+
+    assertThat(log.admit("lone", "a4", false)).isZero();
+    assertThat(objection()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, false", "new, false", "old, true"})
+  void aHostThatIsOutTakesNoGuestUnderANewName(String rack, boolean inTwoSteps) {
+    log = surveyed(with(SITE, host("b1", "old")));
+    log.give("drain { hosts: 'b1' }", "move { vms: 'lone' }");
+    if (inTwoSteps) {
+      assertAccepted(log.survey(without(SITE, "b1")));
+    }
+    survey(with(without(SITE, "b1"), host("b01", rack)), "b01");
+
+    assertThat(log.admit("lone", "b01", false)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "racks: 'rack-b' at_once: 3 | true",
+        "racks: 'rack-b' | true",
+        "racks: 'rack-b' at_once: 2 | false",
+        "hall: 'b' at_once: 9 | true",
+        "hall: 'b' at_once: 2 | false"
+      })
+  void aStoreGoesDownIfItsWholeRackIsOutAtOnce(String scope, boolean down) {
+    log = surveyed(SITE.withStores(List.of(new Store("nfs", "b", List.of("rack-b"), 0, ""))));
+    log.give("drain { to_halls: 'c' " + scope + " }");
+    assertThat(log.ledger.diskRules().drained().containsValue("nfs")).isEqualTo(down);
+
+    survey(
+        with(inRenamedRack(), host("b4", "new"))
+            .withStores(List.of(new Store("nfs", "b", List.of("new"), 0, ""))),
+        "b4");
+    assertThat(log.ledger.diskRules().drained().containsValue("nfs")).isEqualTo(down);
+  }
+
+  private static Site inRenamedRack() {
+    return with(with(with(SITE, host("b1", "new")), host("b2", "new")), host("b3", "new"));
+  }
+
+  @Test
+  void aRollingDrainKeepsItsHostsThroughARenameAndDoesNotCountADroppedOneAsDone() {
+    log.give("drain { racks: 'rack-b' at_once: 1 }");
+    assertAccepted(log.survey(inRenamedRack()));
+    assertThat(drain().getWaitingList()).containsExactly("b2", "b3");
+
+    assertAccepted(log.survey(with(without(inRenamedRack(), "b3"), host("b03", "new"))));
+    assertThat(drain().getWaitingList()).containsExactly("b2", "b03");
+
+    assertThat(log.survey(without(inRenamedRack(), "b2", "b3")).getMessage())
+        .contains("drain rack-b");
+    log.give("steer_drain { done: 'b1' }");
+    assertThat(drain().getGivenUp()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewReaderOfEventsIsToldOfOpenDrains() {
+    log.give(
+        "drain { hosts: 'b1' }",
+        "steer_drain { name: 'b1' pause: 'why' }",
+        "drain { hosts: 'b2' }",
+        "steer_drain { name: 'b2' end: true }");
+
+    assertThat(EventRecords.sum(log.ledger, 1).events())
+        .filteredOn(event -> !event.getDrain().isEmpty())
+        .map(event -> event.getKind() + " " + event.getHost() + event.getReason())
+        .containsExactly("DRAIN asked for", "HOST_OUT b1", "DRAIN paused: why");
+  }
+
+  @Test
+  void aDrainStaysInItsHallUntilALaterNightStarts() {
+    log.give("drain { hosts: 'a1' }", "evacuate { start_epoch_ms: 100000 }");
+    assertThat(log.boundFor("db1")).containsExactly("a");
+    assertThat(objection()).isNotNull();
+    long attempt = log.admit("lone", "a3", false);
+
+    log.pass(100_000);
+    log.restart("c1");
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.ABORTED);
+    assertThat(log.boundFor("db1")).containsExactly("b");
+  }
+}

@@ -1,0 +1,84 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.HostDrainsTest.INTO_TWO;
+import static waves.control.ledger.HostDrainsTest.SITE;
+import static waves.control.ledger.HostDrainsTest.surveyed;
+import static waves.control.ledger.LedgerFixture.assertAccepted;
+import static waves.control.ledger.LedgerFixture.assertRefused;
+import static waves.control.ledger.LedgerFixture.row;
+import static waves.control.ledger.LedgerFixture.with;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Command;
+import waves.site.Evacuation;
+
+/** What ends with an evacuation, and what the next one keeps. */
+class NextEvacuationTest {
+  private LedgerFixture log = surveyed(SITE);
+
+  private void night() {
+    log.give("exclude { vms: ['db1', 'spare'] excluded: true }", "evacuate {}");
+    log.cross("lone", "b1", false);
+  }
+
+  @Test
+  void aPauseAndAPreparationOutlastFilesThatAddAHall() {
+    log.give("steer_drain { name: 'evacuation' pause: 'why' }", "set_preparing: true");
+
+    assertThat(log.evacuate(INTO_TWO).getMessage()).contains("--resume evacuation");
+    assertThat(log.boundFor("lone")).isEmpty();
+    assertThat(log.ledger.transfers().isPreparing()).isTrue();
+  }
+
+  @Test
+  void aGroupsLeaveToStageCoversOneEvacuation() {
+    log.give("allow_staging { group: 'db' allowed: true }");
+    night();
+    assertThat(log.ledger.controls().stagingGroups()).containsExactly("db");
+
+    log.give("evacuate { back: true }");
+    assertThat(log.ledger.controls().stagingGroups()).isEmpty();
+  }
+
+  @Test
+  void aReturnFromSeveralHallsHasItsOwnRecordAndDeadline() {
+    log = surveyed(SITE.withEvacuation(new Evacuation("a", List.of("b", "c"), null, 600_000L)));
+    night();
+    log.pass(1_000_000);
+    log.give("evacuate { back: true }");
+
+    assertThat(log.ledger.clock().deadlineEpochMs()).isGreaterThan(log.nowMs() + 500_000);
+    Ledger night = Archive.open(log.ledger.archive().records().getFirst());
+    assertThat(night.clock().deadlineEpochMs()).isEqualTo(600_000);
+    assertThat(night.fleet().get("lone").journey().getSwitchedTo()).isEqualTo("b1");
+    assertRefused(log.send("evacuate {}"), "still to move");
+
+    log.cross("lone", "a1", false);
+    night();
+    assertThat(log.ledger.archive().records()).hasSize(2);
+  }
+
+  @Test
+  void anIdIsNotTakenForARepeatWithOtherFurtherHallsOrWithAnyway() {
+    Command.Builder command =
+        Command.newBuilder().setId("ticket").setSurvey(Inventories.encode(SITE));
+    assertAccepted(log.command(command));
+    assertRefused(log.command(command.setSurvey(Inventories.encode(INTO_TWO))), "was used");
+
+    log.give("id: 'off' resolve_host_off: 'c1'");
+    assertRefused(log.send("id: 'off' resolve_host_off: 'c1' anyway: true"), "was used");
+  }
+
+  @Test
+  void itsPauseDoesNotHoldAGroupThatIsSeenInBothHalls() {
+    log = surveyed(with(SITE, row("db1").on("b1")));
+    log.give("evacuate {}", "steer_drain { name: 'evacuation' pause: 'why' }");
+    assertThat(log.boundFor("db2")).isEmpty();
+    log.list("b1", row("db1"));
+    log.list("a2", row("db2"), row("spare"));
+
+    log.cross("db2", "b2", false);
+  }
+}

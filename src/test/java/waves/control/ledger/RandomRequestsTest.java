@@ -1,0 +1,241 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Attempt;
+import waves.control.proto.Command;
+import waves.control.proto.DrainPause;
+import waves.control.proto.Entry;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Reply;
+import waves.control.proto.SplitState;
+import waves.control.proto.SteerDrain;
+import waves.planner.Goal;
+import waves.site.Host;
+
+/**
+ * What holds of requests in any log, with every command and changing files. {@code
+ * -Dreplay.seeds=N} runs more.
+ */
+class RandomRequestsTest {
+  private static final int ENTRIES = 400;
+
+  /** Looks at the ledger before an entry, and returns the check of what it then is. */
+  private interface Watch {
+    /** The check is given the entry's command if that was accepted, and else an empty one. */
+    Consumer<Command> before(Ledger ledger);
+  }
+
+  private static void replay(Supplier<Watch> watches) {
+    for (long seed = 0; seed < Long.getLong("replay.seeds", 300); seed++) {
+
+      var ledger = new Ledger();
+      var entries = new RandomEntries(seed, ledger);
+      entries = seed % 3 == 0 ? entries.withEverything() : entries.withLandings();
+      Watch watch = watches.get();
+      for (int i = 0; i < ENTRIES; i++) {
+        Entry entry = entries.next();
+        Consumer<Command> check = watch.before(ledger);
+
+        Ledger.Applied applied = ledger.apply(entry);
+        boolean accepted =
+            applied.reply() instanceof Reply reply && reply.getResult() == Reply.Result.ACCEPTED;
+
+        try {
+          assertThat(applied.faults()).isEmpty();
+          assertThat(Invariants.ofAll(ledger)).isEmpty();
+          check.accept(accepted ? entry.getCommand() : Command.getDefaultInstance());
+        } catch (AssertionError e) {
+
+          throw new AssertionError("seed %d, entry %d: %s".formatted(seed, i, entry), e);
+        }
+      }
+    }
+  }
+
+  @Test
+  void onlyACommandThatAsksForItSendsAGuestToASafeRackOrAnEmptiedHost() {
+    replay(SafePlaces::new);
+  }
+
+  /**
+   * The hosts and racks that a read could have called safe, and that nothing has asked to fill
+   * since.
+   */
+  private static final class SafePlaces implements Watch {
+    private final Map<String, Host> hosts = new HashMap<>();
+    private final Set<String> racks = new HashSet<>();
+    private final Set<String> emptied = new HashSet<>();
+
+    @Override
+    public Consumer<Command> before(Ledger ledger) {
+      Fleet fleet = ledger.fleet();
+      var rule = new SafeRacks(ledger);
+      for (Host host : fleet.racksToEmpty().values()) {
+        if (rule.objectionInLog(host.rack()) == null) {
+          hosts.put(host.name(), host);
+          racks.add(host.rackKey());
+        }
+      }
+      Set<String> out = Set.copyOf(fleet.hostDrains().out());
+      emptied.addAll(Sets.intersection(RandomLogsTest.emptyHosts(ledger), out));
+      long lastDrain = fleet.hostDrains().lastId();
+      return command -> {
+        for (Host host : List.copyOf(hosts.values())) {
+          boolean givenBack =
+              out.contains(host.name()) && !fleet.hostDrains().out().contains(host.name());
+          if (givenBack
+              || asksFor(host, command, fleet, lastDrain)
+              || !fleet.files().hasHostIn(host.hall(), host.name())
+              || hasGuest(fleet, host.name())) {
+            hosts.remove(host.name());
+            racks.remove(host.rackKey());
+          }
+        }
+        racks.retainAll(fleet.racksToEmpty().values().stream().map(Host::rackKey).toList());
+        fleet.racksToEmpty().values().stream()
+            .filter(host -> hasGuest(fleet, host.name()))
+            .forEach(host -> racks.remove(host.rackKey()));
+        emptied.removeIf(host ->
+            !fleet.hostDrains().out().contains(host)
+                || hasGuest(fleet, host)
+                || command.getCordon().getHost().equals(host));
+        for (Attempt attempt : ledger.attempts().undecided()) {
+          assertThat(attempt.getDestination()).isNotIn(hosts.keySet()).isNotIn(emptied);
+          assertThat(fleet.host(attempt.getDestination()).rackKey()).isNotIn(racks);
+        }
+      };
+    }
+
+    /** A tenant may boot one anywhere, and files may list one. */
+    private static boolean hasGuest(Fleet fleet, String host) {
+      return !fleet.residents(host).isEmpty();
+    }
+
+    private static boolean asksFor(Host host, Command command, Fleet fleet, long lastDrain) {
+      long drain = fleet.hostDrains().lastId();
+      return command.getMove().getBack()
+          || command.getEvacuate().getBack()
+          || fleet.files().toHalls().contains(host.hall())
+          || (command.hasExclude() && !command.getExclude().getExcluded())
+          || (!command.getCordon().getCordoned()
+              && fleet.findHost(command.getCordon().getHost()) instanceof Host opened
+              && (opened.name().equals(host.name()) || opened.rackKey().equals(host.rackKey())))
+          || (drain != lastDrain
+              && HostDrains.mayFill(fleet.hostDrains().get(drain), host.hall(), fleet.files()));
+    }
+  }
+
+  @Test
+  void noRequestEndsUnlessItIsMetOrACommandEndsIt() {
+    replay(() ->
+        ledger -> {
+          Fleet fleet = ledger.fleet();
+          VmTable vms = fleet.copyOfAll();
+          List<HostDrain> drains = fleet.hostDrains().open();
+          String paused = fleet.evacuationPaused();
+          return command -> {
+            vms.forEach(vm -> checkKept(vm, ledger, command));
+            drains.forEach(drain ->
+                checkKept(drain, fleet.hostDrains().get(drain.getId()), command.getSteerDrain()));
+            if (!paused.isEmpty() && !command.getSteerDrain().getResume()) {
+              assertThat(fleet.evacuationPaused()).isNotEmpty();
+            }
+          };
+        });
+  }
+
+  private static void checkKept(VmState was, Ledger ledger, Command command) {
+    Fleet fleet = ledger.fleet();
+    VmState vm = fleet.find(was.name());
+    if (command.hasCancel() || command.hasMove() || command.hasEvacuate()) {
+      return;
+    }
+    if (was.request().hasUndo()) {
+      assertThat(was.request().getUndo().getToHall())
+          .as("the move back of %s", was.name())
+          .isIn(requireNonNull(vm).host().hall(), vm.request().getUndo().getToHall());
+    }
+    if (vm == null || !vm.present() || vm.excluded() || fleet.isSplit(vm.group())) {
+      return;
+    }
+    if (was.due()
+        && !was.assignment().getCancelled()
+        && was.askedHall().equals(fleet.files().fromHall())
+        && !fleet.isReturning()) {
+      assertThat(was.askedHall())
+          .as("the hall of %s", vm.name())
+          .isIn(vm.host().hall(), vm.goalHall(), vm.request().getUndo().getToHall());
+    }
+    if (vm.request().hasUndo()
+        && !ledger.attempts().mayRevert(vm.name())
+        && vm.heldBy() == null
+        && vm.drains().isEmpty()) {
+      assertThat(vm.goal()).as("the goal of %s", vm.name()).isNotNull();
+    }
+  }
+
+  private static void checkKept(HostDrain was, HostDrain drain, SteerDrain steer) {
+    if (!steer.getResume()) {
+      assertThat(drain.getPausesList())
+          .map(DrainPause::getOwner)
+          .containsAll(Lists.transform(was.getPausesList(), DrainPause::getOwner));
+    }
+    if (drain.getEndedEpochMs() == 0 || drain.getGivenUp() == 0) {
+      assertThat(hostCount(drain))
+          .as("the hosts of %s", drain)
+          .isGreaterThanOrEqualTo(hostCount(was));
+    }
+  }
+
+  private static int hostCount(HostDrain drain) {
+    return drain.getWaitingCount()
+        + drain.getOutCount()
+        + drain.getBackCount()
+        + drain.getDroppedCount();
+  }
+
+  @Test
+  void everyGroupThatMovesHaveSplitCanRejoin() {
+    replay(() ->
+        ledger ->
+            _ -> {
+              Fleet fleet = ledger.fleet();
+              for (SplitState split : fleet.splits()) {
+                List<VmState> members =
+                    fleet.get(fleet.members(split.getGroup())).stream()
+                        .filter(VmState::inPlay)
+                        .toList();
+                // After a restore, a member may turn out to have crossed before its group was
+                // excluded.
+                if (fleet.isCrossing(split.getGroup())
+                    && !members.stream().allMatch(VmState::excluded)) {
+                  assertThat(fleet.site().halls())
+                      .as("a hall in which %s can be whole", split.getGroup())
+                      .anyMatch(hall ->
+                          members.stream()
+                              .allMatch(vm ->
+                                  vm.host().hall().equals(hall) || mayCross(ledger, vm, hall)));
+                }
+              }
+            });
+  }
+
+  private static boolean mayCross(Ledger ledger, VmState vm, String hall) {
+    return vm.goal() instanceof Goal goal
+        && goal.halls().contains(hall)
+        && !ledger.holds(vm, 0)
+        && Admissions.window(ledger, vm.vm(), true).allowsCommit(0);
+  }
+}
