@@ -1,10 +1,12 @@
 package waves.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,16 +18,21 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Disk;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.OpenFile;
+import waves.control.proto.OpenFile.Trace;
+import waves.site.Store;
 
 /**
- * Adds to a listing the machines that serve each guest's disks. Storage that hangs must not hold up
- * a listing, so each disk is looked up aside, and what was last known of it stands meanwhile.
+ * Adds to a listing the machines and stores that serve what each guest has open. Storage that hangs
+ * must not hold up a listing, so each disk is looked up aside, and what was last known of it stands
+ * meanwhile.
  */
 final class DiskServers {
   private static final Logger LOG = LoggerFactory.getLogger(DiskServers.class);
@@ -37,25 +44,39 @@ final class DiskServers {
     Set<String> servers(Disk disk) throws IOException;
   }
 
+  /**
+   * Something that a guest has open.
+   *
+   * @param written it is a disk that the guest writes
+   */
+  private record Item(Disk disk, boolean written) {}
+
+  private record Found(Set<String> servers, Optional<String> store) {}
+
   private final Storage storage;
+  private final StoreFolders stores;
   private final Finder finder;
   private final Stopwatch age = Stopwatch.createStarted();
-  private final Map<String, List<Disk>> disks = new HashMap<>();
+  private final Map<String, List<Item>> disks = new HashMap<>();
   private final Map<Disk, CompletableFuture<?>> lookUps = new HashMap<>();
-  private final Map<Disk, Set<String>> found = new ConcurrentHashMap<>();
+  private final Map<Disk, Found> found = new ConcurrentHashMap<>();
 
-  /** The disks of the guests that were last listed as running. */
-  private volatile Map<String, List<Disk>> running = Map.of();
+  private final Set<String> outdated = ConcurrentHashMap.newKeySet();
+
+  /** The disks of the guests that were last listed as running or stopped. */
+  private volatile Map<String, List<Item>> watched = Map.of();
 
   DiskServers(Storage storage, Finder finder) {
     this.storage = storage;
     this.finder = finder;
+    stores = new StoreFolders(storage.storeFolders());
   }
 
-  /** Whether a guest that was last listed as running has other disks now. */
+  /** Whether a guest that was last listed as running or stopped has other disks now. */
   boolean isOutdated(Set<String> leftAlone) {
-    for (var last : Maps.filterKeys(running, vm -> !leftAlone.contains(vm)).entrySet()) {
+    for (var last : Maps.filterKeys(watched, vm -> !leftAlone.contains(vm)).entrySet()) {
       if (ask(last.getKey()).filter(now -> !now.equals(last.getValue())).isPresent()) {
+        outdated.add(last.getKey());
         return true;
       }
     }
@@ -65,13 +86,14 @@ final class DiskServers {
   synchronized List<Guest> addTo(List<Guest> guests) {
     disks.keySet().retainAll(guests.stream().map(Guest::getVm).toList());
     guests.forEach(this::readDisks);
-    Set<String> runs =
+    Set<String> whole =
         guests.stream()
-            .filter(guest -> guest.getState() == GuestState.RUNNING)
+            .filter(guest ->
+                guest.getState() == GuestState.RUNNING || guest.getState() == GuestState.PAUSED)
             .map(Guest::getVm)
             .collect(toSet());
-    running = Map.copyOf(Maps.filterKeys(disks, runs::contains));
-    Set<Disk> used = Set.copyOf(disks.values().stream().flatMap(List::stream).toList());
+    watched = Map.copyOf(Maps.filterKeys(disks, whole::contains));
+    Set<Disk> used = disks.values().stream().flatMap(List::stream).map(Item::disk).collect(toSet());
     found.keySet().retainAll(used);
     boolean stale = age.elapsed().compareTo(KEPT) > 0;
     if (stale) {
@@ -97,17 +119,26 @@ final class DiskServers {
     return guests.stream().map(this::withServers).toList();
   }
 
-  /** A stopped guest may be in a switchover, so it is asked only if it has never been. */
+  /**
+   * A stopped guest may be in a switchover, so it is asked only if it has never been, or has
+   * changed.
+   */
   private void readDisks(Guest guest) {
-    if (guest.getState() == GuestState.RUNNING
+    if (outdated.remove(guest.getVm())
+        || guest.getState() == GuestState.RUNNING
         || (guest.getState() == GuestState.PAUSED && !disks.containsKey(guest.getVm()))) {
       ask(guest.getVm()).ifPresent(own -> disks.put(guest.getVm(), own));
     }
   }
 
-  private Optional<List<Disk>> ask(String vm) {
+  private Optional<List<Item>> ask(String vm) {
     try {
-      return Optional.of(storage.disks(vm));
+      Storage.Opened all = storage.opened(vm);
+      return Optional.of(
+          Stream.concat(
+                  all.disks().stream().map(disk -> new Item(disk, !disk.readOnly())),
+                  all.files().stream().map(path -> new Item(Disk.file(path, false), false)))
+              .toList());
     } catch (IOException e) {
       LOG.debug("cannot list the disks vm={}", vm, e);
       return Optional.empty();
@@ -119,7 +150,7 @@ final class DiskServers {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            found.put(disk, finder.servers(disk));
+            found.put(disk, new Found(finder.servers(disk), stores.holding(disk.words())));
           } catch (IOException e) {
             LOG.debug("cannot find the servers of disk={}", disk.words(), e);
           }
@@ -128,13 +159,36 @@ final class DiskServers {
   }
 
   private Guest withServers(Guest guest) {
-    List<Disk> own = disks.get(guest.getVm());
-    boolean unknown = own == null && guest.getState() == GuestState.RUNNING;
-    Set<String> servers = new TreeSet<>();
-    for (Disk disk : own == null ? List.<Disk>of() : own) {
-      unknown |= !found.containsKey(disk);
-      servers.addAll(found.getOrDefault(disk, Set.of()));
+    List<Item> own = disks.get(guest.getVm());
+    if (own == null) {
+      return guest.toBuilder().setDiskServersUnknown(true).build();
     }
-    return guest.toBuilder().addAllDiskServers(servers).setDiskServersUnknown(unknown).build();
+    Guest.Builder listed = guest.toBuilder();
+    Set<String> servers = new TreeSet<>();
+    for (Item item : own) {
+      String name = item.disk.words();
+      OpenFile.Builder file =
+          listed
+              .getStorageBuilder()
+              .addFilesBuilder()
+              .setKey(Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong());
+      if (found.get(item.disk) instanceof Found where) {
+        servers.addAll(where.servers);
+        file.setStore(where.store.orElse("")).setTrace(trace(item, where));
+      } else {
+        listed.setDiskServersUnknown(true);
+        file.setStore(stores.byName(name).orElse("")).setTrace(Trace.FAILED);
+      }
+    }
+    return listed.addAllDiskServers(servers).build();
+  }
+
+  private static Trace trace(Item item, Found where) {
+    if (where.servers.contains(Store.ANYWHERE)) {
+      return Trace.HIDDEN;
+    }
+    // A disk on a SAN, or behind a proxy, shows no server either.
+    boolean local = where.servers.isEmpty() && (!item.written || where.store.isPresent());
+    return local ? Trace.LOCAL : Trace.TRACED;
   }
 }

@@ -3,12 +3,17 @@ package waves.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Disk;
 import waves.control.proto.Guest;
@@ -16,6 +21,35 @@ import waves.control.proto.GuestState;
 
 final class DiskServersTest implements Storage {
   private final List<Disk> plugged = new ArrayList<>();
+  private List<String> files = List.of();
+  private Map<String, Path> folders = Map.of();
+
+  @Test
+  void everyOpenFileIsListedWithItsStoreThoughALinkLeadsToIt(@TempDir Path temp)
+      throws IOException {
+    Path root = temp.toRealPath();
+    folders = Map.of("isos", root.resolve("isos"), "vars", root.resolve("vars"));
+    Path iso = Files.createFile(Files.createDirectory(root.resolve("isos")).resolve("a.iso"));
+    plugged.add(Disk.file(Files.createSymbolicLink(root.resolve("cd"), iso).toString(), true));
+    files = List.of(root + "/vars/web.fd", "/usr/share/firmware.fd");
+    Guest web =
+        new DiskServers(this, _ -> Set.of())
+            .addTo(List.of(guest("web", GuestState.RUNNING)))
+            .getFirst();
+    assertThat(web.getStorage().getFilesList())
+        .extracting(file -> file.getStore() + ":" + file.getTrace())
+        .containsExactly(":TRACED", "isos:LOCAL", "vars:LOCAL", ":LOCAL");
+  }
+
+  @Test
+  void aDiskThatIsPluggedIntoAStoppedGuestIsListed() {
+    var servers = new DiskServers(this, _ -> Set.of());
+    List<Guest> web = List.of(guest("web", GuestState.PAUSED));
+    var _ = servers.addTo(web);
+    plugged.add(Disk.file("/more", false));
+    assertThat(servers.isOutdated(Set.of())).isTrue();
+    assertThat(servers.addTo(web).getFirst().getStorage().getFilesCount()).isEqualTo(2);
+  }
 
   @Test
   void storageThatHangsLeavesOnlyItsOwnGuestUnknownAndAHungGuestKeepsItsServers() {
@@ -48,8 +82,14 @@ final class DiskServersTest implements Storage {
   }
 
   @Override
-  public List<Disk> disks(String vm) {
-    return Stream.concat(Stream.of(Disk.file("/" + vm, false)), plugged.stream()).toList();
+  public Opened opened(String vm) {
+    return new Opened(
+        Stream.concat(Stream.of(Disk.file("/" + vm, false)), plugged.stream()).toList(), files);
+  }
+
+  @Override
+  public Map<String, Path> storeFolders() {
+    return folders;
   }
 
   @Override

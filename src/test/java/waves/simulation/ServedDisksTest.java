@@ -11,7 +11,6 @@ import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
-import waves.control.proto.ToScheduler;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
 import waves.scheduler.api.DrainStatus;
@@ -229,18 +228,6 @@ class ServedDisksTest {
 
   /** Two guests, whose hosts' listings are changed on their way. */
   private static Drill listing(BiConsumer<String, Listing.Builder> change) {
-    return new Drill(
-        Drill.hall(2),
-        Spoilt.agents(host ->
-            (method, args, passOn) -> {
-              if (method.equals("send")
-                  && args.get(1) instanceof ToScheduler sent
-                  && sent.hasListing()) {
-                ToScheduler.Builder changed = sent.toBuilder();
-                change.accept(host, changed.getListingBuilder());
-                args.set(1, changed.build());
-              }
-              return passOn.get();
-            }));
+    return new Drill(Drill.hall(2), Spoilt.listings(change));
   }
 }

@@ -1,9 +1,12 @@
 package waves.simulation;
 
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.control.proto.Listing;
+import waves.control.proto.ToScheduler;
 import waves.planner.ClusterView;
 import waves.planner.Dispatcher;
 
@@ -23,6 +26,21 @@ record Spoilt(
 
   static Parts agents(Function<String, Tap> taps) {
     return new Spoilt(() -> NONE, _ -> NONE, taps);
+  }
+
+  /** Each host's listings are changed on their way. */
+  static Parts listings(BiConsumer<String, Listing.Builder> change) {
+    return agents(host ->
+        (method, args, passOn) -> {
+          if (method.equals("send")
+              && args.get(1) instanceof ToScheduler sent
+              && sent.hasListing()) {
+            ToScheduler.Builder changed = sent.toBuilder();
+            change.accept(host, changed.getListingBuilder());
+            args.set(1, changed.build());
+          }
+          return passOn.get();
+        });
   }
 
   @Override

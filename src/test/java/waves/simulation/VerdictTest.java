@@ -195,7 +195,7 @@ class VerdictTest {
     World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.on("b0").withStore("nfs") : vm);
     Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r9"), 0, "")));
     Drill drill = new Drill(world.withSite(site)).evacuate().pass(30);
-    assertInDoubt(drill, Kind.UNSAFE_RACKS, "store nfs, in r9, serves the disks of 1 VM");
+    assertInDoubt(drill, Kind.UNSAFE_RACKS, "in r9, store nfs serves the disks of vm0");
 
     drill.simulation.halls.host("b0").shutDown("vm0");
     assertThat(verdict(drill.pass(150)).tone()).isEqualTo(Tone.GOOD);

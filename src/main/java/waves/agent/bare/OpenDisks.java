@@ -20,8 +20,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
 import waves.agent.storage.Volume;
@@ -62,8 +64,24 @@ record OpenDisks(List<Drive> drives) {
     return new OpenDisks(drives);
   }
 
-  static List<Disk> images(QemuCommands qmp) throws IOException {
-    return images(qmp, process(qmp)).values().stream().flatMap(List::stream).toList();
+  static Storage.Opened all(QemuCommands qmp) throws IOException {
+    Path process = process(qmp);
+    List<String> files = new ArrayList<>();
+    QemuProcess.of(Long.parseLong(process.getFileName().toString()))
+        .namedFiles()
+        .forEach(files::add);
+    for (JsonNode object : qmp.call("qom-list", Map.of("path", "/objects"))) {
+      if (object.path("type").asText().equals("child<memory-backend-file>")) {
+        String path = "/objects/" + object.path("name").asText();
+        files.add(qmp.call("qom-get", Map.of("path", path, "property", "mem-path")).asText());
+      }
+    }
+    drives(qmp, process, true)
+        .values()
+        .forEach(flash -> flash.forEach(one -> files.add(one.words())));
+    return new Storage.Opened(
+        images(qmp, process).values().stream().flatMap(List::stream).toList(),
+        files.stream().filter(path -> path.startsWith("/")).sorted().toList());
   }
 
   /** Drives are paired by their names, or in order if the start program has given them others. */
@@ -109,11 +127,19 @@ record OpenDisks(List<Drive> drives) {
 
   private static Map<String, List<Disk>> images(QemuCommands qmp, Path process) throws IOException {
     Map<String, List<Disk>> images = servedAside(qmp);
+    images.putAll(drives(qmp, process, false));
+    return images;
+  }
+
+  /** By device, the images of the firmware's flash chips, or else of the disks. */
+  private static Map<String, List<Disk>> drives(QemuCommands qmp, Path process, boolean flash)
+      throws IOException {
+    Map<String, List<Disk>> images = new LinkedHashMap<>();
     List<JsonNode> drives =
         qmp.call("query-block")
             .valueStream()
             .filter(drive -> drive.has("inserted") && drive.has("qdev"))
-            .filter(drive -> !drive.path("qdev").asText().matches(BlockGraph.FLASH))
+            .filter(drive -> drive.path("qdev").asText().matches(BlockGraph.FLASH) == flash)
             .toList();
     if (drives.isEmpty()) {
       return images;

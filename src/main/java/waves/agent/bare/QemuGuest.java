@@ -27,6 +27,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.StopRefusedException;
+import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
@@ -41,7 +42,6 @@ import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.SyncTimer;
 import waves.agent.qemu.Watchdog;
-import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
@@ -240,8 +240,8 @@ final class QemuGuest implements DrivenGuest {
     return ask(qmp -> qmp);
   }
 
-  List<Disk> disks() throws IOException {
-    return OpenDisks.images(monitor.require());
+  Storage.Opened opened() throws IOException {
+    return OpenDisks.all(monitor.require());
   }
 
   Description description() throws IOException {

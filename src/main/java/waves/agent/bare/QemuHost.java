@@ -33,7 +33,6 @@ import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
 import waves.agent.reference.QemuPages;
-import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
 import waves.site.Json;
 
@@ -185,8 +184,13 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
   }
 
   @Override
-  public List<Disk> disks(String vm) throws IOException {
-    return of(vm).disks();
+  public Opened opened(String vm) throws IOException {
+    return of(vm).opened();
+  }
+
+  @Override
+  public Map<String, Path> storeFolders() {
+    return diskMoves.folders.byStore();
   }
 
   /** A QEMU that has ended leaves nothing behind. */

@@ -1,13 +1,26 @@
 package waves.agent.hypervisor;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import waves.agent.storage.Disk;
 
 /** Tells what would be lost with a host's power, beside its running guests. */
 public interface Storage extends Capability {
-  /** Every image that a running guest reads or writes. It is asked at each listing. */
-  List<Disk> disks(String vm) throws IOException;
+  /**
+   * All that a guest has open.
+   *
+   * @param disks every image that it reads or writes
+   * @param files the paths of the rest, such as its firmware's variables and shared folders
+   */
+  record Opened(List<Disk> disks, List<String> files) {}
+
+  /** Of a running guest. It is asked at each listing. */
+  Opened opened(String vm) throws IOException;
+
+  /** By store, its folder on this host. The empty name stands for the local disks. */
+  Map<String, Path> storeFolders();
 
   /** The VMs that this host keeps a definition of, and does not run. */
   List<String> shutOff() throws IOException;

@@ -27,6 +27,25 @@ final class DomainDisks {
     return elements(domain).stream().flatMap(disk -> imagesOf(disk).stream()).toList();
   }
 
+  /** The files and folders that a running domain has open, beside its disks. */
+  static List<String> otherFiles(Element domain) {
+    List<String> paths = new ArrayList<>();
+    for (Element firmware : children(child(domain, "os"), "loader|nvram")) {
+      paths.add(firmware.getTextContent().strip());
+      paths.add(Xml.attribute(firmware, "source", "file"));
+    }
+    for (Element device : children(child(domain, "devices"), "(?!disk$).*")) {
+      paths.add(Xml.attribute(device, "source", "dir"));
+      paths.add(Xml.attribute(device, "log", "file"));
+      paths.add(Xml.text(child(device, "source"), "path"));
+      paths.add(Xml.attribute(child(device, "backend"), "source", "path"));
+      if (device.getAttribute("type").equals("file")) {
+        paths.add(Xml.attribute(device, "source", "path"));
+      }
+    }
+    return paths.stream().filter(path -> path.startsWith("/")).distinct().toList();
+  }
+
   static List<Element> elements(Element domain) {
     return children(child(domain, "devices"), "disk");
   }

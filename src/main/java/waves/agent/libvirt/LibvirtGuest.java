@@ -28,6 +28,7 @@ import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
+import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
@@ -243,14 +244,16 @@ final class LibvirtGuest implements DrivenGuest {
     return used.putAllDedicated(Allotment.of(definition).counted(Topology.OWN).amounts()).build();
   }
 
-  List<Disk> disks() throws IOException {
-    List<Disk> disks = new ArrayList<>();
-    if (active() instanceof Domain domain) {
-      for (Disk disk : DomainDisks.of(Xml.parse(client().xml(domain, 0)))) {
-        disks.add(DomainDisks.outOfItsPool(disk, client()));
-      }
+  Storage.Opened opened() throws IOException {
+    if (!(active() instanceof Domain domain)) {
+      throw new IOException(vm + " does not run");
     }
-    return disks;
+    Element xml = Xml.parse(client().xml(domain, 0));
+    List<Disk> disks = new ArrayList<>();
+    for (Disk disk : DomainDisks.of(xml)) {
+      disks.add(DomainDisks.outOfItsPool(disk, client()));
+    }
+    return new Storage.Opened(disks, DomainDisks.otherFiles(xml));
   }
 
   @Override

@@ -42,7 +42,6 @@ import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
-import waves.agent.storage.Disk;
 import waves.control.proto.Booking;
 import waves.control.proto.OfferState;
 import waves.site.Dedicated;
@@ -191,8 +190,13 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
-  public List<Disk> disks(String vm) throws IOException {
-    return of(vm).disks();
+  public Opened opened(String vm) throws IOException {
+    return of(vm).opened();
+  }
+
+  @Override
+  public Map<String, Path> storeFolders() {
+    return diskMoves.folders.byStore();
   }
 
   @Override

@@ -72,6 +72,19 @@ public record QemuProcess(long pid, List<String> words) {
     return found;
   }
 
+  /** The QEMU to which this thread belongs. */
+  public static QemuProcess of(long thread) {
+    return new QemuProcess(thread, List.of(commandLine(thread).split("\0", -1)));
+  }
+
+  /** The folders that it shares with its guest, and the files of its consoles and its memory. */
+  public Stream<String> namedFiles() {
+    return Stream.of("fsdev", "virtfs", "chardev", "serial", "mem-path")
+        .flatMap(this::parts)
+        .map(part -> part.replaceFirst("^(path=|logfile=|file:)", ""))
+        .filter(path -> path.startsWith("/"));
+  }
+
   /** The guest's name, by its monitor's socket or else by {@code -name}. */
   public Optional<String> vm() {
     return monitor()

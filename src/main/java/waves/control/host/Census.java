@@ -136,6 +136,7 @@ final class Census {
               .setFinished(finishedWhenAsked)
               .setRelist(relistWhenAsked)
               .setStreamFormat(Framing.STREAM_FORMAT)
+              .setTellsStorage(true)
               .setAnswered(guests != null)
               .addAllGuests(known)
               .addAllWithheld(withheld)

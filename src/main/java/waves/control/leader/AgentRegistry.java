@@ -196,6 +196,7 @@ final class AgentRegistry {
     unheard.remove(host);
     session.connected = false;
     session.listing = null;
+    dependents.disconnected(host);
     unlisted.remove(session);
   }
 
@@ -429,8 +430,11 @@ final class AgentRegistry {
     if (session.isThroughWith(session.relist)) {
       session.relist = 0;
     }
-    if (Census.compare(ledger, session.host, listing) instanceof Reconcile record) {
-      correct(session, Entry.newBuilder().setReconcile(record));
+    Reconcile news = Census.compare(ledger, session.host, listing);
+    dependents.compared(
+        session.host, listing, news == null && Census.isCurrent(ledger, session.host, listing));
+    if (news != null) {
+      correct(session, Entry.newBuilder().setReconcile(news));
     } else if (Census.orphans(ledger, session.host, listing) instanceof Abort abort) {
       correct(session, Entry.newBuilder().setAbort(abort));
     } else if (Census.changedDisks(ledger, session.host, listing) instanceof Reconcile record) {

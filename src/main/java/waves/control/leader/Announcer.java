@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inbound;
@@ -37,6 +38,9 @@ final class Announcer {
    */
   private static final double PATIENCE_S = 10;
 
+  /** How often a host that was declared off is dialled though nobody reads. */
+  private static final double PROBE_EVERY_S = 5;
+
   /** Keeps an entry short enough not to hold up a commit. */
   private static final int MOST_EVENTS = 100;
 
@@ -55,10 +59,11 @@ final class Announcer {
   /** By rack that seems safe, the request for the listings that are to bear that out. */
   private final Map<String, Request> requests = new HashMap<>();
 
-  private Map<String, String> judgedDoubts = Map.of();
+  private Map<String, Evidence> judgedEvidence = Map.of();
+  private @Nullable Request latest;
   private long judgedRevision = -1;
   private Inbound judgedInbound = Inbound.NONE;
-  private Map<String, String> judgedServed = Map.of();
+  private double probeAtS;
   private double dueAtS;
   private boolean submitted;
 
@@ -69,6 +74,7 @@ final class Announcer {
     this.registry = registry;
     electedAtS = nowS;
     dueAtS = nowS;
+    probeAtS = nowS;
   }
 
   void tick(Dispatcher dispatcher, long epochMs, double nowS) {
@@ -93,19 +99,20 @@ final class Announcer {
   private void findRacks(Findings.Builder findings, double nowS) {
     Fleet fleet = ledger.fleet();
     String hall = fleet.site().evacuation().from();
-    var racks = new SafeRacks(ledger);
-    Map<String, String> doubts = check.rackDoubts(RackCheck.ANY_LISTING);
+    if (nowS >= probeAtS) {
+      probeAtS = nowS + PROBE_EVERY_S;
+      check.probe(fleet.racksToEmpty().keySet());
+    }
+    Witnesses witnesses = check.witnesses(RackCheck.ANY_LISTING);
+    Map<Long, Witnesses> rounds = new HashMap<>();
+    SafeRacks racks = witnesses.racks;
+    Map<String, Evidence> evidence = witnesses.ofHosts();
     if (judgedRevision != ledger.revision()
         || !judgedInbound.equals(racks.inbound())
-        || !judgedDoubts.equals(doubts)) {
-      judgedDoubts = doubts;
+        || !judgedEvidence.equals(evidence)) {
+      judgedEvidence = evidence;
       judgedRevision = ledger.revision();
       judgedInbound = racks.inbound();
-      racksToJudge.addAll(fleet.racksToEmpty().keySet());
-    }
-    Map<String, String> served = registry.dependents.serving();
-    if (!served.equals(judgedServed)) {
-      judgedServed = served;
       racksToJudge.addAll(fleet.racksToEmpty().keySet());
     }
     for (String name : registry.takeChangedForRacks()) {
@@ -116,14 +123,11 @@ final class Announcer {
     // A rack is judged until the ledger agrees, since it may refuse what is found here.
     for (var left = racksToJudge.iterator(); left.hasNext() && !isFull(findings); ) {
       String rack = left.next();
-      PowerOff.Verdict objection = racks.objection(rack, this::sight, served);
-      if (objection == null && doubts.get(rack) instanceof String doubt) {
-        objection = new PowerOff.Verdict(PowerOff.State.UNKNOWN, doubt);
-      }
+      PowerOff.Verdict objection = racks.objection(rack, witnesses::forRack);
       if ((objection == null) == ledger.events().safeRacks().contains(rack)) {
         left.remove();
       } else if (objection == null) {
-        if (isBorneOut(rack, nowS)) {
+        if (isBorneOut(rack, rounds, nowS)) {
           findings
               .addEventsBuilder()
               .setKind(Kind.RACK_SAFE)
@@ -165,24 +169,18 @@ final class Announcer {
   }
 
   /** Whether its hosts have just listed their guests. If not, they are asked to. */
-  private boolean isBorneOut(String rack, double nowS) {
+  private boolean isBorneOut(String rack, Map<Long, Witnesses> rounds, double nowS) {
     Request request = requests.get(rack);
     if (request != null && nowS <= request.atS() + EVERY_S + RackCheck.PATIENCE_S) {
-      return check.hasListed(rack, request.number());
+      Witnesses fresh = rounds.computeIfAbsent(request.number(), check::witnesses);
+      return fresh.racks.objection(rack, fresh::forRack) == null;
     }
-    long number = registry.nextRequest();
-    requests.put(rack, new Request(number, nowS));
-    check.ask(rack, number);
+    if (latest == null || latest.atS() < nowS) {
+      latest = new Request(registry.nextRequest(), nowS);
+    }
+    requests.put(rack, latest);
+    check.ask(rack, latest.number());
     return false;
-  }
-
-  private PowerOff.Sight sight(String host) {
-    return PowerOff.Sight.of(
-        ledger.agent(host),
-        registry.reachable(host),
-        registry.awaits(host),
-        registry.currentListing(host),
-        "");
   }
 
   /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */

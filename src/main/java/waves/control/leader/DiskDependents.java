@@ -1,111 +1,85 @@
 package waves.control.leader;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Table;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Fleet;
+import waves.control.leader.StorageUsers.Kind;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.SiteIndex;
+import waves.control.ledger.StorageCensus;
 import waves.control.ledger.VmState;
-import waves.control.proto.Guest;
 import waves.control.proto.Listing;
-import waves.site.Host;
+import waves.control.proto.Transfer;
+import waves.site.Shell;
 import waves.site.Store;
 
 /**
- * Which guests would lose a disk if a host that is being emptied lost its power. The log has each
- * VM's store and its disks' servers, so a guest counts while its own host is silent. Only the
- * leader knows of strays' disks, and a failover forgets those until their hosts list them again.
+ * The witness of the disks: whether a guest would lose a file that it has open, if a host or a
+ * store lost its power. A guest counts wherever it runs, and while its own host is silent.
  */
 final class DiskDependents {
   private static final int MOST_NAMED = 3;
 
   private final Ledger ledger;
+  private final StorageUsers users;
 
-  /** By host, its last listing that was answered. */
+  /** By host, its last listing that was answered, while its agent is connected. */
   private final Map<String, Listing> listings = new HashMap<>();
 
-  /** By address and host, the guests that those listings have with a disk there. */
-  private final Table<String, String, List<String>> listed = HashBasedTable.create();
-
-  /** By host, its guests whose disks it could not trace. */
-  private final Map<String, List<String>> untraced = new TreeMap<>();
-
-  /** By address, every VM that the log may have with a disk there. */
-  private final SetMultimap<String, String> logged = LinkedHashMultimap.create();
-
-  private final ListMultimap<String, String> vmsByStore = ArrayListMultimap.create();
-  private @Nullable SiteIndex indexed;
+  /** By host, that listing until the log is seen to have all that it says. */
+  private final Map<String, Listing> unlogged = new LinkedHashMap<>();
 
   DiskDependents(Ledger ledger) {
     this.ledger = ledger;
+    users = new StorageUsers(ledger);
   }
 
   void listed(String host, Listing listing) {
-    if (!listing.getAnswered()) {
-      return;
-    }
-    if (listings.put(host, listing) instanceof Listing earlier) {
-      for (Guest guest : earlier.getGuestsList()) {
-        guest.getDiskServersList().forEach(address -> listed.remove(address, host));
-      }
-    }
-    untraced.remove(host);
-    for (Guest guest : listing.getGuestsList()) {
-      for (String address : guest.getDiskServersList()) {
-        listed.row(address).computeIfAbsent(host, _ -> new ArrayList<>()).add(guest.getVm());
-        logged.put(address, guest.getVm());
-      }
-      if (guest.getDiskServersUnknown()) {
-        untraced.computeIfAbsent(host, _ -> new ArrayList<>()).add(guest.getVm());
-      }
+    if (listing.getAnswered()) {
+      listings.put(host, listing);
+      unlogged.put(host, listing);
+      users.listed(host, listing);
     }
   }
 
-  /** By host, whose disks it or a store in its rack serves. The ledger must have an inventory. */
-  Map<String, String> serving() {
-    return serving(_ -> true);
+  /** The listing has been held against the log, which lacks some of it or nothing. */
+  void compared(String host, Listing listing, boolean logged) {
+    if (!logged) {
+      listed(host, listing);
+    } else if (unlogged.remove(host) != null) {
+      users.useLog(host);
+    }
   }
 
-  private Map<String, String> serving(Predicate<String> counts) {
-    Fleet fleet = ledger.fleet();
-    index(fleet);
-    Map<String, String> reasons = new HashMap<>();
-    if (logged.isEmpty() && vmsByStore.isEmpty()) {
-      return reasons;
+  void disconnected(String host) {
+    listings.remove(host);
+    if (unlogged.get(host) instanceof Listing last && !StorageCensus.hasNews(ledger, host, last)) {
+      compared(host, last, true);
     }
-    Map<Store, String> stores = storesInUse(counts);
-    for (Host host : fleet.racksToEmpty().values()) {
-      stores.forEach((store, served) -> {
-        if (store.standsIn(host.hall(), host.rack())) {
-          reasons.putIfAbsent(host.name(), served);
-        }
-      });
-      if (servedBy(host.name(), counts) instanceof String served) {
-        reasons.put(host.name(), served);
-      }
-    }
-    return reasons;
+  }
+
+  /** What it says now. The ledger must have an inventory. */
+  Testimony testify() {
+    return new Testimony(_ -> true);
   }
 
   /** What the hall will still serve once it is emptied, and disks have gone with their VMs. */
   List<String> servedAfterwards() {
-    return serving(vm -> !takesItsDisks(vm)).values().stream().distinct().sorted().toList();
+    var later = new Testimony(vm -> !takesItsDisks(vm));
+    String hall = ledger.fleet().site().evacuation().from();
+    return Stream.concat(
+            ledger.fleet().racksToEmpty().values().stream()
+                .map(host -> later.servedBy(host.name())),
+            ledger.fleet().site().stores().stream()
+                .filter(store -> store.hall().equals(hall))
+                .map(later::ofStore))
+        .filter(finding -> finding.kind() == Finding.Kind.OCCUPIED)
+        .map(Finding::reason)
+        .sorted()
+        .toList();
   }
 
   /** A guest with several servers may have a disk on one that is not its store's. */
@@ -122,130 +96,152 @@ final class DiskDependents {
         && !to.hall().equals(hall);
   }
 
-  /**
-   * By vacant host that a drain has out, why guests may lose disks if it goes down. A store in its
-   * rack counts if the drain takes that down too, or for disks that no agent can trace.
-   */
-  Map<String, String> atRisk() {
-    Fleet fleet = ledger.fleet();
-    index(fleet);
-    Map<String, String> reasons = new HashMap<>();
-    Map<List<String>, Optional<String>> doubts = new HashMap<>();
-    Supplier<Map<Store, String>> stores = Suppliers.memoize(() -> storesInUse(_ -> true));
-    for (String name : ledger.controls().emptied()) {
-      if (fleet.findHost(name) instanceof Host host
-          && fleet.residents(name).isEmpty()
-          && !isOff(name)) {
-        List<String> beside =
-            fleet.site().stores().stream()
-                .filter(store -> store.standsIn(host.hall(), host.rack()))
-                .map(Store::name)
-                .toList();
-        Optional.ofNullable(servedBy(name, _ -> true))
-            .or(() ->
-                stores.get().entrySet().stream()
-                    .filter(each -> fleet.takesDown(host, each.getKey()))
-                    .map(Map.Entry::getValue)
-                    .findFirst())
-            .or(() -> doubts.computeIfAbsent(beside, _ -> Optional.ofNullable(doubt(beside))))
-            .ifPresent(reason -> reasons.put(name, reason));
+  /** The findings of one moment, about the guests that count. */
+  final class Testimony {
+    private final Predicate<String> counts;
+    private final Map<Store, Finding> ofStores = new HashMap<>();
+    private final Map<Store, Finding> besideStores = new HashMap<>();
+
+    /** Of the guests that any machine may be serving. */
+    private final Finding anywhere;
+
+    /** Of those that any store may be serving, or any host that has an address. */
+    private final Finding untold;
+
+    private Testimony(Predicate<String> counts) {
+      this.counts = counts;
+      users.followLedger();
+      anywhere =
+          untraced(
+              Stream.concat(unlistedStores(Kind.FAILED), unlistedStores(Kind.HIDDEN)),
+              "; say in vms.csv which store holds those that are in no store's folder");
+      untold =
+          naming(
+                  users.of(Kind.UNTOLD, ""),
+                  vms ->
+                      Finding.unknown(
+                          "the agents of %s are too old to tell what serves their disks; upgrade them"
+                              .formatted(vms)))
+              .and(unlistedGuests());
+    }
+
+    Finding anywhere() {
+      return anywhere;
+    }
+
+    /** Of the host alone, were the rest of its rack to keep its power. */
+    Finding ofHost(String host) {
+      if (!(listings.get(host) instanceof Listing own)) {
+        return ledger.agent(host).getOff() ? Finding.CLEAR : anywhere;
+      } else if (!StorageCensus.tellsServers(own)) {
+        return Finding.unknown(
+            "the agent of %s is too old to tell whether it serves disks; upgrade it"
+                .formatted(host));
       }
+      return own.getServesAtCount() == 0 ? anywhere : servedBy(host).and(anywhere).and(untold);
     }
-    return reasons;
-  }
 
-  private Map<Store, String> storesInUse(Predicate<String> counts) {
-    Map<Store, String> reasons = new LinkedHashMap<>();
-    for (Store store : ledger.fleet().site().stores()) {
-      String users = names(vmsByStore.get(store.name()).stream().filter(counts.and(this::mayRun)));
-      if (!users.isEmpty()) {
-        reasons.put(store, "store %s serves the disks of %s".formatted(store.name(), users));
+    private Finding servedBy(String host) {
+      return naming(
+          listings.getOrDefault(host, Listing.getDefaultInstance()).getServesAtList().stream()
+              .flatMap(address -> users.of(Kind.SERVER, address)),
+          vms -> Finding.occupied("%s serves the disks of %s".formatted(host, vms)));
+    }
+
+    /** Of each host in the store's racks, which may be one of the machines that make it up. */
+    Finding beside(Store store) {
+      return besideStores.computeIfAbsent(store, _ -> untraced(Stream.of(store.name()), ""));
+    }
+
+    Finding ofStore(Store store) {
+      return ofStores.computeIfAbsent(store, _ -> judge(store.name()));
+    }
+
+    private Finding judge(String store) {
+      Stream<String> arriving =
+          ledger.transfers().all().stream()
+              .filter(copies -> copies.getMayHaveRun() && !copies.getEnded())
+              .filter(copies ->
+                  copies.getDisksList().stream().anyMatch(one -> one.getStore().equals(store)))
+              .map(Transfer::getVm);
+      return naming(
+              Stream.concat(users.of(Kind.STORE, store), arriving),
+              vms -> Finding.occupied("store %s serves the disks of %s".formatted(store, vms)))
+          .and(
+              mayServe(
+                  store,
+                  users.of(Kind.DECLARED, store),
+                  "since some are in no store's folder; if it does not, correct their store in"
+                      + " vms.csv"))
+          .and(
+              mayServe(
+                  store,
+                  users.of(Kind.POSSIBLE, store),
+                  "whose agents are too old to tell; upgrade them"))
+          .and(
+              unlistedStores(Kind.STORE)
+                  .map(other ->
+                      mayServe(
+                          store,
+                          users.of(Kind.STORE, other),
+                          "whose agents name a store %s that site.yaml lacks; add it, or correct their store="
+                              .formatted(other)))
+                  .reduce(Finding.CLEAR, Finding::and))
+          .and(anywhere)
+          .and(untold);
+    }
+
+    private Finding mayServe(String store, Stream<String> guests, String why) {
+      return naming(
+          guests,
+          vms -> Finding.unknown("store %s may serve disks of %s, %s".formatted(store, vms, why)));
+    }
+
+    private Stream<String> unlistedStores(Kind kind) {
+      return users.names(kind).filter(name -> !ledger.diskRules().stores().containsKey(name));
+    }
+
+    private Finding untraced(Stream<String> stores, String remedy) {
+      return stores
+          .map(store ->
+              naming(
+                      users.of(Kind.FAILED, store),
+                      vms ->
+                          Finding.unknown(
+                              "the agents cannot tell where the disks of %s are served from; mend their storage%s"
+                                  .formatted(vms, remedy.replace(";", ", or"))))
+                  .and(
+                      naming(
+                          users.of(Kind.HIDDEN, store),
+                          vms ->
+                              Finding.unknown(
+                                  "no agent can tell which machines serve the disks of "
+                                      + vms
+                                      + remedy))))
+          .reduce(Finding.CLEAR, Finding::and);
+    }
+
+    private Finding unlistedGuests() {
+      return users.hostsOfUntold().stream()
+          .filter(host -> !listings.containsKey(host) && !ledger.agent(host).getOff())
+          .findFirst()
+          .map(host ->
+              Finding.unknown(
+                  "%s has yet to tell what serves its guests' disks; start its agent, or say that it is off with `%s`"
+                      .formatted(host, Shell.option("waves resolve --host-off", host))))
+          .orElse(Finding.CLEAR);
+    }
+
+    /** Clear if there are no such guests. It reads only as many as it names. */
+    private Finding naming(Stream<String> guests, Function<String, Finding> finding) {
+      List<String> first = guests.filter(counts).distinct().limit(MOST_NAMED + 1).toList();
+      if (first.isEmpty()) {
+        return Finding.CLEAR;
       }
+      return finding.apply(
+          first.size() > MOST_NAMED
+              ? String.join(", ", first.subList(0, MOST_NAMED)) + " and others"
+              : String.join(", ", first));
     }
-    return reasons;
-  }
-
-  private @Nullable String servedBy(String host, Predicate<String> counts) {
-    if (!(listings.get(host) instanceof Listing own) || isOff(host)) {
-      return null;
-    }
-    String users = names(own.getServesAtList().stream().flatMap(this::usersOf).filter(counts));
-    return users.isEmpty() ? null : "%s serves the disks of %s".formatted(host, users);
-  }
-
-  /** Why any rack may be serving a guest, or null. */
-  @Nullable String doubt() {
-    return doubt(List.of());
-  }
-
-  /** Of the VMs that have no store, or one of these. */
-  private @Nullable String doubt(List<String> stores) {
-    Predicate<String> counts = vm -> storeOf(vm).isEmpty() || stores.contains(storeOf(vm));
-    for (var each : untraced.entrySet()) {
-      for (String vm : isOff(each.getKey()) ? List.<String>of() : each.getValue()) {
-        if (counts.test(vm)) {
-          return "%s cannot tell where the disks of %s are served from; mend its storage%s"
-              .formatted(
-                  each.getKey(),
-                  vm,
-                  stores.isEmpty() ? ", or give that VM a store in vms.csv" : "");
-        }
-      }
-    }
-    index(ledger.fleet());
-    String hidden = names(usersOf(Store.ANYWHERE).filter(counts));
-    return hidden.isEmpty()
-        ? null
-        : "no agent can tell which machines serve the disks of %s%s"
-            .formatted(hidden, stores.isEmpty() ? "; give each a store in vms.csv" : "");
-  }
-
-  private String storeOf(String vm) {
-    return ledger.fleet().find(vm) instanceof VmState known ? known.vm().store() : "";
-  }
-
-  private void index(Fleet fleet) {
-    if (fleet.files().equals(indexed)) {
-      return;
-    }
-    indexed = fleet.files();
-    logged.clear();
-    vmsByStore.clear();
-    listed
-        .rowMap()
-        .forEach((address, row) -> row.values().forEach(vms -> logged.putAll(address, vms)));
-    for (VmState vm : fleet.all()) {
-      vm.diskServers().forEach(address -> logged.put(address, vm.name()));
-      if (!vm.vm().store().isEmpty()) {
-        vmsByStore.put(vm.vm().store(), vm.name());
-      }
-    }
-  }
-
-  private Stream<String> usersOf(String address) {
-    return Stream.concat(
-        logged.get(address).stream()
-            .filter(vm -> mayRun(vm) && ledger.fleet().get(vm).diskServers().contains(address)),
-        listed.row(address).entrySet().stream()
-            .filter(each -> !isOff(each.getKey()))
-            .flatMap(each -> each.getValue().stream()));
-  }
-
-  /** One that has only just stopped, or was never seen, may be using its disks. */
-  private boolean mayRun(String vm) {
-    return ledger.fleet().find(vm) instanceof VmState known
-        && (known.present() || known.keepsPlace());
-  }
-
-  private boolean isOff(String host) {
-    return ledger.agent(host).getOff();
-  }
-
-  /** It reads only as many as it names, since a store can serve every VM. */
-  private static String names(Stream<String> vms) {
-    List<String> first = vms.distinct().limit(MOST_NAMED + 1).toList();
-    return first.size() > MOST_NAMED
-        ? String.join(", ", first.subList(0, MOST_NAMED)) + " and others"
-        : String.join(", ", first);
   }
 }

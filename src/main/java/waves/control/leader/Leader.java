@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
@@ -79,6 +80,7 @@ public final class Leader {
   private final Leases leases;
   private final AgentRegistry registry;
   private final RackCheck rackCheck;
+  private final EmptiedHosts emptied;
   private final Flights flights;
   private final Seeder seeder;
   private final Prover prover;
@@ -123,11 +125,12 @@ public final class Leader {
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
-    rackCheck = new RackCheck(ledger, registry, effects);
     var speed = new LogSpeed();
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     bookings = new BookingTracker(ledger, outbox, registry, prover, effects, nowS);
+    rackCheck = new RackCheck(ledger, registry, _ -> Finding.CLEAR, effects);
+    emptied = new EmptiedHosts(ledger, outbox, rackCheck, nowS);
     losses = new LossWatch(ledger, registry, prover, disks);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
@@ -389,6 +392,16 @@ public final class Leader {
     Outbox.Then answer =
         (applied, atS) ->
             budgets.answer(command, Objects.requireNonNull(applied.reply()), done, atS);
+    if (EmptiedHosts.givesBack(command)) {
+      afterRound(
+          round ->
+              atS -> {
+                emptied.check(entry, round);
+                submit(entry, answer, atS);
+              },
+          nowS);
+      return;
+    }
     wallClock.whenChecked(
         entry,
         checkedAtS -> resolutions.whenKnown(command, atS -> submit(entry, answer, atS), checkedAtS),
@@ -426,38 +439,45 @@ public final class Leader {
   }
 
   public void read(Consumer<Optional<LeaderView>> reader, double nowS) {
-    read(reader, RackCheck.ANY_LISTING).accept(nowS);
+    DoubleConsumer answer = answer(reader, RackCheck.ANY_LISTING);
+    prover.read(provedAtS -> outsidePauses(answer, provedAtS), nowS);
   }
 
   /** A read that first has the hosts of empty racks list their guests. */
   public void readRacks(Consumer<Optional<LeaderView>> reader, double nowS) {
-    long request = registry.nextRequest();
-    rackCheck.ask(request, read(reader, request), nowS);
+    afterRound(round -> answer(reader, round), nowS);
+  }
+
+  /** Has a round of listings made, and goes on once the log has the hosts that it finds empty. */
+  private void afterRound(LongFunction<DoubleConsumer> forRound, double nowS) {
+    long round = registry.nextRequest();
+    DoubleConsumer then = forRound.apply(round);
+    DoubleConsumer record = atS -> emptied.record(round, then, atS);
+    rackCheck.ask(
+        round, listedAtS -> prover.read(atS -> outsidePauses(record, atS), listedAtS), nowS);
     roundSoon(toGrant.isEmpty() ? Urgency.NONE : Urgency.FOLLOW_UP);
   }
 
-  /** Takes on a read, and returns what begins it. */
-  private DoubleConsumer read(Consumer<Optional<LeaderView>> reader, long request) {
+  /** Takes on a read, and returns what answers it. */
+  private DoubleConsumer answer(Consumer<Optional<LeaderView>> reader, long request) {
     Runnable giveUp = () -> reader.accept(Optional.empty());
     unanswered.add(giveUp);
-    DoubleConsumer answer =
-        atS -> {
-          unanswered.remove(giveUp);
-          var view =
-              new LeaderView(
-                  ledger,
-                  registry,
-                  () -> rackCheck.doubts(request),
-                  flights,
-                  leases,
-                  seeder,
-                  bookings,
-                  budgets,
-                  planner.dispatcher(),
-                  atS);
-          reads.run(() -> reader.accept(Optional.of(view)), atS);
-        };
-    return nowS -> prover.read(provedAtS -> outsidePauses(answer, provedAtS), nowS);
+    return atS -> {
+      unanswered.remove(giveUp);
+      var view =
+          new LeaderView(
+              ledger,
+              registry,
+              () -> rackCheck.witnesses(request),
+              flights,
+              leases,
+              seeder,
+              bookings,
+              budgets,
+              planner.dispatcher(),
+              atS);
+      reads.run(() -> reader.accept(Optional.of(view)), atS);
+    };
   }
 
   private void outsidePauses(DoubleConsumer answer, double nowS) {
@@ -543,6 +563,9 @@ public final class Leader {
     disks.tick();
     registry.tick(nowS);
     rackCheck.tick(nowS);
+    if (emptied.wantsRound(nowS)) {
+      afterRound(_ -> _ -> {}, nowS);
+    }
     resolutions.tick(nowS);
     wallClock.tick(nowS);
     budgets.review(nowS);

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -20,12 +21,13 @@ import waves.control.proto.Step;
 import waves.planner.Dispatcher;
 import waves.planner.Impediments;
 import waves.planner.Move;
+import waves.site.Store;
 
 /** What a read may see. It is live, so copy what is needed before the callback returns. */
 public final class LeaderView {
   private final Ledger ledger;
   private final AgentRegistry registry;
-  private final Supplier<Map<String, String>> rackDoubts;
+  private final Supplier<Witnesses> witnesses;
   private final Flights flights;
   private final Leases leases;
   private final Seeder seeder;
@@ -71,7 +73,7 @@ public final class LeaderView {
   LeaderView(
       Ledger ledger,
       AgentRegistry registry,
-      Supplier<Map<String, String>> rackDoubts,
+      Supplier<Witnesses> witnesses,
       Flights flights,
       Leases leases,
       Seeder seeder,
@@ -81,7 +83,7 @@ public final class LeaderView {
       double nowS) {
     this.ledger = ledger;
     this.registry = registry;
-    this.rackDoubts = rackDoubts;
+    this.witnesses = Suppliers.memoize(witnesses::get);
     this.flights = flights;
     this.leases = leases;
     this.seeder = seeder;
@@ -201,26 +203,21 @@ public final class LeaderView {
   }
 
   /**
-   * By host, why its rack is not safe for this read, though the log and its listing may have it
-   * empty. The ledger must have an inventory.
+   * By host, what the witnesses say for this read of each that is to be emptied. The ledger must
+   * have an inventory.
    */
-  public Map<String, String> rackDoubts() {
-    return rackDoubts.get();
+  public Map<String, Evidence> evidence() {
+    return witnesses.get().ofHosts();
   }
 
-  /** By host, whose disks it or a store in its rack serves. The ledger must have an inventory. */
-  public Map<String, String> disksServed() {
-    return registry.dependents.serving();
+  /** The same for each store of the hall that is being emptied. */
+  public Map<Store, Finding> stores() {
+    return witnesses.get().ofStores();
   }
 
   /** Whose disks the hall will serve when it is empty. The ledger must have an inventory. */
   public List<String> disksServedAfterwards() {
     return registry.dependents.servedAfterwards();
-  }
-
-  /** By vacant host that a drain has out, why guests may lose disks if it goes down. */
-  public Map<String, String> disksAtRisk() {
-    return registry.dependents.atRisk();
   }
 
   /**

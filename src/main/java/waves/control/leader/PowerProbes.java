@@ -58,16 +58,26 @@ final class PowerProbes {
     latest.merge(host, result, (known, _) -> known.round > result.round ? known : result);
   }
 
-  /** Whether the host was declared off, and the probe of this round or a later one agreed. */
+  /**
+   * Whether the host was declared off, and the probe of this round or a later one agreed. For any
+   * listing it is enough that the last did not disagree.
+   */
   boolean isOff(String host, long round) {
     AgentState agent = ledger.agent(host);
     return agent.getOff()
+        && !agent.getOffAddressLost()
+        && !hasPower(host)
         && (agent.getOffAddressesCount() == 0
-            || (latest.get(host) instanceof Result last && last.round >= round && !last.answered));
+            || round == RackCheck.ANY_LISTING
+            || (latest.get(host) instanceof Result last && last.round >= round));
   }
 
-  /** Whether the host was declared off, and yet answered its last probe. */
+  /** Whether the host was declared off, not anyway, and yet answered its last probe. */
   boolean hasPower(String host) {
-    return ledger.agent(host).getOff() && latest.get(host) instanceof Result last && last.answered;
+    AgentState agent = ledger.agent(host);
+    return agent.getOff()
+        && agent.getOffAddressesCount() > 0
+        && latest.get(host) instanceof Result last
+        && last.answered;
   }
 }

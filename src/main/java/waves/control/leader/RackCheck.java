@@ -2,10 +2,12 @@ package waves.control.leader;
 
 import static waves.site.Problems.quote;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Census;
@@ -42,6 +45,7 @@ final class RackCheck {
 
   private final Ledger ledger;
   private final AgentRegistry registry;
+  private final Function<Host, Finding> cloud;
   private final PowerProbes probes;
   private final List<Round> rounds = new ArrayList<>();
 
@@ -51,7 +55,12 @@ final class RackCheck {
   /** The hosts that the inventory lacks, and that held a guest when they were last heard. */
   private final SortedSet<String> occupiedOutsiders = new TreeSet<>();
 
-  RackCheck(Ledger ledger, AgentRegistry registry, SchedulerEffects effects) {
+  RackCheck(
+      Ledger ledger,
+      AgentRegistry registry,
+      Function<Host, Finding> cloud,
+      SchedulerEffects effects) {
+    this.cloud = cloud;
     this.ledger = ledger;
     this.registry = registry;
     probes = new PowerProbes(ledger, effects);
@@ -66,11 +75,11 @@ final class RackCheck {
     if (ledger.hasInventory()) {
       List<String> hosts = new ArrayList<>();
       ledger.fleet().racksToEmpty().keySet().forEach(rack -> hosts.addAll(hostsIfVacant(rack)));
+      hosts.addAll(drainedAndVacant());
       if (!hosts.isEmpty()) {
         hosts.addAll(outsiders(true));
       }
       hosts.addAll(outsiders(false));
-      hosts.addAll(drainedAndVacant());
       awaited.addAll(ask(hosts, number));
       awaited.removeAll(missed.keySet());
       Set<String> probed = probes.probe(hosts, number, awaited::removeAll);
@@ -87,6 +96,20 @@ final class RackCheck {
     ask(outsiders(false), number);
     var _ = probes.probe(hostsIfVacant(rack), number, _ -> {});
     var _ = probes.probe(outsiders(true), number, _ -> {});
+  }
+
+  /** Dials those hosts of these racks that were declared off. */
+  void probe(Collection<String> racks) {
+    var _ =
+        probes.probe(
+            Collections2.filter(
+                ledger.controls().off(),
+                name ->
+                    ledger.fleet().findHost(name) instanceof Host host
+                        ? racks.contains(host.rack())
+                        : !racks.isEmpty()),
+            registry.nextRequest(),
+            _ -> {});
   }
 
   /** Returns those that can answer. */
@@ -118,34 +141,34 @@ final class RackCheck {
     }
   }
 
-  /** By host, why a rack that the log has empty may not be, if only that round's listings count. */
-  Map<String, String> doubts(long number) {
-    Map<String, String> byRack = rackDoubts(number);
-    Map<String, String> doubts = new HashMap<>();
-    if (!byRack.isEmpty() || number != ANY_LISTING) {
-      for (String rack : ledger.fleet().racksToEmpty().keySet()) {
-        for (String host : hostsIfVacant(rack)) {
-          if (byRack.get(rack) instanceof String doubt) {
-            doubts.put(host, doubt);
-          } else if (!isAccountedFor(host, number)) {
-            doubts.put(host, unaccounted(host));
-          }
-        }
-      }
-    }
-    for (String host : drainedAndVacant()) {
-      if (!isAccountedFor(host, number)) {
-        doubts.putIfAbsent(host, unaccounted(host));
-      }
-    }
-    return doubts;
+  /** All that is known now, if only that round's listings count. There must be an inventory. */
+  Witnesses witnesses(long number) {
+    return new Witnesses(ledger, registry, this, cloud, number);
   }
 
-  private String unaccounted(String host) {
-    return probes.hasPower(host)
-        ? "%s was declared off, but its address answers; start its agent, or if another machine answers, run `%s --anyway`"
-            .formatted(host, Shell.option("waves resolve --host-off", host))
-        : host + " has yet to list its guests";
+  /**
+   * Clear if the host has listed its guests for that round, or is off. The word that it is off
+   * counts for nothing while its agent or its address answers.
+   */
+  Finding proof(String host, long number) {
+    boolean proved =
+        registry.find(host) instanceof Session session && session.connected
+            ? session.hasListed(number) || (number == ANY_LISTING && session.listing != null)
+            : probes.isOff(host, number);
+    if (proved) {
+      return Finding.CLEAR;
+    }
+    String word = Shell.option("waves resolve --host-off", host);
+    if (probes.hasPower(host)) {
+      return Finding.unknown(
+          "%s was declared off, but its address answers; start its agent, or if another machine answers, run `%s --anyway`"
+              .formatted(host, word));
+    } else if (ledger.agent(host).getOff() && ledger.agent(host).getOffAddressLost()) {
+      return Finding.unknown(
+          "%s was declared off under a release that kept no address to dial; start its agent, or check its power and run `%s --anyway`"
+              .formatted(host, word));
+    }
+    return Finding.unknown(host + " has yet to list its guests");
   }
 
   /** The hosts that a drain has out, and on which the log has no VM. */
@@ -156,52 +179,41 @@ final class RackCheck {
         .toList();
   }
 
-  /** Whether all that could stand in the rack have listed their guests for that round. */
-  boolean hasListed(String rack, long number) {
-    return !rackDoubts(number).containsKey(rack)
-        && hostsIfVacant(rack).stream().allMatch(host -> isAccountedFor(host, number));
-  }
-
   /**
-   * By rack, why a host that the inventory lacks, or an untraced disk, keeps it from being safe. A
-   * silent host that files have dropped counts in the rack that they last gave it, and any other in
-   * every rack.
+   * For each host, whether one that the inventory lacks keeps its rack from being safe. A silent
+   * host that files have dropped counts in the rack that they last gave it, and any other in every
+   * rack.
    */
-  Map<String, String> rackDoubts(long number) {
-    Fleet fleet = ledger.fleet();
-    Set<String> racks = fleet.racksToEmpty().keySet();
+  Function<Host, Finding> outsiders(long number) {
     if (doubtOfEveryRack(number) instanceof String doubt) {
-      return Maps.toMap(racks, _ -> doubt);
-    } else if (registry.dependents.doubt() instanceof String untraced) {
-      return Maps.toMap(racks, _ -> untraced);
+      return _ -> Finding.unknown(doubt);
     }
-    Map<String, String> doubts = new HashMap<>();
-    for (String host : outsiders(false)) {
-      if (!registry.isConnected(host)) {
-        String doubt =
-            "host %s does not answer, and may stand in this rack; start its agent, or say that it is off with `%s`"
-                .formatted(quote(host), Shell.option("waves resolve --host-off", host));
-        possibleRacks(host).forEach(rack -> doubts.putIfAbsent(rack, doubt));
+    Map<AgentState, Finding> doubts = new LinkedHashMap<>();
+    for (AgentState agent : ledger.outsiders()) {
+      String host = agent.getHost();
+      if (agent.getOff()) {
+        doubts.put(agent, proof(host, number));
+      } else if (!registry.isConnected(host)) {
+        doubts.put(
+            agent,
+            Finding.unknown(
+                "host %s does not answer, and may stand in this rack; start its agent, or say that it is off with `%s`"
+                    .formatted(quote(host), Shell.option("waves resolve --host-off", host))));
       }
     }
-    if (number != ANY_LISTING) {
-      for (String host : outsiders(true)) {
-        if (!isAccountedFor(host, number)) {
-          possibleRacks(host).forEach(rack -> doubts.putIfAbsent(rack, unaccounted(host)));
-        }
-      }
-    }
-    return doubts;
+    doubts.values().removeIf(Finding::isClear);
+    return host ->
+        doubts.entrySet().stream()
+            .filter(each -> mayStandBeside(each.getKey(), host))
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(Finding.CLEAR);
   }
 
-  private Set<String> possibleRacks(String outsider) {
-    AgentState agent = ledger.agent(outsider);
-    if (!ledger.fleet().mayStandInHall(agent)) {
-      return Set.of();
-    }
-    return agent.getLastRack().isEmpty()
-        ? ledger.fleet().racksToEmpty().keySet()
-        : Set.of(agent.getLastRack());
+  private static boolean mayStandBeside(AgentState outsider, Host host) {
+    return outsider.getLastHall().isEmpty()
+        || (outsider.getLastHall().equals(host.hall())
+            && outsider.getLastRack().equals(host.rack()));
   }
 
   private @Nullable String doubtOfEveryRack(long number) {
@@ -212,7 +224,7 @@ final class RackCheck {
       Listing listing = registry.currentListing(host);
       if (listing == null ? ledger.agent(host).getOccupiedOutsider() : Census.holdsGuest(listing)) {
         occupiedOutsiders.add(host);
-      } else if (listing != null && isAccountedFor(host, number)) {
+      } else if (listing != null && proof(host, number).isClear()) {
         occupiedOutsiders.remove(host);
       } else if (registry.isConnected(host) || registry.awaits(host)) {
         unheard = host;
@@ -225,19 +237,17 @@ final class RackCheck {
             .formatted(quote(host), occupiedOutsiders.isEmpty() ? "has yet to list its" : "holds");
   }
 
-  /** The word that a host is off counts for nothing while its agent or its address answers. */
-  private boolean isAccountedFor(String host, long number) {
-    return number == ANY_LISTING
-        || (probes.isOff(host, number) && !registry.isConnected(host))
-        || (registry.find(host) instanceof Session session && session.hasListed(number));
+  /** Whether the log has no VM in this rack of the hall that is being emptied. */
+  boolean isVacant(String rack) {
+    Fleet fleet = ledger.fleet();
+    return fleet.racksToEmpty().get(rack).stream()
+        .allMatch(host -> fleet.residents(host.name()).isEmpty());
   }
 
   /** None if the log has a VM in the rack, which no listing could then make safe. */
   private List<String> hostsIfVacant(String rack) {
-    Fleet fleet = ledger.fleet();
-    List<Host> hosts = fleet.racksToEmpty().get(rack);
-    return hosts.stream().allMatch(host -> fleet.residents(host.name()).isEmpty())
-        ? hosts.stream().map(Host::name).toList()
+    return isVacant(rack)
+        ? Lists.transform(ledger.fleet().racksToEmpty().get(rack), Host::name)
         : List.of();
   }
 

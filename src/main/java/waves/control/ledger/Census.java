@@ -44,7 +44,8 @@ public final class Census {
       record.setOccupiedOutsider(occupied);
     }
     if (outsider) {
-      return record.hasOccupiedOutsider() ? record.build() : null;
+      StorageCensus.compareStrays(ledger, host, listing, record);
+      return record.hasOccupiedOutsider() || record.hasStrays() ? record.build() : null;
     }
     Set<String> unexplained = new HashSet<>();
     for (Guest guest : listing.getGuestsList()) {
@@ -65,11 +66,17 @@ public final class Census {
       if (unexplained.contains(guest.getVm())
           && isStray(ledger, guest, host)
           && hasRoom(ledger.fleet(), guest, record.getFoundCount())) {
-        record.addFound(guest.toBuilder().clearObstacle().clearAddresses());
-      } else if (hasOtherDisks(ledger.fleet(), host, guest)) {
-        record.addDisksBuilder().setVm(guest.getVm()).addAllDiskServers(guest.getDiskServersList());
+        record.addFound(
+            guest.toBuilder()
+                .clearObstacle()
+                .clearAddresses()
+                .clearDiskServers()
+                .clearStorage()
+                .mergeFrom(StorageCensus.merged(ledger, guest, listing)));
       }
     }
+    StorageCensus.compareGuests(ledger, host, listing, record);
+    StorageCensus.compareStrays(ledger, host, listing, record);
     DiskCensus.compare(ledger, host, listing, record);
     long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
     if (excessBytes != ledger.excessBytes().getOrDefault(host, 0L)) {
@@ -88,8 +95,7 @@ public final class Census {
    * overtaken, or null. A busy host has no other, and their moves would fail until it is logged.
    */
   public static @Nullable Reconcile changedDisks(Ledger ledger, String host, Listing listing) {
-    if (listing.getDiskFoldersCount() == 0
-        || isCurrent(ledger, host, listing)
+    if (isCurrent(ledger, host, listing)
         || ledger.fleet().findHost(host) == null
         || listing.getIncarnation() != ledger.agent(host).getIncarnation()) {
       return null;
@@ -101,14 +107,8 @@ public final class Census {
             .setIncarnation(listing.getIncarnation())
             .setFinished(-1);
     DiskCensus.compareGuests(ledger, host, listing, record);
-    return record.getImagesCount() > 0 ? record.build() : null;
-  }
-
-  private static boolean hasOtherDisks(Fleet fleet, String host, Guest guest) {
-    return guest.getState() == GuestState.RUNNING
-        && !guest.getDiskServersUnknown()
-        && fleet.residents(host).contains(guest.getVm())
-        && !fleet.get(guest.getVm()).diskServers().equals(guest.getDiskServersList());
+    StorageCensus.compareGuests(ledger, host, listing, record);
+    return record.getImagesCount() + record.getDisksCount() > 0 ? record.build() : null;
   }
 
   /** The listing's shut-off VMs. A definition whose VM runs on another host is only a leftover. */

@@ -235,7 +235,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         } else if (change.hasRetry()) {
           drains.retry(requests().lookUp(change.getRetry()), change.getName());
         } else {
-          drains.steer(change);
+          drains.steer(change, Set.copyOf(entry.getNotEmptyList()));
         }
       }
       case BODY_NOT_SET -> throw new Refusal("the command is empty");

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import waves.planner.Goal;
 import waves.planner.Obstacle;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Store;
 import waves.site.Vm;
 import waves.site.VmDisks;
@@ -29,13 +31,15 @@ import waves.site.VmDisks;
  *
  * @param evacuated the stores that stand in what the evacuation empties
  * @param drained the same for each drain of hosts, by its id
+ * @param down by store, the name of a request that takes it down. No disk goes to such a store
  */
 public record DiskRules(
     Evacuation evacuation,
     boolean preparing,
     Map<String, Store> stores,
     Set<String> evacuated,
-    SetMultimap<Long, String> drained) {
+    SetMultimap<Long, String> drained,
+    Map<String, String> down) {
 
   static DiskRules of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
@@ -54,12 +58,20 @@ public record DiskRules(
           .filter(drain -> takesDown(drain, store, fleet.files()))
           .forEach(drain -> drained.put(drain.getId(), store.name()));
     }
+    Map<String, String> down = new HashMap<>();
+    if (!ledger.isFormat4()) {
+      evacuated.forEach(store -> down.put(store, Goal.EVACUATION));
+      for (HostDrain drain : fleet.hostDrains().open()) {
+        drained.get(drain.getId()).forEach(store -> down.put(store, drain.getAsked().getName()));
+      }
+    }
     return new DiskRules(
         fleet.site().evacuation(),
         ledger.transfers().isPreparing(),
         Maps.uniqueIndex(fleet.site().stores(), Store::name),
         evacuated,
-        drained);
+        drained,
+        down);
   }
 
   /**
@@ -133,9 +145,7 @@ public record DiskRules(
       }
       sum = sum == null ? new DiskMove(0, "", "", null) : sum;
       Obstacle obstacle =
-          sum.obstacle() == null && store != null
-              ? DiskMove.stranded(store, leaving)
-              : sum.obstacle();
+          sum.obstacle() == null && store != null ? stranded(store, leaving) : sum.obstacle();
       if (obstacle == null && !disk.getObstacle().isEmpty()) {
         obstacle =
             new Obstacle(
@@ -150,6 +160,16 @@ public record DiskRules(
               obstacle);
     }
     return sum;
+  }
+
+  private @Nullable Obstacle stranded(Store store, Set<String> leaving) {
+    if (!leaving.contains(store.movesTo()) && down.get(store.movesTo()) instanceof String drain) {
+      return new Obstacle(
+          "its disks must go to store %s, which drain %s takes down. End that once the store is to keep its power, or change the moves_to of %s in site.yaml"
+              .formatted(store.movesTo(), drain, store.name()),
+          Shell.option("waves drain --end", drain));
+    }
+    return DiskMove.stranded(store, leaving);
   }
 
   /** Files stand for a listing that has yet to come. One that lacks the disks blocks their VM. */

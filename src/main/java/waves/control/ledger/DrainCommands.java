@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import waves.control.proto.AskDrain;
 import waves.control.proto.DrainPause;
 import waves.control.proto.EventRecord.Kind;
+import waves.control.proto.Findings;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Reply;
 import waves.control.proto.SteerDrain;
@@ -178,7 +179,23 @@ record DrainCommands(Ledger ledger, long epochMs) {
     return next;
   }
 
-  void steer(SteerDrain change) throws Refusal {
+  /** Takes a leader's word that these hosts are empty, where their drains still have them out. */
+  void noteEmptied(List<Findings.Emptied> found) {
+    for (Findings.Emptied some : found) {
+      for (HostDrain drain :
+          Iterables.filter(drains().open(), one -> one.getId() == some.getDrain())) {
+        Set<String> hosts = new LinkedHashSet<>(some.getHostsList());
+        hosts.retainAll(Set.copyOf(drain.getOutList()));
+        drain.getEmptiedList().forEach(hosts::remove);
+        if (!hosts.isEmpty()) {
+          drains().put(drain.toBuilder().addAllEmptied(hosts).setEmptiedEpochMs(epochMs).build());
+        }
+      }
+    }
+  }
+
+  /** {@code notEmpty} are the hosts that the leader has not found empty, whatever the log holds. */
+  void steer(SteerDrain change, Set<String> notEmpty) throws Refusal {
     String host = change.getDone() + change.getSkip() + change.getProgramFailed().getHost();
     HostDrain drain = lookUp(change.getName(), host);
     if (drain.getBackList().contains(host) || (drain.getEndedEpochMs() != 0 && change.getEnd())) {
@@ -188,7 +205,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
     }
     HostDrain.Builder next = drain.toBuilder();
     if (change.getEnd()) {
-      next.setGivenUp(drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList()));
+      next.setGivenUp(
+          drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList(), notEmpty));
       put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       FailedChecks.accept(ledger, drain.getId());
@@ -201,7 +219,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     } else {
       requireBack(drain, host, change.hasDone());
       DrainPauses.lift(next, DrainPause.Owner.PROGRAM, host);
-      next.setGivenUp(drain.getGivenUp() + occupied(List.of(host)));
+      next.setGivenUp(drain.getGivenUp() + occupied(List.of(host), notEmpty));
       put(
           next.clearOut()
               .addAllOut(Iterables.filter(drain.getOutList(), other -> !other.equals(host)))
@@ -222,8 +240,11 @@ record DrainCommands(Ledger ledger, long epochMs) {
     fleet.groups().followRequests(named.group());
   }
 
-  private int occupied(List<String> hosts) {
-    return (int) hosts.stream().filter(host -> !ledger.fleet().residents(host).isEmpty()).count();
+  private int occupied(List<String> hosts, Set<String> notEmpty) {
+    return (int)
+        hosts.stream()
+            .filter(host -> notEmpty.contains(host) || !ledger.fleet().residents(host).isEmpty())
+            .count();
   }
 
   private void requireBack(HostDrain drain, String host, boolean mustBeEmpty) throws Refusal {

@@ -27,7 +27,6 @@ import waves.control.proto.SplitState;
 import waves.planner.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
-import waves.site.Store;
 import waves.site.Vm;
 
 /**
@@ -205,13 +204,6 @@ public final class Fleet {
   /** Whether the evacuation empties the host, or a drain has it out. */
   public boolean isDrained(Host host) {
     return drains.emptying(host) != 0 || hostDrains().out().contains(host.name());
-  }
-
-  /** Whether the store stands beside the host, and goes down with it by one of its drains. */
-  public boolean takesDown(Host host, Store store) {
-    return store.standsIn(host.hall(), host.rack())
-        && hostDrains.havingOut(host.name()).stream()
-            .anyMatch(drain -> DiskRules.takesDown(drain, store, files));
   }
 
   public HostDrains hostDrains() {

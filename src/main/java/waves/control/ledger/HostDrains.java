@@ -150,7 +150,7 @@ public final class HostDrains {
   }
 
   /** What was asked, without a limit on the hosts at once that held none back. */
-  static AskDrain inEffect(HostDrainOrBuilder drain) {
+  public static AskDrain inEffect(HostDrainOrBuilder drain) {
     return drain.getAllAtOnce()
         ? drain.getAsked().toBuilder().clearAtOnce().build()
         : drain.getAsked();

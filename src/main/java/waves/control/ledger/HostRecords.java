@@ -33,6 +33,9 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
               .setHasResumeProgram(join.getHasResumeProgram())
               .setChecksGuests(join.getChecksGuests())
               .putAllAddresses(join.getAddressesMap());
+      if (ledger.agent(host).hasStrays()) {
+        next.setStrays(ledger.agent(host).getStrays());
+      }
       String reason = "the agent of " + host + " restarted";
       moves.abort(
           Abort.newBuilder().addAllAttempts(joined.getCostsList()).setReason(reason).build());
@@ -121,10 +124,13 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   void reconcile(Reconcile record) {
     Fleet fleet = ledger.fleet();
     AgentState agent = ledger.agent(record.getHost());
-    if (record.hasOccupiedOutsider()
-        && agent.getIncarnation() > 0
-        && agent.getIncarnation() == record.getIncarnation()) {
+    boolean own = agent.getIncarnation() > 0 && agent.getIncarnation() == record.getIncarnation();
+    if (own && record.hasOccupiedOutsider()) {
       ledger.putAgent(agent.toBuilder().setOccupiedOutsider(record.getOccupiedOutsider()).build());
+    }
+    if (own && record.hasStrays()) {
+      ledger.putAgent(
+          ledger.agent(agent.getHost()).toBuilder().setStrays(record.getStrays()).build());
     }
     Host host = fleet.findHost(record.getHost());
     if (host == null) {
@@ -140,18 +146,21 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
       DiskCensus.noteDisks(ledger, host.name(), record.getImagesList());
       moves.abortUnwanted("its disks have changed");
     }
-    if (!Census.isCurrent(ledger, host.name(), record.getIncarnation(), record.getFinished())) {
+    boolean current =
+        Census.isCurrent(ledger, host.name(), record.getIncarnation(), record.getFinished());
+    for (Guest guest : record.getDisksList()) {
+      if ((current || (own && guest.hasStorage()))
+          && fleet.residents(host.name()).contains(guest.getVm())) {
+        presences.noteDisks(guest);
+      }
+    }
+    if (!current) {
       return;
     }
     presences.listed(host.name(), record.getSeenList());
     record.getProgramsList().stream()
         .filter(result -> Census.isNews(fleet, host.name(), result))
         .forEach(this::noteProgram);
-    for (Guest guest : record.getDisksList()) {
-      if (fleet.residents(host.name()).contains(guest.getVm())) {
-        presences.noteDisks(guest);
-      }
-    }
     boolean touched = ChurnReach.touchesAnAttempt(ledger, record);
     for (String vm : record.getGoneList()) {
       if (fleet.residents(host.name()).contains(vm) && Census.isAtRest(ledger, vm, host.name())) {

@@ -190,7 +190,10 @@ public final class Ledger {
       case ADVANCE -> moves.advance(entry.getAdvance());
       case CLOUD -> new CloudRecords(this, moves, presences).apply(entry.getCloud());
       case USAGE -> history.add(entry.getUsage());
-      case FINDINGS -> told.ofFindings(entry.getFindings());
+      case FINDINGS -> {
+        told.ofFindings(entry.getFindings());
+        new DrainCommands(this, epochMs).noteEmptied(entry.getFindings().getEmptiedList());
+      }
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
     boolean started = fleet.setBeforeStart(epochMs < settings.getStartEpochMs());

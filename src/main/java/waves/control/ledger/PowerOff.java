@@ -17,7 +17,8 @@ import waves.site.Host;
 
 /**
  * Decides whether a host is safe to power off: it holds no guest, and nothing that was already
- * asked for can put one there. Every answer about hosts and racks comes from here.
+ * asked for can put one there. Every answer about hosts and racks begins here, and a leader's
+ * witnesses can only add objections.
  *
  * @param hall the one that is being emptied
  * @param settling the hosts that have their own side of an attempt to carry out
@@ -71,17 +72,7 @@ public record PowerOff(
   }
 
   /** A host's state, and unless it is safe, why not. */
-  public record Verdict(State state, @Nullable String reason) {
-    /** Unknown, if it would be safe but for a doubt that only a leader can have. */
-    public Verdict unless(@Nullable String doubt) {
-      return reason == null && doubt != null ? new Verdict(State.UNKNOWN, doubt) : this;
-    }
-
-    /** Occupied, if it would be safe but for the guests' disks that it serves. */
-    public Verdict unlessServing(@Nullable String served) {
-      return reason == null && served != null ? new Verdict(State.OCCUPIED, served) : this;
-    }
-  }
+  public record Verdict(State state, @Nullable String reason) {}
 
   public static PowerOff of(Ledger ledger, boolean closed) {
     return new PowerOff(

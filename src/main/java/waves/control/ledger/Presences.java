@@ -145,7 +145,12 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         .fleet()
         .observe(
             guest.getVm(),
-            row -> row.clearDiskServers().addAllDiskServers(guest.getDiskServersList()));
+            row -> {
+              row.clearDiskServers().addAllDiskServers(guest.getDiskServersList());
+              if (guest.hasStorage() && !ledger.isFormat4()) {
+                row.setStorage(guest.getStorage());
+              }
+            });
   }
 
   /** The VM is present again on the host that the ledger has for it. */

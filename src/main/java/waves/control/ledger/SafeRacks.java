@@ -1,7 +1,6 @@
 package waves.control.ledger;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff.Sight;
@@ -27,24 +26,23 @@ public final class SafeRacks {
     return rule.inbound();
   }
 
+  /** The verdict on a host's own guests, with the VMs that the ledger has there. */
+  public Verdict judge(Host host, Sight sight) {
+    Fleet fleet = ledger.fleet();
+    int unseen = (int) fleet.absentFrom(host.name()).stream().filter(VmState::missing).count();
+    return rule.judge(host, sight, fleet.residents(host.name()).size(), unseen);
+  }
+
   /**
    * The verdict on a host that keeps the rack from being safe, or null. A known reason outranks an
    * unknown host.
-   *
-   * @param served by host, whose disks it serves
    */
-  public @Nullable Verdict objection(
-      String rack, Function<String, Sight> sights, Map<String, String> served) {
-    Fleet fleet = ledger.fleet();
-    List<Host> hosts = fleet.racksToEmpty().get(rack);
+  public @Nullable Verdict objection(String rack, Function<Host, Verdict> verdicts) {
+    List<Host> hosts = ledger.fleet().racksToEmpty().get(rack);
     Verdict unknown =
         hosts.isEmpty() ? new Verdict(State.UNKNOWN, "the inventory no longer has it") : null;
     for (Host host : hosts) {
-      String name = host.name();
-      int unseen = (int) fleet.absentFrom(name).stream().filter(VmState::missing).count();
-      Verdict verdict =
-          rule.judge(host, sights.apply(name), fleet.residents(name).size(), unseen)
-              .unlessServing(served.get(name));
+      Verdict verdict = verdicts.apply(host);
       if (verdict.state() == State.UNKNOWN) {
         unknown = verdict;
       } else if (verdict.reason() != null) {
@@ -56,7 +54,7 @@ public final class SafeRacks {
 
   /** Why the rack is not safe whatever its agents may say, or null. */
   @Nullable String objectionInLog(String rack) {
-    Verdict verdict = objection(rack, host -> atBest(ledger.agent(host)), Map.of());
+    Verdict verdict = objection(rack, host -> judge(host, atBest(ledger.agent(host.name()))));
     return verdict == null ? null : verdict.reason();
   }
 

@@ -1,6 +1,5 @@
 package waves.scheduler.view;
 
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.control.proto.Scope;
-import waves.report.Figures;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
@@ -19,7 +17,6 @@ import waves.scheduler.api.Status.State;
 import waves.scheduler.api.Verdict.Caveat;
 import waves.scheduler.api.Verdict.Kind;
 import waves.site.Site;
-import waves.site.Store;
 
 /**
  * Finds what will be amiss even when every VM that is due has moved. It reads the rows that say
@@ -163,19 +160,18 @@ final class Caveats {
   /** By rack, why one that has only storage, and so no row, must stay on in an emptied hall. */
   private Map<String, String> racksOfStoresInUse() {
     Map<String, String> reasons = new TreeMap<>();
-    if (state != State.DONE || !facts.emptying().getWholeHall() || facts.site() == null) {
+    if (state != State.DONE || !facts.emptying().getWholeHall()) {
       return reasons;
     }
-    Multiset<String> users = index.storeUsers(facts.vms());
-    for (Store store : facts.site().stores()) {
-      int count = users.count(store.name());
-      for (String rack : count > 0 && isInHall(store.hall()) ? store.racks() : List.<String>of()) {
-        reasons.put(
-            rack,
-            "store %s, in %s, serves the disks of %s"
-                .formatted(store.name(), rack, Figures.count(count)));
-      }
-    }
+    facts
+        .stores()
+        .forEach((store, finding) -> {
+          if (!finding.isClear()) {
+            store
+                .racks()
+                .forEach(rack -> reasons.put(rack, "in %s, %s".formatted(rack, finding.reason())));
+          }
+        });
     sheet.racks().forEach(rack -> reasons.remove(rack.rack()));
     return reasons;
   }

@@ -15,7 +15,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.Evidence;
+import waves.control.leader.Finding;
 import waves.control.ledger.HostDrains;
+import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Scope;
@@ -29,12 +32,12 @@ import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 
-/** Says where each drain stands. Nothing else calls a drain done, or one of its hosts empty. */
+/** Says where each drain stands. Nothing else calls a drain done. */
 final class DrainRows {
   private final StatusSnapshot.Facts facts;
   private final VmRows rows;
   private final Map<String, HostStatus> hosts;
-  private final Map<String, HostFacts> known;
+  private final Map<String, PowerOff.Verdict> guests;
   private final List<VmState> drained;
   private final ListMultimap<Long, VmState> wanted = ArrayListMultimap.create();
 
@@ -43,7 +46,7 @@ final class DrainRows {
     this.facts = facts;
     rows = facts.rows();
     hosts = Maps.transformValues(sheet.places(), sheet.hosts()::get);
-    known = Maps.transformValues(sheet.places(), facts.hosts()::get);
+    guests = Maps.transformValues(sheet.places(), sheet.guests()::get);
     drained.forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
   }
 
@@ -68,23 +71,20 @@ final class DrainRows {
     State state = State.RUNNING;
     if (drain.getEndedEpochMs() != 0) {
       state = State.ENDED;
-      reason =
-          drain.getGivenUp() == 0
-              ? null
-              : "it did not empty %,d of its hosts".formatted(drain.getGivenUp());
+      reason = givenUp(drain);
     } else if (!drain.getPaused().isEmpty() || (rows.controls().paused() && (rolls || left > 0))) {
       state = State.PAUSED;
       reason =
           drain.getPaused().isEmpty() ? "all moves wait for `waves resume`" : drain.getPaused();
     } else if (left == 0 && !rolls && empty == out.size()) {
       state = State.DONE;
+      reason = givenUp(drain);
     } else if (reason != null && stuck.size() == vms.size() && !(rolls && empty > 0)) {
       state = State.BLOCKED;
     }
     Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
     long deadline = HostDrains.deadlineEpochMs(drain);
-    long endMs =
-        left == 0 ? drain.getLastSwitchEpochMs() : requireNonNullElse(forecast, rows.epochMs());
+    long endMs = endEpochMs(drain, left, forecast);
     return new DrainStatus(
         drain.getAsked().getName(),
         state,
@@ -107,6 +107,27 @@ final class DrainRows {
             .toList());
   }
 
+  private static @Nullable String givenUp(HostDrain drain) {
+    return drain.getGivenUp() == 0
+        ? null
+        : "it did not empty %,d of its hosts".formatted(drain.getGivenUp());
+  }
+
+  /**
+   * When its last host was found empty, or it was given up. Until then, the earliest that can be.
+   */
+  private long endEpochMs(HostDrain drain, int left, @Nullable Long forecast) {
+    if (drain.getEndedEpochMs() != 0 && drain.getGivenUp() > 0) {
+      return drain.getEndedEpochMs();
+    }
+    boolean through =
+        left + drain.getWaitingCount() == 0
+            && Set.copyOf(drain.getEmptiedList()).containsAll(drain.getOutList());
+    return through
+        ? Math.max(drain.getLastSwitchEpochMs(), drain.getEmptiedEpochMs())
+        : requireNonNullElse(forecast, rows.epochMs());
+  }
+
   private static String words(VmStatus vm) {
     return vm.vm() + ": " + vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix());
   }
@@ -120,29 +141,28 @@ final class DrainRows {
     return names.stream().map(host -> new DrainedHost(host, stage, null, List.of())).toList();
   }
 
-  /** A host is judged as for powering off its rack, but for stores that the drain leaves on. */
   private DrainedHost judge(HostDrain drain, String name) {
     if (!(hosts.get(name) instanceof HostStatus host)) {
       return new DrainedHost(
           name, Stage.EMPTYING, "the inventory no longer has " + name, List.of());
     }
-    String reason = host.reason();
-    if (reason == null || reason.equals(host.serves())) {
-      reason =
-          risk(drain, name) instanceof String risk ? risk : requireNonNull(known.get(name)).doubt();
-    }
+    String reason =
+        evidence(name).forDrain(requireNonNull(guests.get(name)), drain.getAsked()).reason();
     return new DrainedHost(
         name, reason == null ? Stage.EMPTY : Stage.EMPTYING, reason, host.shutOff());
   }
 
   private @Nullable String risk(HostDrain drain, String name) {
-    return !drain.getAsked().getRedundantStorage()
-            && known.get(name) instanceof HostFacts host
-            && host.disksAtRisk() instanceof String risk
-        ? risk
+    Finding disks = evidence(name).disksAtRisk(drain.getAsked());
+    return disks.isClear() || !hosts.containsKey(name)
+        ? null
+        : disks.reason()
             + ". If the storage survives the loss of this host, repeat the drain with"
-            + " --redundant-storage"
-        : null;
+            + " --redundant-storage";
+  }
+
+  private Evidence evidence(String host) {
+    return facts.evidence().getOrDefault(host, Evidence.NONE);
   }
 
   private @Nullable Long forecastEpochMs(HostDrain drain, List<VmState> vms) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
@@ -62,24 +61,6 @@ final class HostCache {
   /** In the inventory's order. The list never changes. */
   List<HostFacts> facts() {
     return facts;
-  }
-
-  /** The same, with one read's doubts and the disks that are served or at risk now, all by host. */
-  List<HostFacts> facts(
-      Map<String, String> doubts, Map<String, String> served, Map<String, String> atRisk) {
-    if (doubts.isEmpty() && served.isEmpty() && atRisk.isEmpty()) {
-      return facts;
-    }
-    List<HostFacts> read = new ArrayList<>(facts);
-    doubts.forEach((host, why) -> change(read, host, known -> known.withDoubt(why)));
-    served.forEach((host, whom) -> change(read, host, known -> known.serving(whom)));
-    atRisk.forEach((host, why) -> change(read, host, known -> known.withDisksAtRisk(why)));
-    return read;
-  }
-
-  private void change(List<HostFacts> all, String host, UnaryOperator<HostFacts> change) {
-    int place = requireNonNull(places.get(host));
-    all.set(place, change.apply(all.get(place)));
   }
 
   /** The hosts whose agent the leader does not hear. The set never changes. */
@@ -183,9 +164,6 @@ final class HostCache {
         listing,
         strays,
         found.size(),
-        null,
-        null,
-        null,
         listing == null ? List.of() : Census.shutOff(ledger, name, listing));
   }
 

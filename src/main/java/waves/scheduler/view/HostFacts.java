@@ -17,9 +17,6 @@ import waves.site.LinkPath;
  * @param listing what its hypervisor holds, unless a move has outdated that
  * @param strays the guests in that listing that the log does not have on this host, and will not
  * @param found how many more it does not have yet, but is about to take in
- * @param doubt why its rack is not safe, though the log and that listing may have it empty
- * @param serves whose disks it or a store in its rack serves
- * @param disksAtRisk if a drain has it out, why guests may lose disks when it goes down
  * @param shutOff the VMs that are defined there and do not run, but for those that run elsewhere
  */
 record HostFacts(
@@ -30,27 +27,9 @@ record HostFacts(
     @Nullable Listing listing,
     List<Stray> strays,
     int found,
-    @Nullable String doubt,
-    @Nullable String serves,
-    @Nullable String disksAtRisk,
     List<String> shutOff) {
   HostFacts(Host host, AgentState agent, boolean connected, @Nullable Listing listing) {
-    this(host, agent, connected, false, listing, List.of(), 0, null, null, null, List.of());
-  }
-
-  HostFacts withDoubt(String why) {
-    return new HostFacts(
-        host, agent, connected, awaited, listing, strays, found, why, serves, disksAtRisk, shutOff);
-  }
-
-  HostFacts serving(String whom) {
-    return new HostFacts(
-        host, agent, connected, awaited, listing, strays, found, doubt, whom, disksAtRisk, shutOff);
-  }
-
-  HostFacts withDisksAtRisk(String why) {
-    return new HostFacts(
-        host, agent, connected, awaited, listing, strays, found, doubt, serves, why, shutOff);
+    this(host, agent, connected, false, listing, List.of(), 0, List.of());
   }
 
   PowerOff.Sight sight() {

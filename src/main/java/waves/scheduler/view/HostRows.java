@@ -1,6 +1,7 @@
 package waves.scheduler.view;
 
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.control.leader.Evidence;
+import waves.control.leader.Finding;
 import waves.control.ledger.PowerOff;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
@@ -23,9 +26,15 @@ final class HostRows {
   /**
    * Every host's row, the racks of the hall that is being emptied, and each host's place in the
    * inventory.
+   *
+   * @param guests in the order of the hosts, the verdict on each one's own guests
    */
-  record Sheet(List<HostStatus> hosts, List<RackStatus> racks, Map<String, Integer> places) {
-    static final Sheet NONE = new Sheet(List.of(), List.of(), Map.of());
+  record Sheet(
+      List<HostStatus> hosts,
+      List<PowerOff.Verdict> guests,
+      List<RackStatus> racks,
+      Map<String, Integer> places) {
+    static final Sheet NONE = new Sheet(List.of(), List.of(), List.of(), Map.of());
 
     Status.Racks summary() {
       List<String> reservedFor =
@@ -61,6 +70,8 @@ final class HostRows {
   private final Map<String, RackStatus> racks = new LinkedHashMap<>();
   private final Object[] facts;
   private final HostStatus[] rows;
+  private final PowerOff.Verdict[] guests;
+  private Map<String, Evidence> lastEvidence = Map.of();
   private PowerOff lastRule = PowerOff.NONE;
 
   HostRows(Site site) {
@@ -68,6 +79,7 @@ final class HostRows {
 
     facts = new Object[site.hosts().size()];
     rows = new HostStatus[facts.length];
+    guests = new PowerOff.Verdict[facts.length];
     for (Host host : site.hosts()) {
       if (host.hall().equals(site.evacuation().from())) {
         placesByRack.computeIfAbsent(host.rack(), _ -> new ArrayList<>()).add(places.size());
@@ -101,6 +113,7 @@ final class HostRows {
   @SuppressWarnings("ReferenceEquality")
   Sheet update(
       List<HostFacts> hosts,
+      Map<String, Evidence> evidence,
       Multiset<String> residents,
       Multiset<String> unknown,
       Set<String> recounted,
@@ -111,33 +124,41 @@ final class HostRows {
     for (int i = 0; i < facts.length; i++) {
       stale.set(i, allStale || facts[i] != latest[i]);
     }
-    Stream.of(recounted.stream(), rule.named(), lastRule.named())
+    Stream<String> reheard =
+        Sets.union(evidence.keySet(), lastEvidence.keySet()).stream()
+            .filter(name -> !Objects.equals(evidence.get(name), lastEvidence.get(name)));
+    Stream.of(recounted.stream(), reheard, rule.named(), lastRule.named())
         .flatMap(names -> names)
         .map(places::get)
         .filter(Objects::nonNull)
         .forEach(stale::set);
     lastRule = rule;
+    lastEvidence = evidence;
     stale.stream()
         .forEach(i -> {
-          String name = hosts.get(i).host().name();
+          HostFacts known = hosts.get(i);
+          String name = known.host().name();
+          PowerOff.Sight sight = known.sight();
           facts[i] = latest[i];
-          rows[i] = row(hosts.get(i), residents.count(name), unknown.count(name), rule);
+          guests[i] = rule.judge(known.host(), sight, residents.count(name), unknown.count(name));
+          rows[i] = row(known, sight, residents.count(name), guests[i]);
         });
     stale.stream()
         .filter(i -> rows[i].hall().equals(site.evacuation().from()))
         .mapToObj(i -> rows[i].rack())
         .distinct()
         .forEach(rack -> racks.put(rack, rack(rack)));
-    return new Sheet(List.of(rows), List.copyOf(racks.values()), places);
+    return new Sheet(List.of(rows), List.of(guests), List.copyOf(racks.values()), places);
   }
 
-  private HostStatus row(HostFacts facts, int vms, int unknownVms, PowerOff rule) {
+  /** A host that nobody is emptying is said to be empty only of guests. */
+  private HostStatus row(HostFacts facts, PowerOff.Sight sight, int vms, PowerOff.Verdict own) {
     Host host = facts.host();
-    PowerOff.Sight sight = facts.sight();
+    Evidence evidence = lastEvidence.getOrDefault(host.name(), Evidence.NONE);
+    boolean isInHall = host.hall().equals(lastRule.hall());
     PowerOff.Verdict verdict =
-        rule.judge(host, sight, vms, unknownVms)
-            .unlessServing(facts.serves())
-            .unless(facts.doubt());
+        isInHall || lastRule.drained().contains(host.name()) ? evidence.forRack(own) : own;
+    Finding disks = evidence.rackDisks();
     return new HostStatus(
         host.name(),
         host.hall(),
@@ -146,12 +167,12 @@ final class HostRows {
         facts.connected(),
         facts.awaited(),
         sight.off(),
-        rule.cordoned().contains(host.name()),
+        lastRule.cordoned().contains(host.name()),
         vms,
         sight.guests(),
         facts.unreachable(waysIn.computeIfAbsent(host.hall(), this::waysInto)),
         verdict.reason(),
-        facts.serves(),
+        disks.kind() == Finding.Kind.OCCUPIED && isInHall ? disks.reason() : null,
         facts.shutOff());
   }
 

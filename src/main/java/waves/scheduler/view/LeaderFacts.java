@@ -5,13 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.control.leader.Evidence;
+import waves.control.leader.Finding;
 import waves.planner.Dispatcher;
 import waves.planner.Outlook;
 import waves.planner.Waits;
+import waves.site.Store;
 
 /**
  * What the leader has heard and forecast, as opposed to what the log holds.
  *
+ * @param evidence by host, on those that are to be emptied
+ * @param stores on those of the hall that is being emptied
  * @param withholding at least those hosts on which some VM's autostart is left off
  * @param silent hosts whose agent the leader does not hear
  * @param unlisted hosts that the inventory lacks, and that it hears or that may hold a guest
@@ -20,6 +25,8 @@ record LeaderFacts(
     Outlook outlook,
     Waits waits,
     List<HostFacts> hosts,
+    Map<String, Evidence> evidence,
+    Map<Store, Finding> stores,
     List<HostFacts> withholding,
     Set<String> silent,
     List<String> unlisted) {
@@ -28,13 +35,16 @@ record LeaderFacts(
           new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), Map.of(), List.of()),
           Waits.NONE,
           List.of(),
+          Map.of(),
+          Map.of(),
           List.of(),
           Set.of(),
           List.of());
 
   /** With no forecast, and no agent silent. */
   static LeaderFacts of(List<HostFacts> hosts) {
-    return new LeaderFacts(NONE.outlook, Waits.NONE, hosts, hosts, Set.of(), List.of());
+    return new LeaderFacts(
+        NONE.outlook, Waits.NONE, hosts, Map.of(), Map.of(), hosts, Set.of(), List.of());
   }
 
   /** A copy, for any thread. */

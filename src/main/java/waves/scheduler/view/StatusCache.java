@@ -88,7 +88,9 @@ public final class StatusCache {
     return new LeaderFacts(
         outlook,
         waits,
-        hosts.facts(view.rackDoubts(), view.disksServed(), view.disksAtRisk()),
+        hosts.facts(),
+        view.evidence(),
+        view.stores(),
         hosts.withholding(),
         hosts.silent(),
         hosts.unlisted());

@@ -93,6 +93,8 @@ public final class StatusReader {
             vms,
             rows(flights(_ -> true), () -> index.involved(vms, hall)),
             leaderFacts.hosts(),
+            leaderFacts.evidence(),
+            leaderFacts.stores(),
             leaderFacts.unlisted(),
             stocked ? ledger.fleet().programsFailed() : List.of(),
             stocked ? FailedChecks.inWords(ledger) : Map.of(),

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.Evidence;
+import waves.control.leader.Finding;
 import waves.control.ledger.DrainJourneys;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
@@ -36,6 +38,7 @@ import waves.scheduler.api.Status.State;
 import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
 import waves.site.Site;
+import waves.site.Store;
 
 /** The cluster at one moment. Any thread may read it, and readers that share one share the work. */
 public final class StatusSnapshot {
@@ -53,6 +56,8 @@ public final class StatusSnapshot {
       VmTable vms,
       VmRows rows,
       List<HostFacts> hosts,
+      Map<String, Evidence> evidence,
+      Map<Store, Finding> stores,
       List<String> unlisted,
       List<VmState> programsFailed,
       Map<String, String> failedChecks,
@@ -194,7 +199,7 @@ public final class StatusSnapshot {
     Site site = facts.site();
     return site == null
         ? HostRows.Sheet.NONE
-        : index.hosts(site, facts.vms(), facts.hosts(), facts.powerOff());
+        : index.hosts(site, facts.vms(), facts.hosts(), facts.evidence(), facts.powerOff());
   }
 
   private DrainRows judgeDrains() {

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.Evidence;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
@@ -47,7 +48,6 @@ final class VmIndex {
   private final Map<String, VmState> byName = new HashMap<>();
   private final ListMultimap<String, VmState> residents = ArrayListMultimap.create();
   private final Multiset<String> unknown = HashMultiset.create();
-  private final Multiset<String> storeUsers = HashMultiset.create();
   private final BrokenSpreads spreads = new BrokenSpreads();
   private Set<String> recounted = new HashSet<>();
   private @Nullable HostRows hostRows;
@@ -122,20 +122,19 @@ final class VmIndex {
   }
 
   synchronized HostRows.Sheet hosts(
-      Site site, VmTable latest, List<HostFacts> facts, PowerOff rule) {
+      Site site,
+      VmTable latest,
+      List<HostFacts> facts,
+      Map<String, Evidence> evidence,
+      PowerOff rule) {
     follow(latest);
     if (hostRows == null || !hostRows.carryOver(site)) {
       hostRows = new HostRows(site);
     }
-    HostRows.Sheet sheet = hostRows.update(facts, residents.keys(), unknown, recounted, rule);
+    HostRows.Sheet sheet =
+        hostRows.update(facts, evidence, residents.keys(), unknown, recounted, rule);
     recounted = new HashSet<>();
     return sheet;
-  }
-
-  /** Each store, once for every VM that may be using it. */
-  synchronized Multiset<String> storeUsers(VmTable latest) {
-    follow(latest);
-    return HashMultiset.create(storeUsers);
   }
 
   synchronized List<String> brokenSpreads(VmTable latest) {
@@ -182,7 +181,6 @@ final class VmIndex {
     drained.remove(vm.id());
     residents.get(host).removeIf(other -> other == vm);
     unknown.remove(host, vm.missing() ? 1 : 0);
-    storeUsers.remove(vm.vm().store(), mayRun(vm) ? 1 : 0);
     spreads.remove(vm);
     recounted.add(host);
   }
@@ -198,7 +196,6 @@ final class VmIndex {
       residents.put(host, vm);
     }
     unknown.add(host, vm.missing() ? 1 : 0);
-    storeUsers.add(vm.vm().store(), mayRun(vm) ? 1 : 0);
     spreads.add(vm);
     recounted.add(host);
   }
@@ -228,9 +225,5 @@ final class VmIndex {
         others.put(vm.id(), row);
       }
     }
-  }
-
-  private static boolean mayRun(VmState vm) {
-    return vm.present() || vm.keepsPlace();
   }
 }

@@ -86,7 +86,7 @@ final class LibvirtFitIT {
     Path name = Files.createSymbolicLink(root.resolve("name"), image("own"));
     boot("db", DEVICES, DISK.formatted("raw", name, ""));
     assertTaken("db");
-    assertThat(source.capability(Storage.class).orElseThrow().disks("db"))
+    assertThat(source.capability(Storage.class).orElseThrow().opened("db").disks())
         .containsExactly(Disk.file(name.toString(), false));
     List<String> terms = terms("db");
     byte[] description = handshake(source).describe("db");

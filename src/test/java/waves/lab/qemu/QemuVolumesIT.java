@@ -69,7 +69,7 @@ final class QemuVolumesIT extends OrdinaryQemus {
   void aVhostUserDiskIsNeitherProvedNorTraced() throws IOException {
     String atSource = vhostUser("one");
     boot(atSource, 64 * MIB);
-    Disk disk = source.capability(Storage.class).orElseThrow().disks(VM).getFirst();
+    Disk disk = source.capability(Storage.class).orElseThrow().opened(VM).disks().getFirst();
     assertThat(new Volumes(List.of()).servers(disk)).containsExactly(Store.ANYWHERE);
     Files.writeString(root.resolve("b.cfg"), vhostUser("two"));
     assertThatThrownBy(() -> copy(64 * MIB))

@@ -228,8 +228,9 @@ class VmRowsTest {
               Set.of(),
               Map.of());
       var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), false);
-      HostRows.Sheet sheet = index.hosts(site, VmTable.of(vms), hosts, rule);
-      assertThat(sheet).isEqualTo(new VmIndex().hosts(site, VmTable.of(vms), hosts, rule));
+      HostRows.Sheet sheet = index.hosts(site, VmTable.of(vms), hosts, Map.of(), rule);
+      assertThat(sheet)
+          .isEqualTo(new VmIndex().hosts(site, VmTable.of(vms), hosts, Map.of(), rule));
       assertThat(sheet.hosts().getFirst().vms())
           .isEqualTo(vms.stream().filter(vm -> vm.host().equals(SOURCE)).count());
     }

@@ -1,0 +1,148 @@
+package waves.control.leader;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.HostDrains;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.PowerOff;
+import waves.control.ledger.SafeRacks;
+import waves.control.proto.AskDrain;
+import waves.control.proto.HostDrain;
+import waves.site.Host;
+import waves.site.Store;
+
+/** Gathers the {@link Evidence} on hosts and stores at one moment, for one round of listings. */
+final class Witnesses {
+  final SafeRacks racks;
+  private final Ledger ledger;
+  private final AgentRegistry registry;
+  private final RackCheck check;
+  private final Function<Host, Finding> cloud;
+  private final long round;
+  private final DiskDependents.Testimony disks;
+  private final Function<Host, Finding> outsiders;
+  private final Map<String, Boolean> vacantRacks = new HashMap<>();
+
+  /** By host, the stores that go down with it by one of its drains. */
+  private final ListMultimap<String, Store> takenDown = ArrayListMultimap.create();
+
+  /** The hosts that are out with their whole rack. */
+  private final Set<String> outByRack = new HashSet<>();
+
+  Witnesses(
+      Ledger ledger,
+      AgentRegistry registry,
+      RackCheck check,
+      Function<Host, Finding> cloud,
+      long round) {
+    this.ledger = ledger;
+    this.registry = registry;
+    this.check = check;
+    this.cloud = cloud;
+    this.round = round;
+    racks = new SafeRacks(ledger);
+    disks = registry.dependents.testify();
+    outsiders = check.outsiders(round);
+    ledger.fleet().hostDrains().all().forEach(this::note);
+  }
+
+  /** A store that stands beside none of the hosts that are out counts against them all. */
+  private void note(HostDrain drain) {
+    Fleet fleet = ledger.fleet();
+    AskDrain asked = HostDrains.inEffect(drain);
+    outByRack.addAll(drain.getOutCount() == 0 ? List.of() : drain.getWithRackList());
+    if (asked.getAtOnce() == 0 && (asked.getRacksCount() > 0 || asked.getHostsCount() == 0)) {
+      outByRack.addAll(drain.getOutList());
+    }
+    for (Store store : fleet.site().stores()) {
+      if (ledger.diskRules().drained().containsEntry(drain.getId(), store.name())) {
+        List<String> beside =
+            drain.getOutList().stream()
+                .filter(name ->
+                    fleet.findHost(name) instanceof Host host
+                        && store.standsIn(host.hall(), host.rack()))
+                .toList();
+        (beside.isEmpty() ? drain.getOutList() : beside)
+            .forEach(host -> takenDown.put(host, store));
+      }
+    }
+  }
+
+  /** By name, on the hosts of the hall that is being emptied, and on those that drains have out. */
+  Map<String, Evidence> ofHosts() {
+    Fleet fleet = ledger.fleet();
+    Map<String, Evidence> all = new HashMap<>();
+    fleet.racksToEmpty().values().forEach(host -> all.put(host.name(), of(host)));
+    for (String name : ledger.controls().emptied()) {
+      if (fleet.findHost(name) instanceof Host host) {
+        all.computeIfAbsent(name, _ -> of(host));
+      }
+    }
+    return all;
+  }
+
+  /** On the stores of the hall that is being emptied. */
+  Map<Store, Finding> ofStores() {
+    String hall = ledger.fleet().site().evacuation().from();
+    return Maps.toMap(
+        Iterables.filter(ledger.fleet().site().stores(), store -> store.hall().equals(hall)),
+        disks::ofStore);
+  }
+
+  Evidence of(Host host) {
+    String name = host.name();
+    boolean vacant = ledger.fleet().residents(name).isEmpty();
+    boolean drained = vacant && ledger.controls().emptied().contains(name);
+    boolean inVacantRack =
+        vacant
+            && host.hall().equals(ledger.fleet().site().evacuation().from())
+            && vacantRacks.computeIfAbsent(host.rack(), check::isVacant);
+    Finding own = disks.ofHost(name);
+    Finding ofRack = own;
+    Finding ofDrain = own;
+    for (Store store : ledger.fleet().site().stores()) {
+      if (store.standsIn(host.hall(), host.rack())) {
+        ofRack = ofRack.and(disks.ofStore(store));
+        ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
+      }
+    }
+    for (Store store : takenDown.get(name)) {
+      ofDrain = ofDrain.and(disks.ofStore(store));
+    }
+    return new Evidence(
+        drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
+        vacant ? cloud.apply(host) : Finding.CLEAR,
+        inVacantRack || outByRack.contains(name) ? outsiders.apply(host) : Finding.CLEAR,
+        ofRack.and(disks.anywhere()),
+        drained ? ofDrain : Finding.CLEAR);
+  }
+
+  PowerOff.Verdict forRack(Host host) {
+    return of(host).forRack(guestsOf(host));
+  }
+
+  PowerOff.Verdict forDrain(Host host, HostDrain drain) {
+    return of(host).forDrain(guestsOf(host), drain.getAsked());
+  }
+
+  private PowerOff.Verdict guestsOf(Host host) {
+    String name = host.name();
+    return racks.judge(
+        host,
+        PowerOff.Sight.of(
+            ledger.agent(name),
+            registry.reachable(name),
+            registry.awaits(name),
+            registry.currentListing(name),
+            ""));
+  }
+}
