@@ -75,7 +75,7 @@ function emptying(report, height, clock) {
 export function showRacks(report, clock, stale, search) {
   // Both halls may use the same rack names, and a return swaps the halls.
   const hall = report.heading.from_hall;
-  const unheard = { state: "UNKNOWN", reasons: ["this page is out of date"] };
+  const unheard = { state: "UNKNOWN", empty_s: null, reasons: ["this page is out of date"] };
   const racks = report.racks
     .map((rack) => (stale && rack.state === "SAFE" ? { ...rack, ...unheard } : rack))
     .sort((one, other) => byName(one.rack, other.rack));
@@ -106,7 +106,7 @@ export function showRacks(report, clock, stale, search) {
         { class: named ? "tiles named" : "tiles" },
         racks.map((rack) => tile(rack, hall, named, clock, search)),
       ),
-      report.burn_down.length > 0 && emptying(report, named ? 150 : 90, clock),
+      report.burn_down.length > 0 && emptying({ ...report, racks }, named ? 150 : 90, clock),
       list(
         inState("SAFE").filter((rack) => !isOnWord(rack)),
         "GOOD",

@@ -50,9 +50,7 @@ export class View {
     this.#report = report;
     byId("main").hidden = byId("search").hidden = false;
     byId("route").textContent = heading.from_hall && `${heading.from_hall} → ${heading.to_hall}`;
-    showSummary(report, clock);
     showNotices(report);
-    showDrains(report, clock);
     showSeeds(report);
     showCopies(report);
     showLog(report, clock);
@@ -68,7 +66,24 @@ export class View {
     document.body.classList.toggle("stale", this.#stale);
     document.title = `${this.#stale ? "Out of date" : (this.#report?.heading.verdict ?? "Sign in")} · waves`;
     this.#showSource();
+    this.#showVerdicts();
     this.#drawCharts();
+  }
+
+  /** Once a live page is out of date, it calls nothing done and no host empty. */
+  #showVerdicts() {
+    if (!this.#report) return;
+    const { heading, drains } = this.#report;
+    const unheard = { state: "unknown", tone: "WARNING", note: "This page is out of date." };
+    const report = this.#stale
+      ? {
+          ...this.#report,
+          heading: { ...heading, verdict: "Out of date", tone: "WARNING" },
+          drains: drains.map((drain) => ({ ...drain, ...unheard })),
+        }
+      : this.#report;
+    showSummary(report, clockOf(heading));
+    showDrains(report, clockOf(heading));
   }
 
   #showSource() {

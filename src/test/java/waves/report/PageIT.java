@@ -17,6 +17,7 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Exclude;
 import waves.scheduler.IdleAgent;
@@ -233,8 +234,10 @@ class PageIT {
         ApiClient client = cluster.client(OPERATOR);
         var _ = new IdleAgent(cluster, "spare", List.of())) {
       client.evacuate(OddNames.site());
+      client.command(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("spare")));
       openLive(browser, cluster);
       browser.awaitText(".rack-list", SAFE::equals);
+      browser.awaitText("#drains", text -> text.contains("empty: spare"));
       var softly = new SoftAssertions();
 
       browser.mouse().clickAndHold(browser.find(".tile.SAFE")).perform();
@@ -257,6 +260,7 @@ class PageIT {
       softly.assertThat(browser.texts("#source").getFirst()).startsWith("Last heard");
       softly.assertThat(browser.texts(".rack-list")).containsExactly(UNKNOWN);
       softly.assertThat(browser.texts("#tip")).noneMatch(text -> text.contains("safe"));
+      softly.assertThat(browser.texts("#drains").getFirst()).doesNotContain("empty", "done");
       softly.assertThat(browser.complaints()).isEmpty();
       softly.assertAll();
     }

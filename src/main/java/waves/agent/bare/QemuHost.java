@@ -33,6 +33,7 @@ import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
 import waves.agent.reference.QemuPages;
+import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
 import waves.site.Json;
 
@@ -181,6 +182,11 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
   @Override
   public void expectSending(String vm, long attempt) throws IOException {
     of(vm).expectSending(attempt);
+  }
+
+  @Override
+  public List<Disk> disks(String vm) throws IOException {
+    return opened(vm).disks();
   }
 
   @Override

@@ -75,7 +75,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
     List<Guest> guests() throws IOException;
 
-    /** See {@link waves.agent.hypervisor.Storage#disks}. */
+    /** Every image that a running guest reads or writes. */
     List<Disk> disks(String vm) throws IOException;
 
     /** The images that any guest would open at its next boot. */

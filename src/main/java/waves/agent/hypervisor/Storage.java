@@ -11,7 +11,7 @@ public interface Storage extends Capability {
   /**
    * All that a guest has open.
    *
-   * @param disks every image that it reads or writes
+   * @param disks every image that it reads or writes, or will at its next boot
    * @param files the paths of the rest, such as its firmware's variables and shared folders
    */
   record Opened(List<Disk> disks, List<String> files) {}

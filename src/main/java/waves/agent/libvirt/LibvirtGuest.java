@@ -244,16 +244,35 @@ final class LibvirtGuest implements DrivenGuest {
     return used.putAllDedicated(Allotment.of(definition).counted(Topology.OWN).amounts()).build();
   }
 
+  List<Disk> disks() throws IOException {
+    return active() instanceof Domain domain
+        ? disksOf(Xml.parse(client().xml(domain, 0)))
+        : List.of();
+  }
+
+  private List<Disk> disksOf(Element xml) throws IOException {
+    List<Disk> disks = new ArrayList<>();
+    for (Disk disk : DomainDisks.of(xml)) {
+      disks.add(DomainDisks.outOfItsPool(disk, client()));
+    }
+    return disks;
+  }
+
   Storage.Opened opened() throws IOException {
     if (!(active() instanceof Domain domain)) {
       throw new IOException(vm + " does not run");
     }
     Element xml = Xml.parse(client().xml(domain, 0));
-    List<Disk> disks = new ArrayList<>();
-    for (Disk disk : DomainDisks.of(xml)) {
-      disks.add(DomainDisks.outOfItsPool(disk, client()));
+    List<Disk> disks = disksOf(xml);
+    // Its next boot needs the disks of its stored definition.
+    for (Disk disk : DomainDisks.of(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)))) {
+      try {
+        disks.add(DomainDisks.outOfItsPool(disk, client()));
+      } catch (IOException poolIsDown) {
+        disks.add(new Disk(disk.protocol(), List.of(), disk.words(), "", disk.readOnly()));
+      }
     }
-    return new Storage.Opened(disks, DomainDisks.otherFiles(xml));
+    return new Storage.Opened(disks.stream().distinct().toList(), DomainDisks.otherFiles(xml));
   }
 
   @Override

@@ -42,6 +42,7 @@ import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.storage.Disk;
 import waves.control.proto.Booking;
 import waves.control.proto.OfferState;
 import waves.site.Dedicated;
@@ -187,6 +188,11 @@ final class LibvirtHost extends DrivenHost
       }
     }
     return objections;
+  }
+
+  @Override
+  public List<Disk> disks(String vm) throws IOException {
+    return of(vm).disks();
   }
 
   @Override
