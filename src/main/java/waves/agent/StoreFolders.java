@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,9 @@ final class StoreFolders {
     if (!path.startsWith("/")) {
       return Optional.empty();
     }
-    var folders = Maps.transformEntries(real, (name, folder) -> folder.getNow(given.get(name)));
+    Map<String, Path> folders = new HashMap<>(given);
+    real.forEach(
+        (store, found) -> folders.computeIfPresent(store, (_, named) -> found.getNow(named)));
     return new Folders(folders, "").storeOf(followed(path).toString()).or(() -> byName(path));
   }
 
