@@ -36,7 +36,8 @@ only the start program knows what it opens. That gave the bare driver a handshak
 
 ## What it assumes
 
-One address that neither host owns leads to one server from both halls, and WWIDs are unique. Some software targets hand out the same WWIDs by default.
+One address that neither host owns leads to one server from both halls, and WWIDs are unique. Some software targets hand out the same WWIDs by default, so one that
+names no maker counts only together with its server's address.
 A bare QEMU's `vhost-user` disks are not block nodes, and are not seen.
 
 **Not tried:** real iSCSI, Fibre Channel, NVMe, Ceph or NFS. The parsers of their `/sys` and `/proc` files are tested on files written from the kernel's formats.

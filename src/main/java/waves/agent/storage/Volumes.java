@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import waves.agent.storage.Mounts.Mount;
 import waves.site.Store;
 
@@ -33,6 +34,9 @@ public final class Volumes {
 
   /** The protocols of disks that are the host's own. */
   private static final String SERVERLESS = Disk.NULL + "|nvme|dir|vvfat\\??";
+
+  /** Free text, or a maker's number of zeros. Software targets count their volumes from 1 so. */
+  private static final Pattern OF_NO_MAKER = Pattern.compile("\\b(t10\\.|naa\\.[56]0{6})");
 
   private final Path root;
   private final Mounts mounts;
@@ -184,10 +188,26 @@ public final class Volumes {
   private Volume device(Disk disk, Path node, Machine machine) throws IOException {
     String wwid = devices.wwid(node);
     if (!wwid.isEmpty()) {
-      return new Volume(disk, wwid, Set.of(wwid), Set.of(), Map.of(Volume.WWID, wwid));
+      return withWwid(disk, wwid, devices.servers(node), machine);
     }
     String id = "device %s of kernel %s".formatted(BlockDevices.numbers(node), machine.kernel());
     return new Volume(disk, "a device with no WWID", Set.of(id), Set.of(), Map.of());
+  }
+
+  /** An id that names no maker may be on any number of servers, so it counts only with its own. */
+  static Volume withWwid(Disk disk, String wwid, List<String> servers, Machine machine) {
+    Map<String, String> marks = Map.of(Volume.WWID, wwid);
+    if (!OF_NO_MAKER.matcher(wwid).find()) {
+      return new Volume(disk, wwid, Set.of(wwid), Set.of(), marks);
+    }
+    var names = new Names(machine);
+    servers.forEach(server -> names.add("wwid", server, false, "/" + wwid));
+    return new Volume(
+        disk,
+        "%s, which is not unique, at %s".formatted(wwid, servers),
+        names.ids,
+        names.exports,
+        marks);
   }
 
   private Volume file(Disk disk, RealPath real, Machine machine) throws IOException {

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.site.Store;
 
 /** Each host has a kernel, addresses and mounts of its own, and all see this machine's files. */
@@ -56,6 +58,33 @@ final class VolumesTest {
     assertThat(objection(host(1, LOCAL), client, image)).isEmpty();
     assertThat(objection(client, host(1, LOCAL), image)).isEmpty();
     assertThat(objection(host(3, LOCAL), client, image)).isPresent();
+  }
+
+  @Test
+  void theDefaultWwidOfASoftwareTargetNamesAVolumeOnlyAtItsServer() throws IOException {
+    var machine = new Machine("kernel", "net", Set.of());
+    Function<String, Volume> at =
+        server ->
+            Volumes.withWwid(
+                image, "naa.60000000000000000e00000000010001", List.of(server), machine);
+    Volumes host = host(1, LOCAL);
+    assertThat(host.objection(at.apply("10.0.0.100"), at.apply("10.0.0.100"))).isEmpty();
+    assertThat(host.objection(at.apply("10.0.0.100"), at.apply("10.9.0.100")))
+        .get()
+        .asString()
+        .contains(UNPROVED);
+  }
+
+  /** Each hall has a filer at that address, and the replica has kept the image's inode. */
+  @Test
+  @KnownBug("replica-at-the-same-address-passes-for-the-volume")
+  void aReplicaAtTheSameAddressIsAnotherVolume() throws IOException {
+    assertThat(
+            objection(
+                host(1, "nfs4 filer-a:/vms rw,addr=10.0.0.100"),
+                host(2, "nfs4 filer-b:/vms rw,addr=10.0.0.100"),
+                image))
+        .isPresent();
   }
 
   @Test

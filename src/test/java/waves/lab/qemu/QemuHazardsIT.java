@@ -277,6 +277,24 @@ final class QemuHazardsIT extends OrdinaryQemus {
     run("qemu-img", "check", root + "/top");
   }
 
+  @Test
+  @KnownBug(value = "mended-disk-loses-its-bitmaps", failsWith = "backup")
+  void aDroppedImageKeepsTheBitmapsOfItsBackups() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    Files.writeString(root.resolve("a.late"), "-drive if=virtio,file=" + root + "/disk");
+    boot(PC, 64 * MIB);
+    monitor("block-dirty-bitmap-add", Map.of("node", "virtio0", "name", "backup"));
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
+    await().until(() -> runState("a").equals("postmigrate"));
+    flipDisk();
+    assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
+    flipDisk();
+    source.resume(VM, 1);
+    assertThat(monitor("query-block", Map.of()).findValuesAsText("name")).contains("backup");
+  }
+
   /** libvirt gives the second {@code cont} when a final copy breaks. */
   @Test
   void aDroppedImageUnderAnOverlayThatHasRunIsGivenBack() throws IOException {
