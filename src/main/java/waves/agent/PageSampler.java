@@ -76,7 +76,9 @@ final class PageSampler {
         Compressibility.newBuilder().setPacked(all.packed()).setCoreBytesPerS(all.coreBytesPerS());
     if (machinery.hypervisor().capability(References.class).orElse(null)
         instanceof References own) {
-      try (var table = BlockTable.load(new Indexes(own.indexFolder()), vm, _ -> true)) {
+      try (var table =
+          BlockTable.load(
+              new Indexes(own.indexFolder()), vm, machinery.hypervisor()::guest, _ -> true)) {
         if (table.awaitComplete()) {
           var sample = new DiskSample(table, stage, codecs);
           sample.add(pages);

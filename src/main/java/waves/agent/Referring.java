@@ -28,7 +28,12 @@ final class Referring implements Referrer.Link {
   private double allowedBytesPerS;
 
   /** Of a VM whose disks move, only the copies are known to lie in the destination's hall. */
-  Referring(References host, Attempt attempt, OutgoingStream stream, StreamSettings settings) {
+  Referring(
+      References host,
+      Indexes.Guests guests,
+      Attempt attempt,
+      OutgoingStream stream,
+      StreamSettings settings) {
     this.host = host;
     this.stream = stream;
     this.settings = settings;
@@ -37,7 +42,10 @@ final class Referring implements Referrer.Link {
         attempt.getDisks().getDisksList().stream().map(DiskCopy::getName).toList();
     table =
         BlockTable.load(
-            new Indexes(host.indexFolder()), vm, disk -> copied.isEmpty() || copied.contains(disk));
+            new Indexes(host.indexFolder()),
+            vm,
+            guests,
+            disk -> copied.isEmpty() || copied.contains(disk));
   }
 
   /** Returns what the stream should read in place of the hypervisor's channel. */

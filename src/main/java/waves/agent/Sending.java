@@ -60,7 +60,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     references =
         host.hypervisor()
             .capability(References.class)
-            .map(own -> new Referring(own, attempt, stream, settings));
+            .map(own -> new Referring(own, host.hypervisor()::guest, attempt, stream, settings));
   }
 
   void lease(List<Lane> lanes, double untilS) {

@@ -8,7 +8,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,9 +19,12 @@ import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.QemuCommands;
 
 /**
- * The dirty bitmaps that track a guest's writes for one stream. Every disk has the same ones, and
- * all change in one transaction. None is stored in an image: QEMU crashes if a stored one is
- * exported during a final copy.
+ * The dirty bitmaps that track a guest's writes for one stream. Every disk has the same ones. None
+ * is stored in an image: QEMU crashes if a stored one is exported during a final copy.
+ *
+ * <p>They change by single commands, since a transaction stops QEMU until no disk has a request. No
+ * write slips between two: a bitmap begins to record before it is filled, and before its forerunner
+ * ends.
  */
 final class Bitmaps {
   private static final int LEAST_GRANULARITY_BYTES = 4096;
@@ -88,8 +90,9 @@ final class Bitmaps {
     qmp.call(
         "blockdev-add", Map.of("driver", "null-co", "node-name", empty, "size", drive.sizeBytes()));
     // A merge between unlike bitmaps touches only the memory of the bits that are set.
-    qmp.call(
-        "block-dirty-bitmap-add",
+    change(
+        qmp,
+        "add",
         Map.of("node", empty, "name", mark, "granularity", granularityBytes(drive) / 2));
     qmp.human("qemu-io " + empty + " \"write -q " + (drive.sizeBytes() - 1) + " 1\"");
     copy(qmp, mark, drive, empty, drive.node());
@@ -111,8 +114,9 @@ final class Bitmaps {
             bitmaps.names, drives.stream().map(drive -> mark(drives, drive)).collect(toSet())));
     bitmaps.add(name(bitmaps.next), from.name(), false);
     for (Drive drive : drives) { // A last block that was cut only in part has kept its bit.
-      qmp.call(
-          "block-dirty-bitmap-merge",
+      change(
+          qmp,
+          "merge",
           Map.of(
               "node",
               drive.node(),
@@ -163,7 +167,7 @@ final class Bitmaps {
     for (var node : Drive.nodes(qmp).entrySet()) {
       for (String name : node.getValue().path("dirty-bitmaps").findValuesAsText("name")) {
         if (name.matches(OWN) && !kept.contains(name)) {
-          qmp.call("block-dirty-bitmap-remove", Map.of("node", node.getKey(), "name", name));
+          change(qmp, "remove", Map.of("node", node.getKey(), "name", name));
         }
       }
     }
@@ -171,12 +175,14 @@ final class Bitmaps {
 
   static void copy(QemuCommands qmp, String name, Drive drive, String from, String to)
       throws IOException {
-    var added =
-        Map.of("node", to, "name", name, "granularity", granularityBytes(drive), "disabled", true);
-    var merged =
-        Map.of("node", to, "target", name, "bitmaps", List.of(Map.of("node", from, "name", name)));
-    qmp.call(
-        "transaction", Map.of("actions", List.of(action("add", added), action("merge", merged))));
+    change(
+        qmp,
+        "add",
+        Map.of("node", to, "name", name, "granularity", granularityBytes(drive), "disabled", true));
+    change(
+        qmp,
+        "merge",
+        Map.of("node", to, "target", name, "bitmaps", List.of(Map.of("node", from, "name", name))));
   }
 
   static String name(long round) {
@@ -204,21 +210,17 @@ final class Bitmaps {
   }
 
   private void add(String name, @Nullable String copied, boolean endsRound) throws IOException {
-    List<Map<String, ?>> actions = new ArrayList<>();
     for (Drive drive : drives) {
       String node = drive.node();
-      actions.add(
-          action(
-              "add", Map.of("node", node, "name", name, "granularity", granularityBytes(drive))));
+      change(
+          qmp, "add", Map.of("node", node, "name", name, "granularity", granularityBytes(drive)));
       if (copied != null) {
-        actions.add(
-            action("merge", Map.of("node", node, "target", name, "bitmaps", List.of(copied))));
+        change(qmp, "merge", Map.of("node", node, "target", name, "bitmaps", List.of(copied)));
       }
       if (endsRound) {
-        actions.add(action("disable", Map.of("node", node, "name", name(next))));
+        change(qmp, "disable", Map.of("node", node, "name", name(next)));
       }
     }
-    qmp.call("transaction", Map.of("actions", actions));
     names.add(name);
   }
 
@@ -227,18 +229,17 @@ final class Bitmaps {
     Set<String> spent = new HashSet<>(names);
     spent.remove(name(next));
     points.forEach(point -> namesOf(point).forEach(spent::remove));
-    List<Map<String, ?>> actions = new ArrayList<>();
     for (Drive drive : drives) {
-      spent.forEach(
-          name -> actions.add(action("remove", Map.of("node", drive.node(), "name", name))));
+      for (String name : spent) {
+        change(qmp, "remove", Map.of("node", drive.node(), "name", name));
+      }
     }
-    if (names.removeAll(spent)) {
-      qmp.call("transaction", Map.of("actions", actions));
-    }
+    names.removeAll(spent);
   }
 
-  private static Map<String, ?> action(String verb, Map<String, ?> data) {
-    return Map.of("type", "block-dirty-bitmap-" + verb, "data", data);
+  private static void change(QemuCommands qmp, String verb, Map<String, ?> arguments)
+      throws IOException {
+    qmp.call("block-dirty-bitmap-" + verb, arguments);
   }
 
   /**

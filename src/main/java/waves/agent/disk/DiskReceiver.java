@@ -13,6 +13,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -172,6 +173,23 @@ final class DiskReceiver implements Inflow {
         && !seed.checkpoint().isEmpty()) {
       seed.unchecked().saved(file);
     }
+  }
+
+  /**
+   * Throws while a request has waited for longer. A flush may have much to write, and is given ten
+   * times as long.
+   */
+  void requireAnswers(Duration within) throws IOException {
+    for (Copy copy : copies) {
+      if (copy.server.writer.hasWaited(within)
+          || copy.server.flusher.hasWaited(within.multipliedBy(10))) {
+        throw unanswered(copy.label);
+      }
+    }
+  }
+
+  static IOException unanswered(String label) {
+    return new IOException("the storage of " + label + " does not answer");
   }
 
   private synchronized void tell(Consumer<CopyState.Builder> change) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
 import waves.control.proto.CopyState;
@@ -45,6 +46,7 @@ final class DiskSender implements Outflow {
   private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
   private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
+  private static final Duration STALL_LOOK_EVERY = Duration.ofMillis(20);
 
   /** The destination is not left to gather more than this unflushed. */
   private static final long MOST_UNFLUSHED_BYTES = 512 << 20;
@@ -53,6 +55,13 @@ final class DiskSender implements Outflow {
   private static final long STEP_BYTES = 2 << 20;
 
   private static final long BATCH_BYTES = 32 << 20;
+
+  /**
+   * A first pass has an image's tables checked this far ahead, which is beyond what one request for
+   * status visits.
+   */
+  private static final long CHECKED_AHEAD_BYTES = 8L << 30;
+
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
   /** The guest's disks, once no earlier stream uses them. */
@@ -65,6 +74,7 @@ final class DiskSender implements Outflow {
       Closeable release) {}
 
   final long transfer;
+  private final boolean moves;
   private final Duration roundEvery;
   private final Multiplexer stream = new Multiplexer();
   private final CompletableFuture<List<OfferedDisk>> offered = new CompletableFuture<>();
@@ -80,6 +90,7 @@ final class DiskSender implements Outflow {
 
   DiskSender(Transfer transfer, boolean moves, Workers.Call<Opened> opening) {
     this.transfer = transfer.getId();
+    this.moves = moves;
     roundEvery = moves ? MOVE_ROUND_EVERY : SEED_ROUND_EVERY;
     meter = new BacklogMeter(transfer);
     thread =
@@ -111,7 +122,18 @@ final class DiskSender implements Outflow {
     if (carrying) {
       Exports.close(disks.qmp, disks.socket);
     } else {
+      awaitGuestsRequests(disks.qmp);
       disks.release.close();
+    }
+  }
+
+  /**
+   * It comes before each change of exports in a seed. An attempt ends in a stop, which waits for
+   * them all.
+   */
+  private void awaitGuestsRequests(QemuCommands qmp) throws IOException {
+    if (!moves) {
+      DiskQueues.awaitFlow(qmp, () -> Polling.sleep(STALL_LOOK_EVERY));
     }
   }
 
@@ -151,6 +173,7 @@ final class DiskSender implements Outflow {
     Passes(Opened disks, CopyState held) throws IOException {
       drives = disks.drives;
       index = disks.index;
+      awaitGuestsRequests(disks.qmp);
       exports = Exports.open(disks.qmp, disks.socket);
       filledTo = held.getFilledTo();
       Optional<Checkpoint> from =
@@ -218,6 +241,7 @@ final class DiskSender implements Outflow {
     private void pass() throws IOException {
       if (position != Checkpoint.DONE) {
         sendPass();
+        awaitGuestsRequests(exports.qmp());
         Exports.removeAll(exports.qmp());
         bitmaps.keepOnly(List.of(flushed, announced));
       }
@@ -228,12 +252,19 @@ final class DiskSender implements Outflow {
       for (int i = 0; i < drives.size(); i++) {
         long end = base + drives.get(i).sizeBytes();
         if (position < end) {
+          awaitGuestsRequests(exports.qmp());
           try (Exports.Served disk = exports.serve(i, drives.get(i), round, memoryEnded)) {
             if (!carrying) {
               index.begin(drives.get(i).disk().getName(), disk.data()::read, end - base);
             }
-            while (position < end) {
-              send(disk.data(), base, disk.marks().status(position - base, end - base));
+            for (long checkedTo = round == Checkpoint.ALL ? position : end; position < end; ) {
+              if (checkedTo < Math.min(end, position + CHECKED_AHEAD_BYTES)) {
+                long from = checkedTo;
+                checkedTo = Math.min(end, position + 2 * CHECKED_AHEAD_BYTES);
+                awaitGuestsRequests(exports.qmp());
+                exports.requireSoundTables(drives.get(i), from - base, checkedTo - base);
+              }
+              send(disk, base, disk.marks().status(position - base, end - base));
             }
           } finally {
             index.end();
@@ -245,7 +276,7 @@ final class DiskSender implements Outflow {
       meter.endedPass();
     }
 
-    private void send(Nbd disk, long base, Nbd.Status stretch) throws IOException {
+    private void send(Exports.Served disk, long base, Nbd.Status stretch) throws IOException {
       boolean checks = round == Checkpoint.ALL && position < filledTo;
       for (List<Extent> step : steps(stretch.marked(), checks ? BATCH_BYTES : STEP_BYTES)) {
         long at = position;
@@ -291,7 +322,8 @@ final class DiskSender implements Outflow {
       meter.sent(isZero ? 0 : length);
     }
 
-    private List<Extent> differing(Nbd disk, long base, List<Extent> step) throws IOException {
+    private List<Extent> differing(Exports.Served disk, long base, List<Extent> step)
+        throws IOException {
       List<Extent> hashed = new ArrayList<>();
       disk.read(
           step,

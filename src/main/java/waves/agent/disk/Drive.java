@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.QemuCommands;
@@ -20,8 +21,11 @@ import waves.control.proto.Transfer;
  *
  * @param top the block node that the device is on
  * @param node the image's own node, beneath any filters
+ * @param backing the node of its backing image, if what it has must be read there. A {@code -drive}
+ *     may copy all that is read through it into its own image, and QEMU does not tell whether it
+ *     does
  */
-record Drive(GuestDisk disk, String top, String node) {
+record Drive(GuestDisk disk, String top, String node, @Nullable String backing) {
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
   /**
@@ -39,7 +43,7 @@ record Drive(GuestDisk disk, String top, String node) {
     List<Drive> drives = new ArrayList<>();
     for (JsonNode device : devices) {
       String top = device.at("/inserted/node-name").asText();
-      String file = graph.leavesOf(top).getFirst();
+      String file = fileOf(top, graph);
       String node = top;
       while (graph.child(node, "file") instanceof String below && !below.equals(file)) {
         node = below;
@@ -67,10 +71,19 @@ record Drive(GuestDisk disk, String top, String node) {
               folders,
               store);
         }
-        drives.add(new Drive(disk.build(), top, node));
+        boolean isDrive = !device.path("device").asText().isEmpty();
+        drives.add(
+            new Drive(disk.build(), top, node, isDrive ? graph.child(node, "backing") : null));
       }
     }
     return drives;
+  }
+
+  /** The node of a disk's own file. A job's filter has its target beneath it too. */
+  private static String fileOf(String node, BlockGraph graph) {
+    String below =
+        graph.child(node, "file") instanceof String file ? file : graph.child(node, "backing");
+    return below == null ? graph.leavesOf(node).getFirst() : fileOf(below, graph);
   }
 
   /** Another host that mounts the store can then read the whole disk, to index it. */
@@ -152,6 +165,8 @@ record Drive(GuestDisk disk, String top, String node) {
       return "it is encrypted, and its copy would not be";
     } else if (!FORMATS.contains(format)) {
       return "its format is %s, and only raw and qcow2 move".formatted(format);
+    } else if (top.path("drv").asText().equals("copy-before-write")) {
+      return "it is being backed up; it can move once that has ended";
     } else if (!top.path("node-name").equals(image.path("node-name"))
         && !isUnderFilters(top.path("image"), image.path("image"))) {
       return "its image lies within another";

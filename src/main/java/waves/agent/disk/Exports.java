@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import waves.agent.disk.Nbd.Extent;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.Polling;
@@ -70,12 +72,45 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    * A disk that is being served.
    *
    * @param marks tells which blocks to send, and may be the same connection
+   * @param layers set if a backing image is read apart
    */
-  record Served(Nbd data, Nbd marks) implements Closeable {
+  record Served(Nbd data, Nbd marks, @Nullable Layers layers) implements Closeable {
+    void read(List<Extent> extents, Nbd.Reader reader) throws IOException {
+      if (layers == null) {
+        data.read(extents, reader);
+        return;
+      }
+      for (Extent extent : extents) {
+        layers.read(extent, reader);
+      }
+    }
+
     @Override
     public void close() {
       data.disconnect();
       marks.disconnect();
+      if (layers != null) {
+        layers.top.disconnect();
+        layers.backing.disconnect();
+      }
+    }
+  }
+
+  /**
+   * An image and its backing chain. What the guest writes after a look at the first is sent again.
+   */
+  record Layers(Nbd top, Nbd backing) {
+    void read(Extent extent, Nbd.Reader reader) throws IOException {
+      for (long at = extent.offset(); at < extent.end(); ) {
+        Nbd.Status stretch = top.status(at, extent.end());
+        for (Extent own : stretch.marked()) {
+          backing.read(List.of(new Extent(at, own.offset() - at)), reader);
+          top.read(List.of(own), reader);
+          at = own.end();
+        }
+        backing.read(List.of(new Extent(at, stretch.end() - at)), reader);
+        at = stretch.end();
+      }
     }
   }
 
@@ -89,7 +124,17 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     String name = PREFIX + index;
     if (!givenUp || !readsInactive) {
       Nbd disk = connect(name, drive.node(), drive, round);
-      return new Served(disk, disk);
+      if (round != Checkpoint.ALL || !(drive.backing() instanceof String backing)) {
+        return new Served(disk, disk, null);
+      }
+      try {
+        Nbd beneath = connect(name + "-backing", backing, drive, round);
+        var top = new Nbd(socket, name, Nbd.OWN_BLOCKS, drive.disk().getPath());
+        return new Served(disk, disk, new Layers(top, beneath));
+      } catch (IOException e) {
+        disk.close();
+        throw e;
+      }
     }
     String empty = DiskLatches.BITMAP_HOLDER + index;
     qmp.call(
@@ -99,16 +144,63 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.node(), empty);
     Nbd marks = connect(name + "-marks", empty, drive, round);
     try {
-      return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks);
+      return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks, null);
     } catch (IOException e) {
       marks.close();
       throw e;
     }
   }
 
+  /**
+   * Reads the tables for a range of a qcow2 image through a second, read-only node. At a bad entry
+   * QEMU gives a writable node up for good, even where its guest would never have looked.
+   */
+  void requireSoundTables(Drive drive, long from, long to) throws IOException {
+    String path = drive.disk().getPath();
+    String twin = DiskLatches.BITMAP_HOLDER + "tables";
+    if (!drive.disk().getFormat().equals("qcow2") || !openAgain(path, twin)) {
+      return;
+    }
+    Nbd tables = connect(PREFIX + "tables", twin, drive, Checkpoint.ALL);
+    try {
+      for (long at = from; at < to; ) {
+        at = tables.status(at, to).end();
+      }
+    } catch (IOException e) {
+      throw tables.hasFailed()
+          ? new IOException(
+              "the tables of %s are damaged or unreadable; shut the guest down, and run `qemu-img check` on it"
+                  .formatted(path),
+              e)
+          : e;
+    } finally {
+      tables.disconnect();
+    }
+    remove(qmp, PREFIX + "tables");
+    qmp.call("blockdev-del", Map.of("node-name", twin));
+  }
+
+  /** A QEMU that has given up its privileges may be unable to. */
+  private boolean openAgain(String path, String node) throws IOException {
+    Map<String, @Nullable Object> options =
+        new HashMap<>(Map.of("driver", "qcow2", "node-name", node, "read-only", true));
+    options.put("file", Map.of("driver", "file", "filename", path, "locking", "off"));
+    options.put("backing", null);
+    try {
+      qmp.call("blockdev-add", options);
+      return true;
+    } catch (QemuCommands.Refusal refusal) {
+      if (refusal.reason().contains("Could not open")) {
+        return false;
+      }
+      throw refusal;
+    }
+  }
+
   private Nbd connect(String name, String node, Drive drive, long round) throws IOException {
     Map<String, Object> options =
         new HashMap<>(Map.of("type", "nbd", "id", name, "name", name, "node-name", node));
+    options.put("allocation-depth", true);
     if (readsInactive) {
       options.put("allow-inactive", true);
     }
@@ -122,19 +214,24 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   }
 
   static void removeAll(QemuCommands qmp) throws IOException {
-    List<JsonNode> own = own(qmp);
+    remove(qmp, PREFIX);
+  }
+
+  private static void remove(QemuCommands qmp, String prefix) throws IOException {
+    List<JsonNode> own = own(qmp, prefix);
     for (JsonNode export : own) {
       if (!export.path("shutting-down").asBoolean()) {
         qmp.call("block-export-del", Map.of("id", export.path("id").asText(), "mode", "hard"));
       }
     }
-    Polling.await(PATIENCE, qmp, "end its exports", () -> own.isEmpty() || own(qmp).isEmpty());
+    Polling.await(
+        PATIENCE, qmp, "end its exports", () -> own.isEmpty() || own(qmp, prefix).isEmpty());
   }
 
-  private static List<JsonNode> own(QemuCommands qmp) throws IOException {
+  private static List<JsonNode> own(QemuCommands qmp, String prefix) throws IOException {
     return qmp.call("query-block-exports")
         .valueStream()
-        .filter(export -> export.path("id").asText().startsWith(PREFIX))
+        .filter(export -> export.path("id").asText().startsWith(prefix))
         .toList();
   }
 }

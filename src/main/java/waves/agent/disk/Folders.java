@@ -17,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.agent.storage.Subfolders;
 import waves.site.Json;
@@ -78,6 +79,32 @@ public record Folders(Map<String, Path> byStore, String host) {
 
   Path hidden(String store) throws IOException {
     return of(store).resolve(HIDDEN).resolve(key(host));
+  }
+
+  Mounts.Mount mountOf(String store) throws IOException {
+    return Mounts.OWN.of(RealPath.of(of(store).toString()));
+  }
+
+  /**
+   * A store that is not mounted leaves a plain folder on the host's own file system. Such a folder
+   * is taken for the store only if some agent has used it, or else if the store that the disk
+   * leaves is no different.
+   *
+   * @param sourceType of the mount that the disk leaves, or empty if its agent does not say
+   * @param hadCopies the store has had copies of this disk, so it cannot be unused
+   */
+  void requireMounted(String store, String sourceType, boolean hadCopies) throws IOException {
+    if (store.isEmpty() || exists(of(store).resolve(HIDDEN))) {
+      return;
+    }
+    Mounts.Mount mount = mountOf(store);
+    if (!mount.isShared()
+        && !mount.point().equals(of(store).toRealPath())
+        && (hadCopies || !List.of("", mount.type()).contains(sourceType))) {
+      throw new IOException(
+          "%s seems not to be mounted at %s; mount it, or if that folder is the store, make a folder %s in it"
+              .formatted(store, of(store), HIDDEN));
+    }
   }
 
   /** Makes the hidden folder, but never the disk folder, whose mount may be missing. */

@@ -12,8 +12,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.UserPrincipalLookupService;
-import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -72,19 +70,14 @@ final class ImageServer implements Closeable {
     }
   }
 
-  /**
-   * Makes an empty image, which only the agent's user and one group can open. That is its
-   * original's group if the agent belongs to it, since nobody else may give QEMU access.
-   */
-  static void create(Seed.Image image, String group) throws IOException {
+  /** Makes an empty image, which only the agent's user and this group can open. */
+  static void create(Seed.Image image, int group) throws IOException {
     Files.createFile(
         image.path(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----")));
     try {
-      UserPrincipalLookupService names =
-          image.path().getFileSystem().getUserPrincipalLookupService();
-      Files.setAttribute(image.path(), "posix:group", names.lookupPrincipalByGroupName(group));
-    } catch (UserPrincipalNotFoundException | FileSystemException foreign) {
+      Files.setAttribute(image.path(), "unix:gid", group);
+    } catch (FileSystemException foreign) {
       LoggerFactory.getLogger(ImageServer.class).debug("a copy keeps the agent's group", foreign);
     }
     requireSuccess(

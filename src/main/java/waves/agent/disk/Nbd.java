@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import waves.net.SecureSocket;
 
 /**
@@ -38,6 +40,9 @@ final class Nbd implements Closeable {
   static final int PIECE_BYTES = 64 << 10;
 
   static final String ALLOCATION = "base:allocation";
+
+  /** The context that marks what the top image of a chain has itself. */
+  static final String OWN_BLOCKS = "qemu:allocation-depth";
 
   private static final int ASKED_BYTES = 2 * PIECE_BYTES;
   private static final int MOST_READS = 12;
@@ -65,7 +70,7 @@ final class Nbd implements Closeable {
   private static final int CHUNK_DATA = 1;
   private static final int CHUNK_STATUS = 5;
   private static final int CHUNK_ERROR = 1 << 15;
-  private static final int STATE_DIRTY = 1;
+  private static final int STATE_MARKED = 1;
   private static final int STATE_ZERO = 2;
   private static final int ENOSPC = 28;
 
@@ -102,10 +107,13 @@ final class Nbd implements Closeable {
   private int unanswered;
   private volatile boolean failed;
 
+  /** When the socket last began to wait for the server, unless it has answered since. */
+  private volatile @Nullable Long askedAtNanos;
+
   /**
    * Connects.
    *
-   * @param context {@link #ALLOCATION}, or that of a dirty bitmap
+   * @param context {@link #ALLOCATION}, {@link #OWN_BLOCKS}, or that of a dirty bitmap
    * @param label names the disk in errors
    */
   Nbd(Path path, String export, String context, String label) throws IOException {
@@ -177,7 +185,7 @@ final class Nbd implements Closeable {
     while (extents.hasRemaining() && at < to) {
       long length = Math.min(Integer.toUnsignedLong(extents.getInt()), to - at);
       int state = extents.getInt();
-      if (ofAllocation ? (state & STATE_ZERO) == 0 : (state & STATE_DIRTY) != 0) {
+      if (ofAllocation ? (state & STATE_ZERO) == 0 : state == STATE_MARKED) {
         marked.add(new Extent(at, length));
       }
       at += length;
@@ -249,6 +257,7 @@ final class Nbd implements Closeable {
   private void wrote() throws IOException {
     unanswered++;
     out.flush();
+    askedAtNanos = null;
     awaitWrites(MOST_WRITES);
   }
 
@@ -272,6 +281,7 @@ final class Nbd implements Closeable {
 
   /** A request's cookie is its offset. */
   private void ask(int command, long offset, long length) throws IOException {
+    askedAtNanos = System.nanoTime();
     out.writeInt(REQUEST_MAGIC);
     out.writeInt(command);
     out.writeLong(offset);
@@ -281,8 +291,9 @@ final class Nbd implements Closeable {
 
   /** Reads until some request has been answered in full, and returns its cookie. */
   private long awaitReply(Chunks chunks) throws IOException {
-    out.flush();
+    askedAtNanos = System.nanoTime();
     try {
+      out.flush();
       while (true) {
         boolean simple = in.readInt() == SIMPLE_REPLY_MAGIC;
         int fields = in.readInt();
@@ -304,7 +315,16 @@ final class Nbd implements Closeable {
       }
     } catch (EOFException e) {
       throw hungUp();
+    } finally {
+      askedAtNanos = null;
     }
+  }
+
+  /** Whether a call has been waiting for the server for so long. Any thread may ask. */
+  boolean hasWaited(Duration time) {
+    return socket.isOpen()
+        && askedAtNanos instanceof Long since
+        && System.nanoTime() - since >= time.toNanos();
   }
 
   private IOException hungUp() {

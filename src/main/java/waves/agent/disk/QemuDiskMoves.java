@@ -1,8 +1,10 @@
 package waves.agent.disk;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.file.FileStore;
@@ -10,13 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +41,6 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.Indexes;
 import waves.agent.reference.SeedIndexer;
 import waves.agent.storage.Disk;
-import waves.agent.storage.RealPath;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
 import waves.control.proto.DeleteDisks;
@@ -64,7 +62,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private static final int FREE_STEPS = 1024;
 
   /** What a driver provides. */
-  public interface Qemus {
+  public interface Qemus extends Indexes.Guests {
     /** Empty if the VM has no QEMU here. The monitor stays the driver's, and is not closed. */
     Optional<QemuCommands> monitor(String vm) throws IOException;
 
@@ -97,14 +95,15 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
-  private final Set<DeleteDisks> deletions = Collections.synchronizedSet(new HashSet<>());
-  private CompletableFuture<Set<String>> namedFiles = CompletableFuture.completedFuture(Set.of());
+  private final Deletions deletions;
+  private final Set<String> lookedAt = ConcurrentHashMap.newKeySet();
   private volatile Known known = (_, _) -> true;
 
   public QemuDiskMoves(Folders folders, Qemus qemus) {
     this.folders = folders;
     this.qemus = qemus;
     shelf = new Shelf(folders);
+    deletions = new Deletions(folders, qemus);
   }
 
   /** The copies that an attempt's guest must open here, in place of its source's images. */
@@ -227,7 +226,7 @@ public final class QemuDiskMoves implements DiskMoves {
       offered.add(
           OfferedDisk.newBuilder()
               .setDisk(drive.disk())
-              .setGroup(Files.readAttributes(image, PosixFileAttributes.class).group().getName())
+              .setFileSystem(folders.mountOf(store).type())
               .setPathInFolder(folders.pathIn(store, drive.disk().getPath()))
               .build());
     }
@@ -236,7 +235,7 @@ public final class QemuDiskMoves implements DiskMoves {
         qemus.diskSocket(vm),
         drives,
         offered,
-        new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm),
+        new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus),
         () -> release(vm, qmp));
   }
 
@@ -298,23 +297,27 @@ public final class QemuDiskMoves implements DiskMoves {
     if (Seed.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
       throw new IOException("the copies of its disks are in use by an earlier attempt");
     }
-    if (receivers.get(transfer.getVm()) instanceof DiskReceiver earlier) {
+    DiskReceiver earlier = receivers.get(transfer.getVm());
+    if (earlier != null) {
       var _ = closeCopies(earlier);
       earlier.noteFailure(file); // Its storage may have failed that note too.
-      receivers.remove(transfer.getVm());
     }
+    boolean hadCopies =
+        transfer.getWireBytes() > 0 || (earlier != null && earlier.transfer == transfer.getId());
     List<MovedDisk> moved = new ArrayList<>();
     for (OfferedDisk disk : offered) {
       String store = transfer.getDisks(moved.size()).getStore();
       Path place = folders.place(store, disk.getPathInFolder());
+      folders.requireMounted(store, disk.getFileSystem(), hadCopies);
       requireFree(place);
       Seed.requireLinkable(transfer.getVm(), store, place, folders);
       GuestDisk original = disk.getDisk();
       moved.add(
           new MovedDisk(original.getPath(), place, original.getFormat(), original.getSizeBytes()));
     }
+    receivers.remove(transfer.getVm());
     Seed seed =
-        Seed.open(transfer, offered, folders, known)
+        Seed.open(transfer, offered, folders, known, qemusGroup(transfer.getVm()))
             .boundFor(file, moved.stream().map(disk -> disk.to().toString()).toList());
     if (attempt != NO_ATTEMPT) {
       seed = seed.lend(file, attempt, folders);
@@ -326,27 +329,56 @@ public final class QemuDiskMoves implements DiskMoves {
     return receiver;
   }
 
+  /** The group that the agent shares with QEMU, which makes its sockets in that folder. */
+  private int qemusGroup(String vm) throws IOException {
+    return (int) Files.getAttribute(requireNonNull(qemus.diskSocket(vm).getParent()), "unix:gid");
+  }
+
   private static void requireFree(Path place) throws IOException {
     if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("it already has a file " + place + ", which is not replaced");
     }
   }
 
+  /** Storage that hangs is not asked again meanwhile. */
   @Override
   public void requireRoom(Transfer transfer) throws IOException {
-    runLocked(
-        transfer.getVm(),
-        () -> {
-          if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
-              && seed.lentTo() == 0) {
-            for (int i = 0; i < seed.places().size(); i++) {
-              requireFree(Path.of(seed.places().get(i)));
-              DiskReceiver.requireSpace(
-                  Files.getFileStore(folders.of(seed.images().get(i).store())),
-                  "the copy " + seed.places().get(i));
-            }
-          }
-        });
+    if (receivers.get(transfer.getVm()) instanceof DiskReceiver open) {
+      open.requireAnswers(PATIENCE);
+    }
+    if (!lookedAt.add(transfer.getVm())
+        || !Workers.await(
+            Workers.begin(() -> lookAtRoom(transfer))
+                .whenComplete((_, _) -> lookedAt.remove(transfer.getVm()))
+                .copy()
+                .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS))) {
+      throw DiskReceiver.unanswered("the copies of its disks");
+    }
+  }
+
+  private boolean lookAtRoom(Transfer transfer) throws IOException {
+    Lock lock = locks.get(transfer.getVm());
+    if (!Uninterruptibles.tryLockUninterruptibly(lock, LISTING_PATIENCE)) {
+      // Copies may rightly take long to open, so only a small write tells whether their storage
+      // hangs.
+      Files.delete(
+          Files.createTempFile(folders.hidden(transfer.getDisks(0).getStore()), "trial-", ""));
+      return true;
+    }
+    try {
+      if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
+          && seed.lentTo() == 0) {
+        for (int i = 0; i < seed.places().size(); i++) {
+          requireFree(Path.of(seed.places().get(i)));
+          DiskReceiver.requireSpace(
+              Files.getFileStore(folders.of(seed.images().get(i).store())),
+              "the copy " + seed.places().get(i));
+        }
+      }
+      return true;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -531,57 +563,10 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public void deleteSetAside(DeleteDisks order) throws IOException {
-    if (deletions.add(order)) { // The leader repeats an order until the image has gone.
-      try {
-        delete(order);
-      } finally {
-        deletions.remove(order);
-      }
-    }
-  }
-
-  /** Orders come in bursts, which share one look at the guests. */
-  private CompletableFuture<Set<String>> lookAtGuests() {
-    synchronized (deletions) {
-      if (namedFiles.isDone()) {
-        namedFiles = Workers.begin(this::namedFiles);
-      }
-      return namedFiles;
-    }
-  }
-
-  private void delete(DeleteDisks order) throws IOException {
-    Set<String> named = Workers.await(lookAtGuests());
-    for (String store :
-        folders.storeOf(order.getPath()).map(Set::of).orElse(folders.byStore().keySet())) {
-      runLocked(
-          order.getVm(),
-          () ->
-              shelf.delete(
-                  order,
-                  store,
-                  known,
-                  image -> named.contains(String.valueOf(image.getFileName()))));
-    }
-  }
-
-  /** The last names of the files that guests use. Many paths can lead to a folder. */
-  private Set<String> namedFiles() throws IOException {
-    List<Disk> disks = new ArrayList<>(qemus.definedDisks());
-    for (Guest guest : qemus.guests()) {
-      if (guest.state() != Guest.State.UNDRIVEN) {
-        disks.addAll(qemus.disks(guest.vm()));
-      }
-    }
-    Set<String> names = new HashSet<>();
-    for (Disk disk : disks) {
-      String path =
-          disk.hasPath() && disk.name().startsWith("/") && Files.exists(RealPath.parse(disk.name()))
-              ? RealPath.of(disk.name()).path().toString()
-              : disk.name();
-      names.add(path.substring(path.lastIndexOf('/') + 1));
-    }
-    return names;
+    deletions.obey(
+        order,
+        (store, isNamed) ->
+            runLocked(order.getVm(), () -> shelf.delete(order, store, known, isNamed)));
   }
 
   private QemuCommands monitor(String vm) throws IOException {

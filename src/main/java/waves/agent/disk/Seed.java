@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -89,7 +90,8 @@ record Seed(
    * Finds a transfer's seed, or else takes over a forgotten one that was not lent, which is then
    * checked by hashes. It makes empty copies if neither fits these disks.
    */
-  static Seed open(Transfer transfer, List<OfferedDisk> offered, Folders folders, Known known)
+  static Seed open(
+      Transfer transfer, List<OfferedDisk> offered, Folders folders, Known known, int group)
       throws IOException {
     List<Image> images = new ArrayList<>();
     for (int i = 0; i < offered.size(); i++) {
@@ -120,7 +122,7 @@ record Seed(
     UNMADE.saved(file);
     for (int i = 0; i < images.size(); i++) {
       Files.deleteIfExists(images.get(i).path());
-      ImageServer.create(images.get(i), offered.get(i).getGroup());
+      ImageServer.create(images.get(i), group);
     }
     return new Seed(images, "", 0, 0, List.of()).saved(file);
   }
@@ -230,6 +232,9 @@ record Seed(
       Files.deleteIfExists(link);
       Files.delete(Files.createLink(link, file));
     } catch (FileSystemException e) {
+      if (e instanceof AccessDeniedException && !folder.equals(place.getParent())) {
+        return; // A control plane makes the guest's folder only when it prepares the move.
+      }
       throw new IOException(
           "it cannot link a copy into %s (%s): the agent must be able to write that folder, and it must be on the mount of %s, with hard links"
               .formatted(

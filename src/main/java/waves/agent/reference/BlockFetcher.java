@@ -39,7 +39,7 @@ import waves.net.SecureSocket;
  * its methods waits for storage.
  */
 public final class BlockFetcher {
-  private static final int READERS = 32;
+  private static final int READERS = ReadWindow.MOST_READS;
   private static final int MOST_PAGES_A_READ = 32;
   private static final int READS_A_TASK = 8;
 
@@ -79,6 +79,7 @@ public final class BlockFetcher {
 
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private final Map<Integer, Pending> pending = new HashMap<>();
+  private final ReadWindow window = new ReadWindow(() -> (double) System.nanoTime() / 1e9);
   private final AtomicLong excessBytes = new AtomicLong();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile @Nullable Opening opening;
@@ -125,6 +126,7 @@ public final class BlockFetcher {
     }
     var entry = new Pending(new Fetched(offer, Room.take(stage.buffers(), offer.chunkBytes())));
     pending.put(offer.number(), entry);
+    window.allow(offer.readBytesPerS());
     var reads =
         Lists.partition(runs(offer), READS_A_TASK).stream()
             .map(runs ->
@@ -159,12 +161,15 @@ public final class BlockFetcher {
 
   private void read(Map<Integer, Blocks> open, List<Reference> run, Pending entry) {
     long first = run.getFirst().block();
-    if (entry.dropped || !(open.get(BlockAddress.disk(first)) instanceof Blocks disk)) {
+    if (entry.dropped
+        || !(open.get(BlockAddress.disk(first)) instanceof Blocks disk)
+        || !(window.begin(() -> !entry.dropped) instanceof ReadWindow.Read turn)) {
       return;
     }
+    long tookBytes = 0;
     ByteBuffer blocks = stage.buffers().take(run.size() * PAGE_BYTES);
     try {
-      long tookBytes = disk.read(BlockAddress.offset(first), blocks);
+      tookBytes = disk.read(BlockAddress.offset(first), blocks);
       excessBytes.addAndGet(Math.max(0, tookBytes - blocks.limit()));
       synchronized (entry) {
         for (int i = 0; i < run.size() && !entry.dropped; i++) {
@@ -175,6 +180,7 @@ public final class BlockFetcher {
     } catch (IOException | RuntimeException e) {
       warn(e);
     } finally {
+      window.end(turn, tookBytes);
       stage.buffers().giveBack(blocks);
     }
   }
@@ -194,7 +200,7 @@ public final class BlockFetcher {
       }
     }
     entry.found = found;
-    if (!entry.dropped) {
+    if (!closed.isDone()) { // Even a chunk that was given up tells what the reads have taken.
       answer(offer, found);
     }
   }

@@ -52,9 +52,10 @@ public final class BlockTable implements AutoCloseable {
   private BlockTable() {}
 
   /** Begins to load the index of some of a VM's disks. It does not block. */
-  public static BlockTable load(Indexes indexes, String vm, Predicate<String> wanted) {
+  public static BlockTable load(
+      Indexes indexes, String vm, Indexes.Guests guests, Predicate<String> wanted) {
     var table = new BlockTable();
-    Cores.ordinaryThread("block-table", () -> table.hold(indexes, vm, wanted)).start();
+    Cores.ordinaryThread("block-table", () -> table.hold(indexes, vm, guests, wanted)).start();
     return table;
   }
 
@@ -79,8 +80,11 @@ public final class BlockTable implements AutoCloseable {
     return preparation;
   }
 
-  private void hold(Indexes indexes, String vm, Predicate<String> wanted) {
+  private void hold(Indexes indexes, String vm, Indexes.Guests guests, Predicate<String> wanted) {
     try {
+      if (!indexes.disks(vm).isEmpty()) {
+        indexes.claim(vm, guests.uuidOf(vm));
+      }
       disks.complete(
           indexes.disks(vm).stream().filter(wanted).limit(BlockAddress.MOST_DISKS).toList());
       complete = indexes.hasAllDisks(vm);

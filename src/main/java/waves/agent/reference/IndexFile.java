@@ -147,10 +147,17 @@ final class IndexFile implements Closeable {
   static boolean read(Path path, Entries entries) throws IOException {
     long unseen = state(path).entries;
     boolean garbled = false;
-    try (FileChannel stored = FileChannel.open(path).position(STATE_BYTES)) {
+    try (RawImage stored = RawImage.cached(path)) {
       var buffer = ByteBuffer.allocate(BUFFER_BYTES);
-      long offset = 0;
-      while (offset < BlockAddress.MOST_DISK_BYTES && stored.read(buffer) > 0) {
+      long end =
+          Math.min(
+              stored.sizeBytes(),
+              STATE_BYTES + BlockAddress.MOST_DISK_BYTES / PAGE_BYTES * Long.BYTES);
+      for (long at = stored.nextData(STATE_BYTES);
+          at < end;
+          at = stored.nextData(at + BUFFER_BYTES)) {
+        stored.read(at, buffer.clear().limit((int) Math.min(BUFFER_BYTES, end - at)));
+        long offset = (at - STATE_BYTES) / Long.BYTES * PAGE_BYTES;
         for (buffer.flip(); buffer.remaining() >= Long.BYTES; offset += PAGE_BYTES) {
           long entry = buffer.getLong();
           long fingerprint = entry & ~(SECTOR_MASK | CHECKSUM_MASK);
@@ -162,7 +169,6 @@ final class IndexFile implements Closeable {
             entries.take(fingerprint, offset + (entry & SECTOR_MASK) * SECTOR_BYTES);
           }
         }
-        buffer.compact();
       }
     }
     return !garbled && unseen <= 0;
@@ -191,6 +197,9 @@ final class IndexFile implements Closeable {
   }
 
   private void put(long offset, long fingerprint) throws IOException {
+    if (offset >= BlockAddress.MOST_DISK_BYTES) {
+      return;
+    }
     long slot = offset / PAGE_BYTES;
     if (!entries.hasRemaining() || slot != firstSlot + entries.position() / Long.BYTES) {
       flush();

@@ -113,6 +113,12 @@ final class IndexJob {
     var own = new Indexes(host.indexFolder());
     Indexes target = asked.getDisksCount() == 0 || asked.getFetch() ? own : onStore(asked);
     Map<String, Disk> disks = disks(asked);
+    if (!asked.getUuid().isEmpty()) {
+      target.claim(vm, asked.getUuid());
+      if (asked.getFetch()) {
+        onStore(asked).claim(vm, asked.getUuid());
+      }
+    }
     for (String disk : target.disks(vm)) {
       var _ = mayRead() && target.deleteIfDamaged(vm, disk);
     }

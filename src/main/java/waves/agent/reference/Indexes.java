@@ -11,10 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.Guest;
 import waves.agent.storage.Subfolders;
+import waves.site.WholeFile;
 
 /** The folder of a host's indexes, with a folder for each VM and a file for each of its disks. */
 public record Indexes(Path folder) {
@@ -22,6 +26,37 @@ public record Indexes(Path folder) {
 
   /** The file beside a VM's indexes that has one byte for each, so that a lost one is missed. */
   private static final String TALLY = "tally";
+
+  /** The file beside them that has the UUID of the guest whose disks they are of. */
+  private static final String OWNER = "owner";
+
+  /** Asks the hypervisor who has a name now. */
+  public interface Guests {
+    Optional<Guest> guest(String vm) throws IOException;
+
+    default String uuidOf(String vm) throws IOException {
+      return guest(vm)
+          .filter(found -> found.state() != Guest.State.UNDRIVEN)
+          .orElseThrow(() -> new IOException(vm + " is not here"))
+          .uuid();
+    }
+  }
+
+  /**
+   * It comes before any use of a VM's index, and deletes that of an earlier VM of the same name. An
+   * index that an earlier release made names no guest, and is taken for this one's.
+   */
+  void claim(String vm, String uuid) throws IOException {
+    Path owner = folderOf(vm).resolve(OWNER);
+    if (Files.exists(owner)) {
+      if (Arrays.equals(Files.readAllBytes(owner), uuid.getBytes(UTF_8))) {
+        return;
+      }
+      delete(folderOf(vm));
+    }
+    makeFolderOf(vm);
+    WholeFile.write(owner, partial -> Files.writeString(partial, uuid));
+  }
 
   /** The disks of which at least a part is indexed. */
   List<String> disks(String vm) throws IOException {
@@ -71,13 +106,17 @@ public record Indexes(Path folder) {
     return true;
   }
 
-  /** Fingerprints tell something of a disk, so only the agent's user may read them. */
   Path fileToWrite(String vm, String disk) throws IOException {
+    makeFolderOf(vm);
+    return file(vm, disk);
+  }
+
+  /** Fingerprints tell something of a disk, so only the agent's user may read them. */
+  private void makeFolderOf(String vm) throws IOException {
     Subfolders.make(folder);
     Files.createDirectories(
         folderOf(vm),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    return file(vm, disk);
   }
 
   /** The folders of all other VMs than these. */

@@ -6,7 +6,6 @@ import static waves.agent.reference.BlockAddress.SECTOR_BYTES;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -27,6 +26,7 @@ final class Qcow2Image implements Blocks {
   private static final long COMPRESSED = 1L << 62;
   private static final long READS_AS_ZEROS = 1;
   private static final int SUBCLUSTERS = 32;
+  private static final int PIECE_BYTES = 128 << 10;
 
   private static final long FEATURE_DIRTY = 1;
   private static final long FEATURE_ZSTD = 1 << 3;
@@ -196,19 +196,57 @@ final class Qcow2Image implements Blocks {
     int placeBits = 62 - (clusterBits - 8);
     long place = entry & ((1L << placeBits) - 1);
     var packed =
-        new byte[(int) (((entry >>> placeBits) + 1) * SECTOR_BYTES - place % SECTOR_BYTES)];
-    long tookBytes = file.read(place, ByteBuffer.wrap(packed));
-    var source = new ByteArrayInputStream(packed);
+        new Packed(
+            place, place + ((entry >>> placeBits) + 1) * SECTOR_BYTES - place % SECTOR_BYTES);
     try (var inflater = new Inflater(true);
         InputStream cluster =
             has(FEATURE_ZSTD)
-                ? new ZstdInputStreamNoFinalizer(source)
-                : new InflaterInputStream(source, inflater, packed.length)) {
-      int from = (int) (offset % clusterBytes);
-      int to = from + into.remaining();
-      into.put(Arrays.copyOf(cluster.readNBytes(to), to), from, to - from);
+                ? new ZstdInputStreamNoFinalizer(packed)
+                : new InflaterInputStream(packed, inflater, PAGE_BYTES)) {
+      cluster.skipNBytes(offset % clusterBytes);
+      into.put(Arrays.copyOf(cluster.readNBytes(into.remaining()), into.remaining()));
     }
-    return tookBytes;
+    return packed.tookBytes;
+  }
+
+  /**
+   * A compressed cluster's bytes, a piece at a time, since hundreds of threads may each read one of
+   * megabytes.
+   */
+  private final class Packed extends InputStream {
+    private final ByteBuffer piece;
+    private final long end;
+    private long at;
+    long tookBytes;
+
+    Packed(long from, long end) {
+      this.end = end;
+      at = from;
+      piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, end - from)).limit(0);
+    }
+
+    @Override
+    public int read() throws IOException {
+      return fill() ? Byte.toUnsignedInt(piece.get()) : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int most) throws IOException {
+      if (!fill()) {
+        return -1;
+      }
+      int length = Math.min(most, piece.remaining());
+      piece.get(into, offset, length);
+      return length;
+    }
+
+    private boolean fill() throws IOException {
+      if (!piece.hasRemaining() && at < end) {
+        tookBytes += file.read(at, piece.clear().limit((int) Math.min(piece.capacity(), end - at)));
+        at += piece.flip().limit();
+      }
+      return piece.hasRemaining();
+    }
   }
 
   @Override

@@ -57,11 +57,19 @@ final class RawImage implements Blocks {
   private boolean closed;
 
   RawImage(Path path) throws IOException {
+    this(path, O_DIRECT);
+  }
+
+  /** For a file that only this host writes. */
+  static RawImage cached(Path path) throws IOException {
+    return new RawImage(path, 0);
+  }
+
+  private RawImage(Path path, int flags) throws IOException {
     this.path = path;
     SystemCall open =
         (arena, errno) ->
-            (int)
-                OPEN.invokeExact(errno, arena.allocateFrom(path.toString()), O_DIRECT | O_CLOEXEC);
+            (int) OPEN.invokeExact(errno, arena.allocateFrom(path.toString()), flags | O_CLOEXEC);
     descriptor = (int) succeeded(call(lock.readLock(), open));
     sizeBytes = Math.max(0, seek(0, SEEK_END));
   }

@@ -8,6 +8,7 @@ final class ReadBudget {
 
   private final DoubleSupplier clock;
   private volatile double bytesPerS;
+  private volatile double lastGrantedBytesPerS;
   private double tokenBytes;
   private double filledAtS;
   private long excessBytes;
@@ -18,7 +19,15 @@ final class ReadBudget {
   }
 
   void allow(double rate) {
+    if (rate > 0) {
+      lastGrantedBytesPerS = rate;
+    }
     bytesPerS = rate;
+  }
+
+  /** A grant may be withdrawn at any moment, and offers that it paid for are still to go. */
+  double lastGrantedBytesPerS() {
+    return lastGrantedBytesPerS;
   }
 
   boolean isGranted() {

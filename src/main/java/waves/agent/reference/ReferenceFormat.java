@@ -110,13 +110,19 @@ final class ReferenceFormat {
    */
   record Reference(int at, long block, Digest digest) {}
 
-  /** The references of one chunk, in the order of their pages. */
-  record Offer(int number, int chunkBytes, List<Reference> references) {
+  /**
+   * The references of one chunk, in the order of their pages.
+   *
+   * @param readBytesPerS the most that the stream may take from the destination's storage. It comes
+   *     last, where earlier releases neither send nor read it
+   */
+  record Offer(int number, int chunkBytes, List<Reference> references, double readBytesPerS) {
     private static final int PLACE_BYTES = Integer.BYTES + Long.BYTES;
 
     /** Places are given as differences, and apart from the digests, so that they compress. */
     ByteBuffer toRecord() {
-      int length = 2 * Integer.BYTES + references.size() * (PLACE_BYTES + Digest.BYTES);
+      int length =
+          2 * Integer.BYTES + references.size() * (PLACE_BYTES + Digest.BYTES) + Float.BYTES;
       ByteBuffer record = Kind.OFFER.begin(length, length).putInt(number).putInt(chunkBytes);
       int end = 0;
       long block = 0;
@@ -126,7 +132,7 @@ final class ReferenceFormat {
         block = reference.block;
       }
       references.forEach(reference -> reference.digest.write(record));
-      return record.flip();
+      return record.putFloat((float) readBytesPerS).flip();
     }
 
     /** Views of all of the chunk's bytes but for some of the offered pages. */
@@ -157,7 +163,9 @@ final class ReferenceFormat {
         references.add(new Reference(end + gap, block, Digest.read(digests)));
         end += gap + PAGE_BYTES;
       }
-      return new Offer(number, chunkBytes, references);
+      double readBytesPerS = digests.hasRemaining() ? digests.getFloat() : Double.POSITIVE_INFINITY;
+      require(readBytesPerS > 0, "an impossible rate");
+      return new Offer(number, chunkBytes, references, readBytesPerS);
     }
   }
 

@@ -63,6 +63,7 @@ public final class Referrer implements ReadableByteChannel {
     final ByteBuffer bytes;
     final List<Integer> pages = new ArrayList<>();
     volatile boolean hashing;
+    double readBytesPerS;
     volatile List<Reference> references = List.of();
     volatile @Nullable BitSet found;
     boolean offered;
@@ -73,7 +74,7 @@ public final class Referrer implements ReadableByteChannel {
     }
 
     Offer offer() {
-      return new Offer(number, bytes.limit(), references);
+      return new Offer(number, bytes.limit(), references, readBytesPerS);
     }
 
     boolean isSettled() {
@@ -255,6 +256,7 @@ public final class Referrer implements ReadableByteChannel {
     int unanswered = (int) window.stream().filter(each -> !each.isSettled()).count();
     if (pages > 0 && !drained && refers() && patience.mayOffer(unanswered)) {
       chunk.hashing = true;
+      chunk.readBytesPerS = budget.lastGrantedBytesPerS();
       cores.execute(() -> lookUp(chunk));
     }
   }

@@ -16,17 +16,24 @@ public final class SeedIndexer {
 
   private final Indexes indexes;
   private final String vm;
+  private final Indexes.Guests guests;
   private @Nullable IndexFile open;
+  private boolean claimed;
   private boolean failed;
 
-  public SeedIndexer(Indexes indexes, String vm) {
+  public SeedIndexer(Indexes indexes, String vm, Indexes.Guests guests) {
     this.indexes = indexes;
     this.vm = vm;
+    this.guests = guests;
   }
 
   /** The pieces until {@link #end} are of this disk. Any others are ignored. */
   public void begin(String disk, Partitions.Reader reader, long sizeBytes) {
     try {
+      if (!claimed) {
+        claimed = true;
+        indexes.claim(vm, guests.uuidOf(vm));
+      }
       open = failed ? null : indexes.open(vm, disk, reader, sizeBytes, 0);
     } catch (IOException e) {
       fail(e);

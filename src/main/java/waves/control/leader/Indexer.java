@@ -30,6 +30,7 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.DiskMatch;
+import waves.control.proto.Guest;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.IndexState;
@@ -87,6 +88,9 @@ final class Indexer {
   private static final class Entry {
     Index index = Index.UNSTARTED;
     int failures;
+
+    /** Of the guest whose sample found the index. */
+    String uuid = "";
 
     /**
      * Its host has been asked for a sample, which shows any index that an earlier leader ordered.
@@ -201,6 +205,7 @@ final class Indexer {
     if (found != null && !isOutdated(found)) {
       entries.remove(vm);
       entry(vm).index = new Index(0, found.getOnDisk() * (1 - found.getEmpty()), "");
+      entry(vm).uuid = uuidOf(vm);
     } else if (entries.get(vm) instanceof Entry entry && entry.index.onDisk() != null) {
       entries.remove(vm);
       entry(vm).index = found == null ? DAMAGED : Index.UNSTARTED;
@@ -312,6 +317,11 @@ final class Indexer {
   private void sort(double nowS) {
     sortAtS = nowS + SORT_S_PER_VM * ledger.fleet().withDisks().size();
     queues.clear();
+    entries
+        .entrySet()
+        .removeIf(each ->
+            each.getValue().index.onDisk() != null
+                && !List.of("", each.getValue().uuid).contains(uuidOf(each.getKey())));
     ledger.fleet().withDisks().stream()
         .flatMap(name -> Stream.ofNullable(due(name, nowS)))
         .sorted(Comparator.comparingDouble(vm -> Indexing.turn(vm.vm())))
@@ -420,6 +430,7 @@ final class Indexer {
         IndexDisks.newBuilder()
             .setVm(vm)
             .setBytesPerS(bytesPerS)
+            .setUuid(uuidOf(vm))
             .setForS(Timing.LEASE_S)
             .addAllDisks(reading.disks)
             .setPreparation(ledger.transfers().preparingSinceEpochMs())
@@ -517,12 +528,22 @@ final class Indexer {
             .containsAll(Lists.transform(storage, Storage::name));
   }
 
-  /** The log keeps no paths, so these come from the owner's listing. */
-  private List<GuestDisk> listedDisks(VmState vm) {
+  private Stream<Guest> listed(VmState vm) {
     return Stream.ofNullable(registry.session(vm.host().name()).listing)
         .flatMap(listing -> listing.getGuestsList().stream())
-        .filter(guest -> guest.getVm().equals(vm.name()))
-        .flatMap(guest -> guest.getDisksList().stream())
-        .toList();
+        .filter(guest -> guest.getVm().equals(vm.name()));
+  }
+
+  private String uuidOf(String vm) {
+    return Stream.ofNullable(ledger.fleet().find(vm))
+        .flatMap(this::listed)
+        .map(Guest::getUuid)
+        .findAny()
+        .orElse("");
+  }
+
+  /** The log keeps no paths, so these come from the owner's listing. */
+  private List<GuestDisk> listedDisks(VmState vm) {
+    return listed(vm).flatMap(guest -> guest.getDisksList().stream()).toList();
   }
 }

@@ -197,9 +197,9 @@ final class DiskIdentityIT {
   }
 
   @Test
-  void aCopyHasTheGroupOfItsOriginal() throws IOException {
+  void aCopyHasTheGroupThatTheAgentSharesWithQemu() throws IOException {
     assumeThat(System.getProperty("user.name")).isEqualTo("root");
-    Files.setAttribute(pair.image("a", 0), "unix:gid", 1);
+    Files.setAttribute(folder, "unix:gid", 1);
     pair.copy(2);
     assertThat(Files.getAttribute(pair.image("b", 0), "unix:gid")).isEqualTo(1);
   }

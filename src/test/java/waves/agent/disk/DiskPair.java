@@ -45,7 +45,7 @@ final class DiskPair implements Closeable {
   static final int DISK_BYTES = 256 << 10;
   private static final int WRITE_BYTES = 4096;
 
-  final Transfer transfer =
+  Transfer transfer =
       Transfer.newBuilder()
           .setId(1)
           .setVm(VM)
@@ -122,6 +122,11 @@ final class DiskPair implements Closeable {
           }
 
           @Override
+          public Optional<Guest> guest(String vm) {
+            return Optional.of(new Guest(vm, Guest.State.RUNNING, 0, 0));
+          }
+
+          @Override
           public List<Guest> guests() {
             return List.of();
           }
@@ -138,7 +143,7 @@ final class DiskPair implements Closeable {
         });
   }
 
-  void boot() throws IOException {
+  void boot(String... options) throws IOException {
     Path socket = home.resolve("qmp");
     Files.deleteIfExists(socket);
     var line =
@@ -152,6 +157,7 @@ final class DiskPair implements Closeable {
     }
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(socket));
+      Stream.of(options).forEach(option -> line.append(' ').append(option));
       qemu = start(line.toString(), "-qmp", "unix:" + socket);
       monitor = Qmp.over(server.accept(), VM, Duration.ofMinutes(2), _ -> {});
     }

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +41,20 @@ class FoldersTest {
     assertThatIOException()
         .isThrownBy(() -> folders.place("", name))
         .withMessageContaining("no name for an image");
+  }
+
+  @Test
+  void aPlainUnusedFolderIsNotTakenForAStoreThatShouldBeMountedOnIt(@TempDir Path point)
+      throws IOException {
+    var host = new Folders(Map.of("nfs", point), "host");
+    String plain = host.mountOf("nfs").type();
+    host.requireMounted("nfs", plain, false);
+    assertThatIOException()
+        .isThrownBy(() -> host.requireMounted("nfs", "nfs4", false))
+        .withMessageContaining("not to be mounted");
+    assertThatIOException().isThrownBy(() -> host.requireMounted("nfs", plain, true));
+    Files.createDirectory(point.resolve(".waves"));
+    host.requireMounted("nfs", "nfs4", true);
   }
 
   @ParameterizedTest

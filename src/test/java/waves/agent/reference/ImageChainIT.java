@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +52,20 @@ final class ImageChainIT {
         Blocks raw = open("flat.raw")) {
       assertReads(chain, flat);
       assertReads(raw, flat);
+    }
+  }
+
+  @Test
+  void aPageOfALargeCompressedClusterTakesLittleOfTheHeap() throws IOException {
+    run(
+        "seq 400000 >data.raw; qemu-img convert -c -f raw -O qcow2 -o cluster_size=2M data.raw"
+            + " a.qcow2");
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    try (Blocks disk = open("a.qcow2")) {
+      assertThat(read(disk, 0, 2)).asString(UTF_8).isEqualTo("1\n");
+      long before = threads.getCurrentThreadAllocatedBytes();
+      var _ = read(disk, (2 << 20) - 4096, 4096);
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(512 << 10);
     }
   }
 

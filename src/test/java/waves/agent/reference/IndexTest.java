@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -56,7 +57,7 @@ final class IndexTest {
     mbr(0, 0xee, 1, 0, 0);
     disk.put(512, "EFI PART".getBytes(UTF_8)).putLong(512 + 72, 2);
     disk.putLong(1024 + 32, 34).putLong(1024 + 128 + 32, 5001);
-    var seed = new SeedIndexer(new Indexes(host.indexFolder()), MemoryHost.VM);
+    var seed = new SeedIndexer(new Indexes(host.indexFolder()), MemoryHost.VM, host);
     seed.begin(MemoryHost.DISK, host::read, DISK_BYTES);
     for (int at = 0; at < DISK_BYTES; at += 1 << 16) {
       seed.add(at, disk.slice(at, 1 << 16));
@@ -87,6 +88,47 @@ final class IndexTest {
     assertThat(host.index(MemoryHost.order()).getIndexedBytes()).isEqualTo(DISK_BYTES);
     assertThat(host.readBytes.get()).isLessThan(DISK_BYTES + PAGE_BYTES);
     assertFinds(host, 0, 8000);
+  }
+
+  @Test
+  void aNewVmIsNotGivenTheIndexOfAnEarlierOneOfItsName() {
+    var _ = host.index(MemoryHost.order().setUuid("first"));
+    assertFinds(host, 0);
+    host.uuid = "second";
+    try (BlockTable table = host.table()) {
+      assertThat(table.disks()).isEmpty();
+    }
+  }
+
+  @Test
+  void theDiskOfANewVmIsReadThoughOneOfItsNameWasIndexed() {
+    var _ = host.index(MemoryHost.order().setUuid("first"));
+    var _ = host.index(MemoryHost.order().setUuid("second"));
+    assertThat(host.readBytes.get()).isGreaterThanOrEqualTo(2L * DISK_BYTES);
+  }
+
+  /**
+   * The kernel counts what a thread has read. The last piece lies beyond what an address can name.
+   */
+  @Test
+  void theHolesOfAThinDisksIndexAreNotRead() throws IOException {
+    Path file = folder.resolve("thin");
+    try (var index = new IndexFile(file, host::read, 20L << 40, 0)) {
+      for (long tib : List.of(0L, 1L, 19L)) {
+        index.add(tib << 40, disk.slice(0, PAGE_BYTES));
+      }
+      index.passed(0, 20L << 40, 0);
+    }
+    List<Long> offsets = new ArrayList<>();
+    long before = bytesReadByThisThread();
+    assertThat(IndexFile.read(file, (_, offset) -> offsets.add(offset))).isTrue();
+    assertThat(bytesReadByThisThread() - before).isLessThan(100 << 20);
+    assertThat(offsets).containsExactly(0L, 1L << 40);
+  }
+
+  private static long bytesReadByThisThread() throws IOException {
+    return Long.parseLong(
+        Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().replace("rchar: ", ""));
   }
 
   @Test

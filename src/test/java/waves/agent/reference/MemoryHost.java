@@ -6,15 +6,17 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.References;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.IndexState;
 
 /** A host whose one guest has one disk, which is an array. */
-final class MemoryHost implements References, References.Blocks {
+final class MemoryHost implements References, References.Blocks, Indexes.Guests {
   static final String VM = "vm/1";
   static final String DISK = "disk/0";
 
@@ -25,6 +27,7 @@ final class MemoryHost implements References, References.Blocks {
 
   final AtomicLong readBytes = new AtomicLong();
   volatile byte[] disk;
+  volatile String uuid = "first";
   volatile Fault fault = (_, _) -> {};
   private final Path folder;
 
@@ -51,9 +54,14 @@ final class MemoryHost implements References, References.Blocks {
   }
 
   BlockTable table() {
-    BlockTable table = BlockTable.load(new Indexes(folder), VM, _ -> true);
+    BlockTable table = BlockTable.load(new Indexes(folder), VM, this, _ -> true);
     var _ = table.awaitComplete();
     return table;
+  }
+
+  @Override
+  public Optional<Guest> guest(String vm) {
+    return Optional.of(new Guest(vm, Guest.State.RUNNING, 0, 0).withUuid(uuid));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +118,18 @@ final class ReferencesTest implements Referrer.Link {
     host.fault = (_, _) -> ended.join();
     assertAllMissed(move(_ -> idleOnceReading()));
     assertThat(unusedBytes / 2 / bytesPerS()).isLessThan(0.12);
+  }
+
+  @Test
+  void storageThatHasYetToServeAReadIsGivenNoSecond() throws IOException {
+    var reads = new AtomicInteger();
+    host.fault =
+        (_, _) -> {
+          reads.incrementAndGet();
+          ended.join();
+        };
+    assertAllMissed(move(_ -> idleOnceReading()));
+    assertThat(reads).hasValueLessThan(2);
   }
 
   @Test

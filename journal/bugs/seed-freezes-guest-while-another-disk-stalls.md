@@ -1,0 +1,15 @@
+# A seed froze its guest while another of its disks stalled
+
+**Found by** a model-run test of guests and their disks. The guest stood still for 19 of the 20 s in which a read of its
+second disk waited.
+
+**Cause.** QEMU begins each `transaction` by waiting, in its main loop, for the requests of all disks. A trial showed
+that `block-export-add` does so too, whereas the plain bitmap commands and `query-block` do not.
+
+**Fix.** Bitmaps change by plain commands. Each round needs a new export, so a seed first waits, outside QEMU, until
+each queue of the guest's virtio disks has been seen empty or moving. What is left is a stall that begins in the moment
+between, or that no such queue shows, as on SATA.
+
+**Test.** `SeedHazardsIT.aCheckpointDoesNotWaitForTheRequestsOfAnotherDisk` and `DiskQueuesTest`.
+
+**Cost.** About two more monitor commands for each disk in the pause, and two for each queue in each round of a seed.

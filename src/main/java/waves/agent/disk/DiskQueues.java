@@ -1,0 +1,47 @@
+package waves.agent.disk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import waves.agent.qemu.QemuCommands;
+
+/**
+ * The queues of a guest's virtio disks. To add or remove an export or a node, QEMU stops its main
+ * loop, and so the guest, until no disk has a request under way. Only these queues show beforehand
+ * that some request is stalled.
+ */
+final class DiskQueues {
+  private DiskQueues() {}
+
+  /**
+   * Returns once each has been seen empty, or to finish a request, or the guest is stopped anyway.
+   */
+  static void awaitFlow(QemuCommands qmp, Workers.Task pause) throws IOException {
+    try {
+      for (JsonNode device : qmp.call("x-query-virtio")) {
+        if (device.path("name").asText().matches("virtio-(blk|scsi)")) {
+          String path = device.path("path").asText();
+          int queues =
+              qmp.call("x-query-virtio-status", Map.of("path", path)).path("num-vqs").asInt();
+          for (int i = 0; i < queues; i++) {
+            awaitFlow(qmp, Map.of("path", path, "queue", i), pause);
+          }
+        }
+      }
+    } catch (QemuCommands.Refusal none) {
+      // The guest has no virtio device, or has just lost one.
+    }
+  }
+
+  private static void awaitFlow(QemuCommands qmp, Map<String, ?> queue, Workers.Task pause)
+      throws IOException {
+    JsonNode first = qmp.call("x-query-virtio-queue-status", queue);
+    for (JsonNode now = first;
+        now.path("inuse").asInt() > 0
+            && now.path("used-idx").equals(first.path("used-idx"))
+            && qmp.call("query-status").path("running").asBoolean(); ) {
+      pause.run();
+      now = qmp.call("x-query-virtio-queue-status", queue);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package waves.agent.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.ByteStreams;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
+import waves.agent.hypervisor.DiskMoves;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.OfferedDisk;
+
+/** A seed harms no guest whose disks are unusual, and waits for no storage in silence. */
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
+@Timeout(240)
+final class SeedHazardsIT {
+  @TempDir Path folder;
+  @AutoClose private DiskPair pair;
+
+  @BeforeEach
+  void bootGuest() throws IOException {
+    pair = new DiskPair(folder, folder, "qcow2", "raw");
+    pair.write();
+  }
+
+  @Test
+  void aFlawWhereTheGuestNeverLooksFailsTheSeedAndLeavesItsDisk() throws IOException {
+    pair.kill();
+    ByteBuffer image = ByteBuffer.wrap(Files.readAllBytes(pair.image("a", 0)));
+    int table = (int) image.getLong((int) image.getLong(40));
+    Files.write(
+        pair.image("a", 0),
+        image.putLong(table + 3 * Long.BYTES, image.getLong(table) + 512).array());
+    pair.boot();
+    assertThatIOException().isThrownBy(pair::seed).withMessageContaining("are damaged");
+    assertThat(pair.source.movableDisks(DiskPair.VM)).hasSize(2);
+  }
+
+  @Test
+  void aDriveThatCopiesOnReadIsNotFilledWithItsBackingImage() throws IOException {
+    Path base = folder.resolve("base");
+    Path overlay = folder.resolve("a/overlay");
+    DiskPair.run("truncate -s 8M", base);
+    DiskPair.run("qemu-io -f raw -c", "write -P 1 0 8M", base);
+    DiskPair.run("qemu-img create -f qcow2 -F raw -b", base, overlay, "9M");
+    DiskPair.run("qemu-io -c", "write -P 2 1M 4k", "-c", "write -z 3M 64k", overlay);
+    pair.kill();
+    pair.boot("-drive if=virtio,copy-on-read=on,format=qcow2,file=" + overlay);
+    pair.transfer =
+        pair.transfer.toBuilder().addDisks(DiskCopy.newBuilder().setName("virtio0")).build();
+    pair.copy(2);
+    assertThat(Files.size(overlay)).isLessThan(1 << 20);
+    DiskPair.run("qemu-img compare -U", overlay, folder.resolve("b/overlay"));
+  }
+
+  @Test
+  void aDiskThatIsBeingBackedUpIsListedAsItself() throws IOException {
+    pair.qmp()
+        .call(
+            "blockdev-add",
+            Map.of("driver", "null-co", "node-name", "scratch", "size", DiskPair.DISK_BYTES));
+    pair.qmp()
+        .call(
+            "blockdev-backup",
+            Map.of("job-id", "job", "device", "node0", "target", "scratch", "sync", "none"));
+    GuestDisk disk = pair.source.movableDisks(DiskPair.VM).getFirst();
+    assertThat(disk.getPath()).isEqualTo(pair.image("a", 0).toString());
+    assertThat(disk.getObstacle()).contains("being backed up");
+  }
+
+  /** QEMU would answer nothing more, once it had begun to wait for that read. */
+  @Test
+  void aCheckpointDoesNotWaitForTheRequestsOfAnotherDisk() throws IOException {
+    pair.kill();
+    pair.boot(
+        "-drive if=none,id=stalled,driver=null-co,latency-ns="
+            + Duration.ofDays(1).toNanos()
+            + ",read-zeroes=on");
+    Bitmaps bitmaps =
+        Bitmaps.begin(pair.qmp(), Drive.of(pair.transfer, pair.qmp(), pair.source.folders));
+    pair.qmp().human("qemu-io stalled \"aio_read 0 512\"");
+    var point = new Checkpoint(1, 1, bitmaps.rotate(), 0, 0);
+    bitmaps.add(point);
+    bitmaps.keepOnly(List.of());
+    assertThat(bitmaps.dirtyBytes()).isZero();
+  }
+
+  @Test
+  @KnownBug("source-names-the-files-of-its-destination")
+  void aSourceCannotMakeAFileUnderAnotherGuestsName() throws IOException {
+    var sender = (DiskSender) pair.source.send(pair.transfer, 2);
+    List<OfferedDisk> forged =
+        sender.offer().stream()
+            .map(
+                disk -> disk.toBuilder().setPathInFolder("other-" + disk.getPathInFolder()).build())
+            .toList();
+    sender.end();
+    var receiver = (DiskReceiver) pair.destination.receive(pair.transfer, 2, forged, _ -> {});
+    receiver.close();
+    receiver.closedAt.join();
+    assertThat(folder.resolve("b/other-vm")).doesNotExist();
+  }
+
+  @Test
+  void aServerThatTakesNoMoreWritesIsReported() throws IOException {
+    var sender = (DiskSender) pair.source.send(pair.transfer, DiskMoves.NO_ATTEMPT);
+    try (sender;
+        var receiver =
+            (DiskReceiver)
+                pair.destination.receive(
+                    pair.transfer, DiskMoves.NO_ATTEMPT, sender.offer(), sender::heard)) {
+      receiver.requireAnswers(Duration.ZERO);
+      List<ProcessHandle> servers =
+          ProcessHandle.current()
+              .children()
+              .filter(child -> child.info().commandLine().orElse("").contains(folder + "/b/"))
+              .toList();
+      for (ProcessHandle server : servers) {
+        DiskPair.run("sh -c", "kill -STOP " + server.pid());
+      }
+      Workers.start("stream", () -> ByteStreams.copy(sender, receiver), _ -> {});
+      await()
+          .forever()
+          .untilAsserted(() ->
+              assertThatIOException()
+                  .isThrownBy(() -> receiver.requireAnswers(Duration.ZERO))
+                  .withMessageContaining("does not answer"));
+      servers.forEach(ProcessHandle::destroyForcibly);
+    }
+    sender.end();
+  }
+}
