@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import waves.control.ledger.HostDrains;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command.Builder;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.SteerDrain;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
@@ -85,6 +86,12 @@ final class DrainCommand extends SteeringCommand {
         description = "The same for a host that is not empty.")
     @Nullable String skip;
 
+    @Option(
+        names = "--program-ended",
+        paramLabel = "HOST",
+        description = "Give your word that no --when-empty program works on it any more.")
+    @Nullable String programEnded;
+
     @Option(names = "--pause", paramLabel = "NAME", description = "Stop its moves.")
     @Nullable String pause;
 
@@ -109,6 +116,8 @@ final class DrainCommand extends SteeringCommand {
         return steer.setDone(done);
       } else if (skip != null) {
         return steer.setSkip(skip);
+      } else if (programEnded != null) {
+        return steer.setProgramEnded(ProgramRun.newBuilder().setHost(programEnded));
       } else if (retry != null) {
         return steer.setRetry(retry);
       } else if (pause != null) {
@@ -122,6 +131,9 @@ final class DrainCommand extends SteeringCommand {
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
+    if ((change == null || change.programEnded == null) && WhenEmpty.mayHaveRuns()) {
+      WhenEmpty.freeEnded(cluster, client, client.drains());
+    }
     if (program == null && !watch) {
       return super.run(client);
     } else if (program != null) {
@@ -137,7 +149,9 @@ final class DrainCommand extends SteeringCommand {
     if (program == null) {
       return follower.follow(() -> frame(client.drain(drain)));
     }
-    try (var runner = new WhenEmpty(cluster, client, client.drain(drain), program)) {
+    try (var runner =
+        new WhenEmpty(
+            cluster, client, client.drain(drain), program, spec.commandLine().getErr()::println)) {
       status = follower.follow(runner::next);
       return runner.hasFailed() ? Exit.FAILED : status;
     }

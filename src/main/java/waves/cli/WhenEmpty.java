@@ -1,20 +1,26 @@
 package waves.cli;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import waves.control.proto.Command;
+import waves.control.proto.ProgramFailed;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.SteerDrain;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.DrainStatus.DrainedHost;
 import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.DrainStatus.State;
 import waves.site.BadInput;
@@ -23,35 +29,40 @@ import waves.site.BadInput;
  * Runs the operator's program on each empty host of a drain, and gives the host back. The ledger
  * has all the progress, so a later command takes up where one that was killed left off.
  *
- * <p>No host may be given back while a program still works on it. So the ledger lets one machine
- * run programs for a drain, a lock lets one command on it do so, and each program holds a lock of
- * its own, which outlives the command.
+ * <p>Each run is logged before it starts, and keeps its host until this machine has seen it end.
  */
 final class WhenEmpty implements AutoCloseable {
   private final ApiClient client;
   private final ClusterOptions cluster;
   private final DrainStatus first;
   private final String program;
-  private final Path locks;
+  private final Consumer<String> notes;
+  private final Path ownFile;
   private final FileChannel ownLock;
 
   /** By host. One stays here until the ledger has its result. */
-  private final Map<String, Process> started = new TreeMap<>();
+  private final Map<String, LocalRun> started = new TreeMap<>();
 
+  private final Set<String> awaited = new HashSet<>();
   private boolean failed;
 
-  WhenEmpty(ClusterOptions cluster, ApiClient client, DrainStatus drain, String program)
+  WhenEmpty(
+      ClusterOptions cluster,
+      ApiClient client,
+      DrainStatus drain,
+      String program,
+      Consumer<String> notes)
       throws IOException {
     this.cluster = cluster;
     this.client = client;
     this.first = drain;
     this.program = program;
-    String id = drain.askedEpochMs() + "-" + fileName(drain.name());
-    locks =
-        Files.createDirectories(Path.of(System.getProperty("user.home"), ".local/state/waves", id));
-    ownLock =
-        FileChannel.open(
-            locks.resolve("command"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    this.notes = notes;
+    ownFile =
+        LocalRun.lock(
+            Files.createDirectories(locks().resolveSibling("drains")),
+            drain.askedEpochMs() + " " + drain.name());
+    ownLock = FileChannel.open(ownFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (ownLock.tryLock() == null) {
       ownLock.close();
       throw new BadInput(
@@ -81,53 +92,83 @@ final class WhenEmpty implements AutoCloseable {
     return failed;
   }
 
+  /** Frees the hosts whose programs ran on this machine and have ended. Returns the rest. */
+  static Set<String> freeEnded(ClusterOptions cluster, ApiClient client, List<DrainStatus> drains)
+      throws IOException {
+    Set<String> kept = new HashSet<>();
+    for (DrainStatus drain : drains) {
+      for (DrainedHost host : drain.hosts()) {
+        if (host.programRun() instanceof String id) {
+          if (LocalRun.hasEnded(locks(), id)) {
+            free(cluster, client, host.host(), id);
+          } else {
+            kept.add(host.host());
+          }
+        }
+      }
+    }
+    return kept;
+  }
+
+  /** Whether any program has run here that the cluster may still have on a host. */
+  static boolean mayHaveRuns() throws IOException {
+    return Files.isDirectory(locks()) && !MoreFiles.listFiles(locks()).isEmpty();
+  }
+
   /** Takes the steps that are due. Each may be repeated, if the cluster's answer is lost. */
   Watch.Frame next() throws IOException {
-    DrainStatus drain = client.drain(first.name());
-    if (drain.askedEpochMs() != first.askedEpochMs()) {
-      throw new BadInput("Drain %s was ended, and another has its name.".formatted(first.name()));
-    } else if (drain.state() == State.ENDED) {
-      boolean over = started.values().stream().noneMatch(Process::isAlive);
-      if (over) {
-        MoreFiles.deleteRecursively(locks, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
-      return DrainCommand.frame(drain, over);
-    }
-    boolean paused = drain.state() == State.PAUSED;
+    List<DrainStatus> all = client.drains();
+    DrainStatus drain =
+        all.stream()
+            .filter(one ->
+                one.name().equals(first.name()) && one.askedEpochMs() == first.askedEpochMs())
+            .findAny()
+            .orElseThrow(() ->
+                new BadInput(
+                    "Drain %s was ended, and another has its name.".formatted(first.name())));
     boolean busy = !started.isEmpty();
-    for (String host : drain.hostsAt(Stage.EMPTY)) {
-      if (!failed && !started.containsKey(host) && (!paused || failedOn(drain, host))) {
-        busy = true;
-        start(host);
-      }
-    }
+    boolean paused = drain.state() == State.PAUSED;
+    Set<String> own = Set.copyOf(started.keySet());
     for (var run : Map.copyOf(started).entrySet()) {
-      if (!run.getValue().isAlive() && report(drain, run.getKey(), run.getValue().exitValue())) {
+      Process process = run.getValue().process();
+      if (!process.isAlive() && report(drain, run.getKey(), process.exitValue())) {
         started.remove(run.getKey());
       }
     }
-    return DrainCommand.frame(drain, paused && !busy);
+    Set<String> kept = freeEnded(cluster, client, all);
+    for (DrainedHost host : drain.hosts()) {
+      String name = host.host();
+      if (host.stage() == Stage.EMPTY
+          && !failed
+          && !own.contains(name)
+          && (!paused || host.programFailed())) {
+        // A host that is kept is asked for once, so that the refusal says by whom.
+        boolean asks = !kept.contains(name) || awaited.add(name);
+        busy |= (asks && start(name)) || kept.contains(name);
+      }
+    }
+    boolean ended = drain.state() == State.ENDED;
+    if (ended && !busy) {
+      Files.deleteIfExists(ownFile);
+    }
+    return DrainCommand.frame(drain, (paused || ended) && !busy);
   }
 
-  /** It does nothing while a program that an earlier command started works on the host. */
-  private void start(String host) throws IOException {
-    String lock = locks.resolve(fileName(host)).toString();
-    if (new ProcessBuilder("flock", "--nonblock", lock, "true").start().onExit().join().exitValue()
-        == 0) {
-      // Standard output is kept for this command's own words or JSON.
-      started.put(
-          host,
-          new ProcessBuilder(
-                  "flock",
-                  "--close",
-                  lock,
-                  "sh",
-                  "-c",
-                  "exec \"$0\" \"$1\" >&2 </dev/null",
-                  program,
-                  host)
-              .redirectError(ProcessBuilder.Redirect.INHERIT)
-              .start());
+  private boolean start(String host) throws IOException {
+    LocalRun run = LocalRun.prepare(locks(), program, host);
+    try {
+      var asked = ProgramRun.newBuilder().setHost(host).setId(run.id()).setRunner(runner());
+      Ack leave = steer(SteerDrain.newBuilder().setProgramStarts(asked));
+      if (leave.accepted()) {
+        run.go();
+        started.put(host, run);
+      } else {
+        notes.accept("Not yet run on %s: %s.".formatted(host, leave.message()));
+        LocalRun.forget(locks(), run.id());
+      }
+      return leave.accepted();
+    } finally {
+      run.callOff();
     }
   }
 
@@ -137,39 +178,35 @@ final class WhenEmpty implements AutoCloseable {
       failed = true;
       steer(
           SteerDrain.newBuilder()
-              .setPause(failure(host) + status + "; repeat the command to try again"));
-    } else if (drain.hostsAt(Stage.EMPTYING).contains(host)) {
-      // A host that the program has rebooted is still out until its agent answers.
-      return false;
-    } else {
-      if (failedOn(drain, host) && !failed) {
-        steer(SteerDrain.newBuilder().setResume(true));
-      }
-      return steer(SteerDrain.newBuilder().setDone(host));
+              .setProgramFailed(ProgramFailed.newBuilder().setHost(host).setStatus(status)));
+      return true;
     }
-    return true;
+    // A host that the program has rebooted is still out until its agent answers.
+    return drain.state() == State.ENDED
+        || (!drain.hostsAt(Stage.EMPTYING).contains(host)
+            && steer(SteerDrain.newBuilder().setDone(host)).accepted());
   }
 
-  private boolean steer(SteerDrain.Builder change) throws IOException {
-    return cluster
-        .send(
-            client,
-            Command.newBuilder()
-                .setId(UUID.randomUUID().toString())
-                .setSteerDrain(change.setName(first.name())))
-        .accepted();
+  private Ack steer(SteerDrain.Builder change) throws IOException {
+    return send(cluster, client, change.setName(first.name()));
   }
 
-  private static String failure(String host) {
-    return "the program failed on " + host + ", with status ";
+  private static void free(ClusterOptions cluster, ApiClient client, String host, String id)
+      throws IOException {
+    var run = ProgramRun.newBuilder().setHost(host).setId(id);
+    if (send(cluster, client, SteerDrain.newBuilder().setProgramEnded(run)).accepted()) {
+      LocalRun.forget(locks(), id);
+    }
   }
 
-  private static boolean failedOn(DrainStatus drain, String host) {
-    return drain.reason() instanceof String reason && reason.startsWith(failure(host));
+  private static Ack send(ClusterOptions cluster, ApiClient client, SteerDrain.Builder change)
+      throws IOException {
+    return cluster.send(
+        client, Command.newBuilder().setId(UUID.randomUUID().toString()).setSteerDrain(change));
   }
 
-  private static String fileName(String name) {
-    return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).toString();
+  private static Path locks() {
+    return Path.of(System.getProperty("user.home"), ".local/state/waves/programs");
   }
 
   @Override

@@ -119,7 +119,7 @@ public final class Asks {
       case PAUSE, PROGRAM_FAILED -> one(Action.PAUSE_DRAIN, name);
       case RESUME -> one(Action.RESUME_DRAIN, name);
       case RETRY -> one(Action.RETRY, List.of(asked.getName(), asked.getRetry()));
-      case CHANGE_NOT_SET -> List.of();
+      case PROGRAM_STARTS, PROGRAM_ENDED, CHANGE_NOT_SET -> List.of();
     };
   }
 

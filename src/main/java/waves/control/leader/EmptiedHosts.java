@@ -92,17 +92,25 @@ final class EmptiedHosts {
     return news;
   }
 
-  /** Whether the command gives hosts back, and so needs a round of listings first. */
-  static boolean givesBack(Command command) {
+  /**
+   * Whether the command gives hosts back or starts a program on one, and so needs a round of
+   * listings first.
+   */
+  static boolean needsRound(Command command) {
     SteerDrain change = command.getSteerDrain();
     return change.hasDone()
         || change.hasSkip()
+        || change.hasProgramStarts()
         || (change.getEnd() && !change.getName().equals(Goal.EVACUATION));
   }
 
   /** Tells the ledger which of those hosts were not emptied, and refuses to call one done. */
   void check(Entry.Builder entry, long round) {
     SteerDrain change = entry.getCommand().getSteerDrain();
+    if (change.hasProgramStarts()) {
+      checkStart(entry, round);
+      return;
+    }
     String named = change.hasDone() ? change.getDone() : change.getSkip();
     for (HostDrain drain : ledger.fleet().hostDrains().all()) {
       if (change.getName().isEmpty()
@@ -121,6 +129,19 @@ final class EmptiedHosts {
             }
           }
         }
+      }
+    }
+  }
+
+  private void checkStart(Entry.Builder entry, long round) {
+    SteerDrain change = entry.getCommand().getSteerDrain();
+    String host = change.getProgramStarts().getHost();
+    for (HostDrain drain : ledger.fleet().hostDrains().all()) {
+      if (drain.getAsked().getName().equals(change.getName())
+          && drain.getOutList().contains(host)
+          && ledger.fleet().findHost(host) instanceof Host known
+          && check.witnesses(round).forDrain(known, drain).reason() instanceof String why) {
+        entry.setVeto("%s is not empty (%s)".formatted(host, why));
       }
     }
   }

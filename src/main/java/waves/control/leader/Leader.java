@@ -392,7 +392,7 @@ public final class Leader {
     Outbox.Then answer =
         (applied, atS) ->
             budgets.answer(command, Objects.requireNonNull(applied.reply()), done, atS);
-    if (EmptiedHosts.givesBack(command)) {
+    if (EmptiedHosts.needsRound(command)) {
       afterRound(
           round ->
               atS -> {

@@ -232,6 +232,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         }
         if (change.getName().equals(Goal.EVACUATION) && (change.getResume() || change.hasPause())) {
           drains.pauseEvacuation(change.getPause());
+        } else if (change.hasProgramStarts()) {
+          new ProgramRuns(ledger).start(change.getName(), change.getProgramStarts());
+        } else if (change.hasProgramEnded()) {
+          new ProgramRuns(ledger).end(change.getProgramEnded());
         } else if (change.hasRetry()) {
           drains.retry(requests().lookUp(change.getRetry()), change.getName());
         } else {

@@ -138,6 +138,9 @@ final class Details {
       case DONE -> "drain --done " + asked.getDone() + only(!name.isEmpty(), " --name " + name);
       case SKIP -> "drain --skip " + asked.getSkip() + only(!name.isEmpty(), " --name " + name);
       case PAUSE, PROGRAM_FAILED -> "drain --pause " + name;
+      case PROGRAM_STARTS ->
+          "drain --when-empty: a program starts on " + asked.getProgramStarts().getHost();
+      case PROGRAM_ENDED -> "drain --program-ended " + asked.getProgramEnded().getHost();
       case RESUME -> "drain --resume " + name;
       case RETRY -> "drain --retry " + asked.getRetry() + only(!name.isEmpty(), " --name " + name);
       case CHANGE_NOT_SET -> "drain";

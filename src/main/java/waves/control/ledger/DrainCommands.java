@@ -42,6 +42,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         HostDrain.newBuilder()
             .setId(drains().lastId() + 1)
             .setAsked(asked)
+            .addAllRuns(known == null ? List.of() : known.getRunsList())
             .setAskedEpochMs(epochMs)
             .addAllWaiting(hosts);
     Fleet fleet = ledger.fleet();

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.HostDrain;
 import waves.control.proto.HostDrainOrBuilder;
+import waves.control.proto.ProgramRun;
 import waves.planner.Controls;
 import waves.planner.DrainTerms;
 import waves.site.Host;
@@ -59,6 +61,7 @@ public final class HostDrains {
   private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
   private final Map<String, Long> byName = new HashMap<>();
   private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
+  private final Map<String, ProgramRun> runs = new TreeMap<>();
   private @Nullable String filling;
 
   /** The files for which {@link #filling} holds. */
@@ -112,7 +115,11 @@ public final class HostDrains {
 
   /** The hosts that take no guests. */
   Set<String> out() {
-    return byOutHost.keySet();
+    return runs.isEmpty() ? byOutHost.keySet() : Sets.union(byOutHost.keySet(), runs.keySet());
+  }
+
+  @Nullable ProgramRun runOn(String host) {
+    return runs.get(host);
   }
 
   List<HostDrain> havingOut(String host) {
@@ -227,12 +234,13 @@ public final class HostDrains {
     fillingIn = null;
     byName.put(drain.getAsked().getName(), drain.getId());
     drain.getOutList().forEach(host -> byOutHost.put(host, drain.getId()));
+    drain.getRunsList().forEach(run -> runs.put(run.getHost(), run));
   }
 
   /** Call it only once a drain has been opened, so that the highest id is kept. */
   void forgetOldest() {
     all().stream()
-        .filter(drain -> drain.getEndedEpochMs() != 0)
+        .filter(drain -> drain.getEndedEpochMs() != 0 && drain.getRunsCount() == 0)
         .sorted(comparingLong(HostDrain::getEndedEpochMs).reversed())
         .skip(MOST_ENDED)
         .forEach(this::remove);
@@ -242,6 +250,7 @@ public final class HostDrains {
     byId.remove(drain.getId());
     byName.remove(drain.getAsked().getName());
     drain.getOutList().forEach(host -> byOutHost.remove(host, drain.getId()));
+    drain.getRunsList().forEach(run -> runs.remove(run.getHost()));
   }
 
   /** Changes the figures of the drains that the attempt serves. */

@@ -61,12 +61,24 @@ public record DrainStatus(
   /**
    * A host of a drain.
    *
-   * @param reason what keeps a host that is being emptied from being empty
+   * @param reason what keeps a host that is being emptied from being empty, or one that is back
+   *     from taking guests
    * @param shutOff while it is out, the VMs that are defined on it and do not run. They are not
    *     moved
+   * @param programRun the id of the run of this drain's program that may be working on it
+   * @param programFailed the drain is paused since its program failed here
    */
   public record DrainedHost(
-      String host, Stage stage, @Nullable String reason, List<String> shutOff) {}
+      String host,
+      Stage stage,
+      @Nullable String reason,
+      List<String> shutOff,
+      @Nullable String programRun,
+      boolean programFailed) {
+    public DrainedHost(String host, Stage stage, @Nullable String reason, List<String> shutOff) {
+      this(host, stage, reason, shutOff, null, false);
+    }
+  }
 
   /** Where a host of a drain stands. */
   public enum Stage {
@@ -83,6 +95,7 @@ public record DrainStatus(
   public boolean needsAttention() {
     return state == State.PAUSED
         || state == State.BLOCKED
+        || hosts.stream().anyMatch(one -> one.stage() == Stage.BACK && one.programRun() != null)
         || (state == State.RUNNING && (late || blocked > 0));
   }
 

@@ -11,6 +11,7 @@ import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.PublishedMove;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
@@ -22,6 +23,7 @@ import waves.site.SiteCheck;
 final class CommandReader {
   static final int MAX_ID_CHARS = 128;
 
+  private static final int MOST_RUN_BYTES = 2_000;
   private static final int MOST_BYTES_BESIDE_INVENTORY = 4 << 20;
 
   /** The year 9999, past which a time is a mistake of units. */
@@ -106,7 +108,14 @@ final class CommandReader {
     }
     check(command.getDrain());
     SteerDrain steer = command.getSteerDrain();
-    if (command.hasSteerDrain()
+    ProgramRun run = steer.getProgramStarts();
+    if (steer.hasProgramStarts()) {
+      if (run.getId().isEmpty() || run.getSerializedSize() > MOST_RUN_BYTES) {
+        throw new BadInput(
+            "A program's run needs an id, and %,d bytes at most.".formatted(MOST_RUN_BYTES));
+      }
+    } else if (command.hasSteerDrain()
+        && !steer.hasProgramEnded()
         && !steer.getEnd()
         && !steer.getResume()
         && steer.getProgramFailed().getHost().isEmpty()

@@ -19,8 +19,10 @@ import waves.control.leader.Evidence;
 import waves.control.leader.Finding;
 import waves.control.ledger.HostDrains;
 import waves.control.ledger.PowerOff;
+import waves.control.ledger.ProgramRuns;
 import waves.control.ledger.VmState;
 import waves.control.proto.HostDrain;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.Scope;
 import waves.planner.Goal;
 import waves.scheduler.api.Action;
@@ -101,10 +103,32 @@ final class DrainRows {
         deadline != 0 && (endMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
         List.copyOf(drain.getAsked().getToHallsList()),
         drain.getAsked().getAtOnce(),
-        Stream.of(
-                at(Stage.BACK, drain.getBackList()), out, at(Stage.WAITING, drain.getWaitingList()))
+        Stream.of(at(Stage.BACK, back(drain)), out, at(Stage.WAITING, drain.getWaitingList()))
             .flatMap(List::stream)
+            .map(host -> withProgram(host, drain))
             .toList());
+  }
+
+  /** With the hosts that a program of an earlier drain of its name still keeps. */
+  private static List<String> back(HostDrain drain) {
+    Stream<String> kept =
+        drain.getRunsList().stream()
+            .map(ProgramRun::getHost)
+            .filter(host ->
+                !drain.getOutList().contains(host) && !drain.getWaitingList().contains(host));
+    return Stream.concat(drain.getBackList().stream(), kept).distinct().toList();
+  }
+
+  private static DrainedHost withProgram(DrainedHost host, HostDrain drain) {
+    String name = host.host();
+    ProgramRun run = Iterables.find(drain.getRunsList(), one -> one.getHost().equals(name), null);
+    return new DrainedHost(
+        name,
+        host.stage(),
+        run != null && host.stage() == Stage.BACK ? ProgramRuns.words(run) : host.reason(),
+        host.shutOff(),
+        run == null ? null : run.getId(),
+        Iterables.any(drain.getPausesList(), pause -> pause.getHost().equals(name)));
   }
 
   private static @Nullable String givenUp(HostDrain drain) {

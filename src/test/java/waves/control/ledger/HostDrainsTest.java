@@ -16,6 +16,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
 import waves.control.proto.ProgramFailed;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.Reply;
 import waves.control.proto.SteerDrain;
 import waves.planner.Goal;
@@ -332,6 +333,50 @@ class HostDrainsTest {
     steer(named("a1").setPause("to look"));
     steer(named("").setRetry("db2"));
     assertThat(log.ledger.fleet().hasWork()).isFalse();
+  }
+
+  private static ProgramRun.Builder run(String id) {
+    return ProgramRun.newBuilder().setHost("b1").setId(id).setRunner("ana@desk");
+  }
+
+  @Test
+  void aHostHasOneProgramAtATimeWhateverItsDrains() {
+    drain(of("b1"));
+    drain(of("b1", "b2").setName("month").setAtOnce(1));
+    steer(named("b1").setProgramStarts(run("first")));
+
+    assertThat(steer(named("month").setProgramStarts(run("second"))).getMessage())
+        .contains("ana@desk may be working on b1");
+
+    steer(named("").setProgramEnded(run("first")));
+    steer(named("month").setProgramStarts(run("third")));
+    steer(named("").setProgramEnded(run("first")));
+    assertThat(row("month").getRunsList()).containsExactly(run("third").build());
+  }
+
+  @Test
+  void aHostTakesNoGuestUntilItsProgramHasEndedThoughItsDrainsHave() {
+    drain(of("b1").setName("patch"));
+    steer(named("patch").setProgramStarts(run("first")));
+    steer(named("patch").setEnd(true));
+    drain(of("b2").setName("patch"));
+    steer(named("patch").setEnd(true));
+
+    assertThat(log.ledger.controls().emptied()).containsExactly("b1");
+    assertThat(Snapshots.restore(Snapshots.take(log.ledger)).controls().emptied())
+        .containsExactly("b1");
+
+    steer(named("").setProgramEnded(run("")));
+    assertThat(log.ledger.controls().emptied()).isEmpty();
+  }
+
+  @Test
+  void noProgramStartsUnderTheOperatorsPause() {
+    drain(of("b1"));
+    steer(named("b1").setProgramFailed(ProgramFailed.newBuilder().setHost("b1").setStatus(7)));
+    steer(named("b1").setPause("to look"));
+
+    assertThat(steer(named("b1").setProgramStarts(run("again"))).getMessage()).contains("paused");
   }
 
   @Test

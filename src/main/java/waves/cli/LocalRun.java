@@ -1,0 +1,59 @@
+package waves.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/**
+ * One run of the operator's program on this machine. It holds a lock that outlives the command,
+ * from before the cluster hears of it, so a later command can tell whether it has ended.
+ */
+record LocalRun(String id, Process process) {
+  /** Takes the lock. The program runs only once it is told to {@link #go}. */
+  static LocalRun prepare(Path locks, String program, String host) throws IOException {
+    String id = UUID.randomUUID().toString();
+    String script = Resources.toString(Resources.getResource(LocalRun.class, "program.sh"), UTF_8);
+    String lock = lock(Files.createDirectories(locks), id).toString();
+    Process process =
+        new ProcessBuilder("sh", "-c", script, "waves", program, host, lock)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    if (process.getInputStream().read() < 0) {
+      throw new IOException("Cannot lock " + lock);
+    }
+    return new LocalRun(id, process);
+  }
+
+  /** Whether that run was this machine's, and nothing of it is left. */
+  static boolean hasEnded(Path locks, String id) throws IOException {
+    Path lock = lock(locks, id);
+    var probe = new ProcessBuilder("flock", "--shared", "--nonblock", lock.toString(), "true");
+    return Files.exists(lock) && probe.start().onExit().join().exitValue() == 0;
+  }
+
+  /** Call it once the cluster has no such run. */
+  static void forget(Path locks, String id) throws IOException {
+    Files.deleteIfExists(lock(locks, id));
+  }
+
+  /** A file for any name. */
+  static Path lock(Path locks, String name) {
+    return locks.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".lock");
+  }
+
+  void go() throws IOException {
+    try (OutputStream word = process.getOutputStream()) {
+      word.write('\n');
+    }
+  }
+
+  /** It does nothing once the program has been told to go. */
+  void callOff() throws IOException {
+    process.getOutputStream().close();
+  }
+}

@@ -1,0 +1,74 @@
+package waves.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class LocalRunTest {
+  private static final String WORK = "(touch working; while [ -e working ]; do sleep 0.05; done)";
+
+  @TempDir Path folder;
+
+  @Test
+  void aRunLastsUntilAllThatItStartedHasEndedIfItWasCutShort() throws Exception {
+    LocalRun run = prepare(WORK + "; true");
+    run.go();
+    until(() -> Files.exists(folder.resolve("working")));
+
+    run.process().children().forEach(ProcessHandle::destroyForcibly);
+    run.process().destroyForcibly().waitFor();
+
+    assertThat(LocalRun.hasEnded(folder, run.id())).isFalse();
+    Files.delete(folder.resolve("working"));
+    until(() -> LocalRun.hasEnded(folder, run.id()));
+  }
+
+  @Test
+  void aDaemonThatAProgramLeavesBehindDoesNotKeepItsHost() throws Exception {
+    LocalRun run = prepare(WORK + " >/dev/null 2>&1 & exit 3");
+    run.go();
+    until(() -> Files.exists(folder.resolve("working")));
+
+    assertThat(run.process().waitFor()).isEqualTo(3);
+    assertThat(LocalRun.hasEnded(folder, run.id())).isTrue();
+  }
+
+  @Test
+  void aProgramThatGetsNoLeaveNeverRuns() throws Exception {
+    LocalRun run = prepare("touch ran");
+    assertThat(LocalRun.hasEnded(folder, run.id())).isFalse();
+
+    run.callOff();
+    run.process().waitFor();
+
+    assertThat(LocalRun.hasEnded(folder, run.id())).isTrue();
+    assertThat(folder.resolve("ran")).doesNotExist();
+  }
+
+  @Test
+  void anotherMachinesRunIsNeverTakenToHaveEnded() throws IOException {
+    assertThat(LocalRun.hasEnded(folder, "elsewhere")).isFalse();
+  }
+
+  private LocalRun prepare(String lines) throws IOException {
+    Path program =
+        Files.writeString(folder.resolve("patch"), "#!/bin/sh\ncd \"${0%/*}\"\n" + lines + "\n");
+    Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+    return LocalRun.prepare(folder, program.toString(), "h-1");
+  }
+
+  private static void until(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition);
+  }
+}
