@@ -119,11 +119,11 @@ final class LibvirtHost extends DrivenHost
     return Glances.untilOtherThan(known, this::glance);
   }
 
-  /** libvirt has a domain paused while it starts it, and no name changes when that is over. */
+  /** A domain is paused while it starts or arrives, and no name changes when that is over. */
   private Set<String> glance() throws IOException {
     Set<Domain> now = new HashSet<>();
     for (Domain domain : attachment.daemon.active()) {
-      if (started.contains(domain) || attachment.daemon.state(domain) != Libvirt.State.STARTING) {
+      if (started.contains(domain) || !attachment.daemon.state(domain).isUnfinished()) {
         now.add(domain);
       }
     }

@@ -1468,6 +1468,16 @@ final class LibvirtDriverIT extends HypervisorContract {
     }
   }
 
+  @Test
+  void noticesAGuestThatArrivesOnlyOnceItRuns() throws Exception {
+    copyAndHold(source, destination);
+    assertThat(monitoring(destination).awaitGuestsOtherThan(Set.of("other"))).isEmpty();
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    assertThat(monitoring(destination).awaitGuestsOtherThan(Set.of())).containsExactly(VM);
+  }
+
   /** Its destination is prepared too. */
   private Path bootWithImage() throws IOException {
     return bootWithImage("");
