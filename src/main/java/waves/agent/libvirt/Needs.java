@@ -64,7 +64,15 @@ record Needs(Need.Host source, Domain domain) {
     }
     Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
     if (Offer.isNeededFor(definitions.getFirst())) {
-      return needs; // Its control plane provides the rest, but only once the move is booked.
+      // Its control plane provides the rest once the move is booked, but for a local config drive.
+      for (Relocation.Chain chain : Relocation.Chain.all(domain, source.libvirt())) {
+        if (Iterables.getFirst(chain.images(), null) instanceof Disk top
+            && top.readOnly()
+            && diskFolders.isLocal(top.name())) {
+          needs.add(SameVolume.of(top, source));
+        }
+      }
+      return needs;
     }
     var check =
         new DefinitionCheck(
