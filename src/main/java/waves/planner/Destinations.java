@@ -81,11 +81,14 @@ public final class Destinations {
     return capacity == null ? null : capacity.host;
   }
 
-  /** The VM was admitted to that host, or lives there. VMs planned there make way if they must. */
+  /**
+   * The VM was admitted to that host, or lives there. VMs planned there make way if they must. A
+   * move to the host from which this plan takes the VM is an earlier one, and pins nothing.
+   */
   public void pin(String vm, String host) {
     Vm mover = moving.get(vm);
     HostCapacity capacity = capacities.get(host);
-    if (mover == null || capacity == null) {
+    if (mover == null || capacity == null || mover.host().equals(host)) {
       return;
     }
     drop(mover);

@@ -171,6 +171,16 @@ class PlacementTest {
     assertThat(book.hostOf("vm")).isNotNull().isEqualTo(planned);
   }
 
+  @Test
+  void theLandingOfAnEarlierMoveLeavesAVmItsDestination() {
+    Hall hall = Hall.of(1, 1);
+    hall.add("vm", "a0", 8, "");
+    Destinations book = hall.plan().newDestinations();
+    Host planned = book.hostOf("vm");
+    book.pin("vm", "a0");
+    assertThat(book.hostOf("vm")).isNotNull().isEqualTo(planned);
+  }
+
   /** Sizes each host round a secret packing, with spread groups that need most of the hosts. */
   private static Hall planted(int hosts, int smallestSize, double fill, int seed) {
     Random random = new Random(seed);

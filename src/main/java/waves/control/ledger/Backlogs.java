@@ -121,8 +121,10 @@ public final class Backlogs {
     Controls controls = withWaysBack(ledger, retreating);
     Scope emptying = ledger.emptying();
     Map<String, String> inFlight = new LinkedHashMap<>();
+    // A booking is still open just after its commit, when its VM may already have its next goal.
     ledger.bookings().all().stream()
         .filter(one -> Bookings.isOpen(one) && ledger.fleet().get(one.getVm()).goal() != null)
+        .filter(one -> ledger.fleet().get(one.getVm()).host().name().equals(one.getSource()))
         .forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
     ledger.attempts().undecided().forEach(one -> inFlight.put(one.getVm(), one.getDestination()));
     inFlight.keySet().removeIf(moving.negate());
