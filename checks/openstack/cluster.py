@@ -87,6 +87,10 @@ class Cluster:
         self.on('ctl', 'rm', '-r', '/var/lib/waves', '/run/waves')
         self.on('ctl', '/lab/service', 'start', *SCHEDULERS)
 
+    def restart(self, host, service, *environment):
+        self.on(host, '/lab/service', 'kill', service)
+        self.on(host, 'env', *environment, '/lab/service', 'start', service)
+
     def signal(self, host, service, name):
         self.on(host, 'bash', '-c', f'kill -{name} -- -$(</run/{service}.lab)')
 

@@ -7,4 +7,4 @@ guest's folder there. The destination's agent may not yet have set its copy asid
 which the agent sets aside. The product was not changed.
 
 **Test.** `DiskMovesContract` has a guest write at its destination, deletes the folder as Nova would, and then reverts. The write is found in the image
-that is set aside, under both drivers. No revert was made on a real cloud.
+that is set aside, under both drivers. `checks/nova --local revert` makes a revert on a real cloud, with a copy that has not run.

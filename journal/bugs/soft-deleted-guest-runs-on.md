@@ -12,3 +12,5 @@ by then, and Nova reclaims such a server at its next look. The restore now succe
 booted once it is known to stay.
 
 **Test.** `checks/nova soft-delete early-restore`. No test has a restore before an abort.
+
+`checks/nova restore-before-abort` has since run a restore before an abort. It passed: the server was `ACTIVE`, and booted once more at its source.

@@ -4,18 +4,21 @@ import json
 import os
 import pathlib
 import stat
+from collections.abc import Iterator
 from typing import Any
 
 import nova.conf
 import nova.exception
 import nova.privsep.path
+import nova.virt.libvirt.utils
 
-from .offer import FOLDER, Offer
+from .offer import FOLDER
 
 
 def share_all(uuids: list[str]) -> None:
+    """The folder of instances is among them, since an agent tries a link there before it takes a seed."""
     _folder('.waves').mkdir(mode=0o770, exist_ok=True)
-    for name in ['.waves', *uuids]:
+    for name in ['.', '.waves', *uuids]:
         share(name)
 
 
@@ -26,8 +29,8 @@ def share(name: str) -> None:
         _folder(name).chmod(_folder(name).stat().st_mode | stat.S_IRWXG)
 
 
-def mark(disk_info: str, offer: Offer) -> str:
-    return json.dumps([disk | {'waves_destination': offer.destination()} for disk in json.loads(disk_info)])
+def mark(disk_info: str, destination: str | None) -> str:
+    return json.dumps([disk | {'waves_destination': destination} for disk in json.loads(disk_info)])
 
 
 def make_way(instance: Any, disk_info: str, host: str) -> None:
@@ -44,6 +47,21 @@ def make_readable(uuid: str) -> None:
         if not os.access(image, os.R_OK):
             with contextlib.suppress(nova.exception.FileNotFound):  # An abort takes the copy away.
                 nova.privsep.path.chmod(str(image), 0o644)
+
+
+def remove_unless_needed(remove: Any, cached: str, *args: Any, **kwargs: Any) -> None:
+    """Nova's cache would drop the backing file of an image that is set aside, as no server here has it."""
+    if os.path.basename(cached) not in _backing_files_set_aside():
+        remove(cached, *args, **kwargs)
+
+
+def _backing_files_set_aside() -> Iterator[str]:
+    for folder in _folder('.waves').iterdir():
+        if not folder.is_symlink():
+            nova.privsep.path.chown(str(folder), gid=FOLDER.stat().st_gid)
+        for image in folder.glob('aside-*[0-9+]'):
+            with contextlib.suppress(nova.exception.DiskNotFound, nova.exception.InvalidDiskInfo):  # Or it is raw.
+                yield nova.virt.libvirt.utils.get_disk_backing_file(str(image), format='qcow2')
 
 
 def _folder(name: str) -> pathlib.Path:

@@ -6,18 +6,19 @@ from typing import Any
 from nova import exception, utils
 from nova.compute import task_states
 from nova.virt import event as events
-from nova.virt.libvirt import driver
+from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
 from . import disks
-from .offer import Offer, announce
+from .destination import Destination
+from .hooks import around
+from .offer import Offer, announce, is_from_waves
 from .ports import plug_until_active
-from .records import Records, fail_unoffered, save
+from .records import Records, save
+from .source import Source
 
 LOG = log.getLogger(__name__)
 POLL_S = 0.02
-# The schedulers' requests have ids that begin so, and Nova passes a request's id on to the source.
-REQUEST_MARK = 'req-77617665-7300-'
 
 
 class WavesDriver(driver.LibvirtDriver):
@@ -25,41 +26,36 @@ class WavesDriver(driver.LibvirtDriver):
 
     def init_host(self, host: str) -> None:
         super().init_host(host)
-        # At its start the manager fails every migration that it finds, and has no public way to be told otherwise.
         self._manager = self.virtapi._compute
-        self._reset = self._manager._reset_live_migration
-        self._manager._reset_live_migration = self._reset_unless_offered
+        self._source = Source(self._manager)
+        self._destination = Destination(self._manager)
+        if self.image_backend.backend() is imagebackend.Qcow2:
+            around(self.image_cache_manager, '_remove_old_enough_file', disks.remove_unless_needed)
         self._to_boot: set[str] = set()
         for offer in Offer.unfinished():
             self._follow(offer, offer.migration(), None)
         disks.share_all(self.list_instance_uuids())
         self._lock = announce()
 
-    def _reset_unless_offered(self, context: Any, instance: Any) -> None:
-        offer = Offer(instance.name)
-        if not offer.is_under_way():
-            if offer.destination():
-                fail_unoffered(context, instance)
-            self._reset(context, instance)
-
     def live_migration(self, context: Any, instance: Any, dest: str, post_method: Any, recover_method: Any,
                        block_migration: bool = False, migrate_data: Any = None) -> None:
         """It returns once the offer is made, so an offer that waits takes no place in Nova's queue."""
         offer = Offer(instance.name)
-        booked = offer.destination() == dest
-        if not (booked or offer.is_under_way() or context.global_id.startswith(REQUEST_MARK)):
+        if not (is_from_waves(context) or offer.is_under_way()):
             super().live_migration(context, instance, dest, post_method, recover_method, block_migration, migrate_data)
             return
+        outcome = 'failed'
         try:
-            if not booked or offer.is_under_way() or offer.is_closed():
-                raise exception.MigrationError(reason='its booking is gone, or has been used')
+            if not self._source.may_go_on(context, instance, migrate_data.migration):
+                outcome = 'cancelled'
+                raise exception.MigrationError(reason='its booking has ended, or the server has another task')
             xml = self._destination_xml(context, instance, dest, migrate_data)
             # The database no longer has the source's attachments of volumes.
             migration = save(instance, dest, migrate_data, post_method.keywords['source_bdms'])
             offer.draft(xml, migration)
         except Exception:
             LOG.exception('waves: no offer was made', instance=instance)
-            recover_method(context, instance, dest, migrate_data)
+            recover_method(context, instance, dest, migrate_data, outcome)
             return
         self._follow(offer, migration, context)
 
@@ -73,7 +69,8 @@ class WavesDriver(driver.LibvirtDriver):
 
     def get_instance_disk_info(self, instance: Any, block_device_info: Any = None) -> str:
         """The source asks this only to tell a destination of the disks that it must make."""
-        return disks.mark(super().get_instance_disk_info(instance, block_device_info), Offer(instance.name))
+        disk_info = super().get_instance_disk_info(instance, block_device_info)
+        return disks.mark(disk_info, self._source.booked_destination())
 
     def pre_live_migration(self, context: Any, instance: Any, block_device_info: Any, network_info: Any,
                            disk_info: str | None, migrate_data: Any) -> Any:
@@ -151,6 +148,11 @@ class WavesDriver(driver.LibvirtDriver):
         if instance.task_state != task_states.SOFT_DELETING:
             _require_staying(instance)
         super().power_off(instance, *args, **kwargs)
+
+    def snapshot(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
+        """Nova takes a guest that leaves during its snapshot for deleted, and never ends the snapshot's task."""
+        _require_staying(instance)
+        super().snapshot(context, instance, *args, **kwargs)
 
     def _soft_reboot(self, instance: Any) -> Any:
         _require_staying(instance)

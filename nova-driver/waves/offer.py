@@ -7,7 +7,15 @@ import os
 import pathlib
 from typing import IO, Any
 
+from nova.objects.base import NovaObject
+
 FOLDER = pathlib.Path('/var/lib/waves-offers')
+# The schedulers' requests have ids that begin so, and Nova passes a request's id on to the source.
+REQUEST_MARK = 'req-77617665-7300-'
+
+
+def is_from_waves(context: Any) -> bool:
+    return bool(context.global_id.startswith(REQUEST_MARK))
 
 
 def announce() -> IO[str]:
@@ -27,9 +35,14 @@ class Offer:
     def unfinished() -> list['Offer']:
         return [Offer(path.parent.name) for path in FOLDER.glob('*/migration')]
 
-    def destination(self) -> str | None:
-        """The host that the guest is booked to, if any."""
-        return self._read('booking').get('destination')
+    def is_booked(self) -> bool:
+        return self._path('booking').exists()
+
+    def awaits(self, context: Any) -> bool:
+        """Whether the booking stands, has had no offer, and is the one whose number ends that request's id."""
+        number = int(context.global_id.removeprefix(REQUEST_MARK).replace('-', ''), 16)
+        return self._read('booking').get('id') == number and not (
+            self.is_unwanted() or self.is_under_way() or self._path('closed').exists())
 
     def draft(self, xml: str, migration: dict[str, Any]) -> None:
         """Saves the offer, and then all that a restarted nova-compute needs to end the migration."""
@@ -42,6 +55,11 @@ class Offer:
 
     def migration(self) -> dict[str, Any]:
         return self._read('migration')
+
+    def migration_id(self) -> int | None:
+        """The number of Nova's record of the migration that is offered, if any."""
+        saved = self.migration()
+        return NovaObject.obj_from_primitive(saved['data']).migration.id if saved else None
 
     def is_under_way(self) -> bool:
         return self._path('migration').exists()
@@ -66,9 +84,6 @@ class Offer:
     def close(self) -> None:
         with contextlib.suppress(FileNotFoundError):
             self._rename('migration', 'closed')
-
-    def is_closed(self) -> bool:
-        return self._path('closed').exists()
 
     def _path(self, name: str) -> pathlib.Path:
         return FOLDER / self.domain / name

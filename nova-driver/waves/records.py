@@ -1,5 +1,7 @@
 """Runs Nova's own last steps of a migration until they have succeeded, whatever fails meanwhile."""
+import contextlib
 import time
+from collections.abc import Callable
 from typing import Any
 
 import nova.context
@@ -14,16 +16,35 @@ PING_S = 10
 
 
 def save(instance: Any, dest: str, migrate_data: Any, volumes: Any) -> dict[str, Any]:
+    """It has the server too, since Nova forgets one that is deleted and archived."""
+    server = instance.obj_clone()
+    server.user_data = None
     return {'uuid': instance.uuid, 'dest': dest, 'data': migrate_data.obj_to_primitive(),
-            'volumes': volumes.obj_to_primitive()}
+            'volumes': volumes.obj_to_primitive(), 'server': server.obj_to_primitive()}
 
 
-def fail_unoffered(context: Any, instance: Any) -> None:
-    """Ends the records of the migrations that a dead nova-compute was preparing. No API could."""
-    wanted = {'instance_uuid': instance.uuid, 'status': ['queued', 'preparing']}
-    for migration in objects.MigrationList.get_by_filters(context, wanted):
-        migration.status = 'error'
-        migration.save()
+def later_migrations(context: Any, migration: Any) -> list[Any]:
+    """The server's moves of any kind that were begun after that one."""
+    every = objects.MigrationList.get_by_filters(context, {'instance_uuid': migration.instance_uuid})
+    return [other for other in every if other.id > migration.id]
+
+
+def set_migrating(instance: Any) -> None:
+    """Gives back the task that a reset has cleared. It fails while the server has another."""
+    if instance.task_state != task_states.MIGRATING:
+        instance.task_state = task_states.MIGRATING
+        instance.save(expected_task_state=[None])
+
+
+def repeat(step: Callable[[Any], None], uuid: str, context: Any = None) -> None:
+    """Tries until it succeeds. The first try has that context, if any. Later ones have Nova's, which never expires."""
+    while True:
+        try:
+            return step(context or nova.context.get_admin_context())
+        except Exception:
+            LOG.exception('waves: cannot record the migration yet', instance_uuid=uuid)
+            context = None
+            time.sleep(RETRY_S)
 
 
 class Records:
@@ -36,47 +57,39 @@ class Records:
         self._landed = landed
         self._to_boot = to_boot
 
-    def settle(self, context: Any) -> None:
-        """The first try has the request's context, if any. Later ones have Nova's own, which does not expire."""
+    def settle(self, request: Any) -> None:
+        """`request` is the context of the migration's request, unless a restart has lost it."""
         while self._manager.rt.pci_tracker is None:  # The last steps fail before Nova's first count of resources.
             time.sleep(0.1)
-        while True:
-            try:
-                if context is None:
-                    context = nova.context.get_admin_context()
-                    if self._landed:
-                        self._await_destination(context)
-                return self._try(context)
-            except Exception:
-                LOG.exception('waves: cannot record the migration yet', instance_uuid=self._saved['uuid'])
-                context = None
-                time.sleep(RETRY_S)
+        repeat(lambda context: self._try(context, context is not request), self._saved['uuid'], request)
 
-    def _await_destination(self, context: Any) -> None:
+    def _await_destination(self, context: Any, instance: Any) -> None:
         """It binds the ports first, and keeps orders from piling up in the queue of a destination that is down."""
-        instance = self._instance(context)
-        if instance.host == self._manager.host and not instance.deleted:
-            hosts = objects.Migration(source_compute=self._manager.host, dest_compute=self._saved['dest'])
-            self._manager.network_api.migrate_instance_start(context, instance, hosts)
-            client = baserpc.BaseAPI(rpcapi.RPC_TOPIC).client
-            client.prepare(server=self._saved['dest'], timeout=PING_S).call(context, 'ping', arg='')
+        hosts = objects.Migration(source_compute=self._manager.host, dest_compute=self._saved['dest'])
+        self._manager.network_api.migrate_instance_start(context, instance, hosts)
+        client = baserpc.BaseAPI(rpcapi.RPC_TOPIC).client
+        client.prepare(server=self._saved['dest'], timeout=PING_S).call(context, 'ping', arg='')
 
     def _instance(self, context: Any) -> Any:
-        return objects.Instance.get_by_uuid(
-            context.elevated(read_deleted='yes'), self._saved['uuid'],
-            expected_attrs=['flavor', 'info_cache', 'metadata', 'system_metadata', 'migration_context',
-                            'numa_topology', 'pci_devices', 'pci_requests', 'resources'])
+        """None if it has been deleted and archived."""
+        with contextlib.suppress(exception.InstanceNotFound):
+            return objects.Instance.get_by_uuid(
+                context.elevated(read_deleted='yes'), self._saved['uuid'],
+                expected_attrs=['flavor', 'info_cache', 'metadata', 'system_metadata', 'migration_context',
+                                'numa_topology', 'pci_devices', 'pci_requests', 'resources'])
+        return None
 
-    def _try(self, context: Any) -> None:
+    def _try(self, context: Any, is_repeat: bool = False) -> None:
         manager, dest = self._manager, self._saved['dest']
         data, volumes = (NovaObject.obj_from_primitive(self._saved[key], context) for key in ('data', 'volumes'))
         instance = self._instance(context)
-        if instance.deleted:
-            # Nova sent the deletion to this host alone. The destination has its ports, and perhaps the guest.
-            instance.host = dest
-            manager.compute_rpcapi.terminate_instance(context, instance, objects.BlockDeviceMappingList(objects=[]))
+        if instance is None or instance.deleted:
+            self._pass_deletion_on(context, instance)
             manager._delete_allocation_after_move(context, instance, data.migration)
             return
+        if is_repeat and self._landed and instance.host == manager.host:
+            self._await_destination(context, instance)
+            return self._try(context)
         if instance.task_state == task_states.DELETING:
             raise exception.MigrationError(reason='the guest is being deleted')
         outcome = 'completed' if self._landed else 'cancelled'
@@ -85,16 +98,24 @@ class Records:
             manager._delete_allocation_after_move(context, instance, data.migration)
             self._stop_if_soft_deleted(context, instance)
             return
-        if instance.task_state != task_states.MIGRATING:
-            # It was reset, and Nova's last steps insist on it. This fails until any other task has ended.
-            instance.task_state = task_states.MIGRATING
-            instance.save(expected_task_state=[None])
+        set_migrating(instance)  # Nova's last steps insist on it.
         if self._landed:
             manager._post_live_migration(context, instance, dest, data.block_migration, data, volumes)
             return self._try(context)  # A deletion that the API took just before the record changed still comes here.
         if self._to_boot:
             manager._resume_guests_state(context, instance, instance.get_network_info())
         manager._rollback_live_migration(context, instance, dest, data, 'cancelled', source_bdms=volumes)
+
+    def _pass_deletion_on(self, context: Any, instance: Any) -> None:
+        """Nova sent the deletion to this host alone. The destination has its ports, and perhaps the guest."""
+        calls, dest = self._manager.compute_rpcapi, self._saved['dest']
+        if 'server' in self._saved:  # An earlier release did not save it.
+            server = NovaObject.obj_from_primitive(self._saved['server'], context)
+            for host in (dest, self._manager.host):
+                calls.router.client(context).prepare(server=host).cast(context, 'waves_reap', instance=server)
+        if instance is not None:
+            instance.host = dest
+            calls.terminate_instance(context, instance, objects.BlockDeviceMappingList(objects=[]))
 
     def _stop_if_soft_deleted(self, context: Any, instance: Any) -> None:
         """Nova sent a soft deletion to the host that its record then named, and never stops the guest elsewhere."""

@@ -1,6 +1,7 @@
 package waves.control;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
 import waves.control.proto.Booking;
 
@@ -12,7 +13,7 @@ import waves.control.proto.Booking;
  * an earlier one may have done. So an implementation keeps nothing that it cannot find out again.
  * Calls are made off the decision thread and may block for up to {@link #LONGEST_CALL_S}. They run
  * side by side, but one leader never makes two at once for one booking, nor two of {@link
- * #closeHosts}. A call that throws counts as pending.
+ * #closeHosts} and {@link #keepEmpty}. A call that throws counts as pending.
  */
 public interface ControlPlane {
   /** A request that a call has sent takes effect within this time of the call's start, or never. */
@@ -25,12 +26,12 @@ public interface ControlPlane {
             Standing.cannotMend("the leading scheduler was given no control plane to ask");
 
         @Override
-        public Standing ask(Booking booking) {
+        public Standing ask(Booking booking, boolean inherited) {
           return lacking;
         }
 
         @Override
-        public Standing withdraw(Booking booking) {
+        public Standing withdraw(Booking booking, boolean inherited) {
           return lacking;
         }
 
@@ -43,23 +44,30 @@ public interface ControlPlane {
         public Standing closeHosts(Set<String> hosts) {
           return hosts.isEmpty() ? Standing.DONE : lacking;
         }
+
+        @Override
+        public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed) {
+          return Map.of();
+        }
       };
 
   /**
    * Has the control plane begin the move, unless it has. The source's driver knows the booking by
    * now. The call is repeated until the source reports the offer, so a late refusal is heard.
    *
+   * @param inherited an earlier leader made the booking, and may have asked for its move
    * @return done while the control plane is at work on the move, and refused once it has given up
    */
-  Standing ask(Booking booking) throws IOException;
+  Standing ask(Booking booking, boolean inherited) throws IOException;
 
   /**
-   * Has the control plane give the move up. It may never have been asked for, and its guest may be
-   * gone or have been moved by others.
+   * Clears up after a move that the source's driver gives up. It may never have been asked for, and
+   * its guest may be gone or have been moved by others.
    *
+   * @param inherited as for {@link #ask}
    * @return done once nothing of the move is left in the control plane
    */
-  Standing withdraw(Booking booking) throws IOException;
+  Standing withdraw(Booking booking, boolean inherited) throws IOException;
 
   /**
    * Has the control plane's records say that the guest has moved. The source's driver holds nothing
@@ -71,6 +79,15 @@ public interface ControlPlane {
 
   /** Closes these hosts to new guests, and opens all others that were closed by such a call. */
   Standing closeHosts(Set<String> hosts) throws IOException;
+
+  /**
+   * Finds which of these hosts have no guest and get none, and bars those against late orders.
+   *
+   * @param closed as it has just been given to {@link #closeHosts}
+   * @return by host, done if that holds, pending if a guest runs there or may come, and nothing if
+   *     it has yet to find out. Each reason names its host.
+   */
+  Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed) throws IOException;
 
   /**
    * How things stand after a call.

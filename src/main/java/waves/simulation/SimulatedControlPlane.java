@@ -146,7 +146,7 @@ final class SimulatedControlPlane implements ControlPlane {
   }
 
   @Override
-  public Standing ask(Booking booking) {
+  public Standing ask(Booking booking, boolean inherited) {
     if (byBooking.get(booking.getId()) instanceof Migration known) {
       return known.phase == Phase.REFUSED ? Standing.hostRefused("no valid host") : Standing.DONE;
     } else if (mishap()
@@ -204,7 +204,7 @@ final class SimulatedControlPlane implements ControlPlane {
   }
 
   @Override
-  public Standing withdraw(Booking booking) {
+  public Standing withdraw(Booking booking, boolean inherited) {
     if (!(byBooking.get(booking.getId()) instanceof Migration migration) || !migration.isActive()) {
       return Standing.DONE;
     }
@@ -242,6 +242,18 @@ final class SimulatedControlPlane implements ControlPlane {
   public Standing closeHosts(Set<String> hosts) {
     closed = hosts;
     return Standing.DONE;
+  }
+
+  /** It puts a guest on a host only by a booked move. */
+  @Override
+  public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> keptClosed) {
+    Map<String, Standing> found = new HashMap<>();
+    hosts.forEach(host -> found.put(host, Standing.DONE));
+    latestByVm.values().stream()
+        .filter(Migration::isActive)
+        .map(one -> one.booking.getDestination())
+        .forEach(host -> found.replace(host, Standing.pending("a move is bound for " + host)));
+    return found;
   }
 
   /** As {@link waves.control.host.HostEffects#keepBookings}. */

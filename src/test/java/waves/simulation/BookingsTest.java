@@ -14,6 +14,7 @@ import waves.audit.evidence.Event;
 import waves.control.proto.Booking;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
 import waves.control.proto.OfferState;
 import waves.control.proto.ToScheduler;
 import waves.scheduler.api.VmStatus;
@@ -81,6 +82,24 @@ class BookingsTest {
     assertThat(vm0(drill).reason()).contains("did not move it (no valid host)");
     plane(drill).refuses = (_, _) -> false;
     assertThat(drill.finish().moved()).isEqualTo(1);
+  }
+
+  @Test
+  void aGuestThatIsPlannedAgainBeforeItsBookingHasLandedIsNotSentToItsOwnHost() {
+    var drill = managed(Drill.hall(1));
+    var back = MoveVms.newBuilder().addVms("vm0").setBack(true);
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> {
+          if (attempt.getSource().equals("a0")) {
+            drill.fault(Fault.Action.PAUSE, attempt.getDestination(), 3);
+          }
+        });
+    drill.evacuate().until(() -> !drill.ledger().fleet().get("vm0").host().name().equals("a0"));
+    drill.ask(Command.newBuilder().setMove(back));
+    assertThat(booking(drill).getStage()).isEqualTo(Booking.Stage.OPEN);
+
+    assertThat(drill.pass(60).runs("vm0")).hasSize(3).endsWith("a0");
   }
 
   @Test
@@ -175,7 +194,7 @@ class BookingsTest {
   void theControlPlaneSeesTheRollbackOfACommittedMove() {
     var drill = managed(Drill.hall(1)).evacuate();
     drill.until(() -> drill.runs("vm0").size() > 1);
-    var _ = plane(drill).withdraw(booking(drill));
+    var _ = plane(drill).withdraw(booking(drill), false);
     assertThat(Ordeal.leftovers(drill.simulation))
         .anyMatch(one -> one.contains("was to be rolled back"));
   }

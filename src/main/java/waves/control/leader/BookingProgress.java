@@ -27,6 +27,7 @@ final class BookingProgress {
 
   boolean wasOffered;
   private BookingReport.Kept kept = BookingReport.Kept.getDefaultInstance();
+  private final boolean inherited;
   private boolean mayBeAsked;
 
   /** Until then a request whose answer was never heard may yet reach the control plane. */
@@ -37,6 +38,7 @@ final class BookingProgress {
   /** {@code inherited} says that an earlier leader logged it, and may have asked for it. */
   BookingProgress(Booking booking, boolean inherited, double nowS) {
     this.booking = booking;
+    this.inherited = inherited;
     isTimed = !inherited;
     waitsSinceS = nowS;
     mayBeAsked = inherited;
@@ -81,11 +83,11 @@ final class BookingProgress {
   ControlPlane.@Nullable Call nextCall(boolean sourceIsOff) {
     Booking now = booking;
     if (Bookings.isOpen(now)) {
-      return stands() && state() == OfferState.NOTED ? plane -> plane.ask(now) : null;
+      return stands() && state() == OfferState.NOTED ? plane -> plane.ask(now, inherited) : null;
     } else if (agreed || !mayBeAsked) {
       return null;
     } else if (now.getStage() == Booking.Stage.WITHDRAWN) {
-      return plane -> plane.withdraw(now);
+      return plane -> plane.withdraw(now, inherited);
     }
     return isLetGo(sourceIsOff) ? plane -> plane.record(now) : null;
   }

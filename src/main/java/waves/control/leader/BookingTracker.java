@@ -343,6 +343,18 @@ final class BookingTracker implements Offers {
         : refusals.rest(vm);
   }
 
+  /** Whether a control plane may put a guest on a vacant host. Only it knows which hosts it has. */
+  Finding witness(Host host, double nowS) {
+    if (effects.hasControlPlane()) {
+      return closed.witness(host.name(), nowS);
+    }
+    return Bookings.areNeededOn(ledger.fleet(), host)
+        ? Finding.unknown(
+            "a control plane manages %s, and the leading scheduler was given none to ask"
+                .formatted(host.name()))
+        : Finding.CLEAR;
+  }
+
   /** What the control plane cannot mend, or is slow with. The former comes first. */
   List<String> warnings(double nowS) {
     List<BookingProgress> troubled =

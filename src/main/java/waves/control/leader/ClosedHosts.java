@@ -2,6 +2,8 @@ package waves.control.leader;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +16,18 @@ import waves.site.Host;
 
 /**
  * Has the control plane keep new guests off the hosts that are being emptied. One is left open
- * while a booking is bound for it, as when a group turns back.
+ * while a booking is bound for it, as when a group turns back. The same call then asks which hosts
+ * are empty, so that no answer can pass the opening of its host.
  */
 final class ClosedHosts {
   /** Somebody else may have opened a host meanwhile. */
   private static final double REPEAT_S = 30;
 
+  /** While any host is vacant. */
+  private static final double WATCH_S = 2;
+
   private final Ledger ledger;
+  private final CloudWitness witness;
   private final ControlPlaneCalls calls;
   private final RepeatedCall call = new RepeatedCall();
   private Set<String> emptied = Set.of();
@@ -29,35 +36,59 @@ final class ClosedHosts {
   private @Nullable Set<String> confirmed;
   private long workRevision = -1;
   private long bookingsVersion = -1;
-  private double repeatAtS;
+  private double calledAtS = Session.LONG_AGO;
+  private double watchAtS = Session.LONG_AGO;
 
   ClosedHosts(Ledger ledger, ControlPlaneCalls calls) {
     this.ledger = ledger;
     this.calls = calls;
+    witness = new CloudWitness(ledger);
   }
 
   boolean mayBeClosed(String host) {
     return mayBeClosed.contains(host);
   }
 
+  Finding witness(String host, double nowS) {
+    followLedger();
+    return witness.of(host, nowS);
+  }
+
   void tick(double nowS) {
     followLedger();
-    if (call.isDue(nowS) && (!wanted.equals(confirmed) || nowS >= repeatAtS)) {
-      Set<String> hosts = wanted;
-      confirmed = null;
-      mayBeClosed = ImmutableSet.copyOf(Sets.union(mayBeClosed, emptied));
-      calls.make(
-          call,
-          plane -> plane.closeHosts(hosts),
-          (standing, atS) -> {
-            if (standing.kind() == Standing.Kind.DONE) {
-              confirmed = hosts;
-              mayBeClosed = hosts;
-              repeatAtS = atS + REPEAT_S;
-            }
-          },
-          nowS);
+    if (call.isDue(nowS) && (!wanted.equals(confirmed) || nowS >= watchAtS)) {
+      watchAtS = nowS + WATCH_S;
+      Set<String> vacant = witness.vacant();
+      if (!wanted.equals(confirmed) || !vacant.isEmpty() || nowS >= calledAtS + REPEAT_S) {
+        ask(wanted, vacant, nowS);
+      }
     }
+  }
+
+  private void ask(Set<String> hosts, Set<String> vacant, double nowS) {
+    calledAtS = nowS;
+    confirmed = null;
+    mayBeClosed = ImmutableSet.copyOf(Sets.union(mayBeClosed, emptied));
+    // The call fills it, and it is read only once the call's answer has been handed over.
+    Map<String, Standing> said = new HashMap<>();
+    calls.make(
+        call,
+        plane -> {
+          Standing standing = plane.closeHosts(hosts);
+          if (!vacant.isEmpty()) {
+            said.putAll(plane.keepEmpty(vacant, hosts));
+          }
+          return standing;
+        },
+        (standing, _) -> {
+          witness.hear(said, hosts, standing.why(), nowS);
+          witness.keepClosed(wanted);
+          if (standing.kind() == Standing.Kind.DONE) {
+            confirmed = hosts;
+            mayBeClosed = hosts;
+          }
+        },
+        nowS);
   }
 
   private void followLedger() {
@@ -79,6 +110,7 @@ final class ClosedHosts {
             .filter(emptied::contains)
             .collect(ImmutableSet.toImmutableSet());
     wanted = entered.isEmpty() ? emptied : ImmutableSet.copyOf(Sets.difference(emptied, entered));
+    witness.keepClosed(wanted);
   }
 
   Optional<String> warning(double nowS) {

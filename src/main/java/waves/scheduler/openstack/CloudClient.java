@@ -48,8 +48,8 @@ public final class CloudClient {
   private static final Duration REFUSAL_KEPT = Duration.ofMinutes(1);
 
   /**
-   * Each request's id begins so. The driver inside Nova thus knows a migration that was asked for
-   * here, and refuses it if its booking is gone.
+   * The id of a request for a migration begins so, and ends with its booking's number. The driver
+   * inside Nova thus offers a migration only under the booking for which it was asked.
    */
   private static final String REQUEST_MARK = "req-77617665-7300-";
 
@@ -88,7 +88,7 @@ public final class CloudClient {
     }
   }
 
-  private record Session(String token, Map<Service, String> urls, boolean admin) {}
+  private record Session(String token, Map<Service, String> urls, String user, boolean admin) {}
 
   private final CloudsFile file;
   private final Supplier<HttpClient> http;
@@ -113,6 +113,15 @@ public final class CloudClient {
   /** Nova lets an administrator move a locked server. */
   boolean isAdmin() throws IOException {
     return session().admin();
+  }
+
+  /** The id of the user as whom it calls. */
+  String user() throws IOException {
+    return session().user();
+  }
+
+  static String requestId(long booking) {
+    return REQUEST_MARK + ("req-" + new UUID(0, booking)).substring(REQUEST_MARK.length());
   }
 
   JsonNode get(Service service, String path) throws IOException {
@@ -175,8 +184,19 @@ public final class CloudClient {
     return call(service, method, path, body, TIMEOUT);
   }
 
-  /** Nothing is sent once the time is up. A token that has expired or been revoked is replaced. */
   JsonNode call(Service service, String method, String path, @Nullable Object body, Duration within)
+      throws IOException {
+    return call(service, method, path, body, within, "req-" + UUID.randomUUID());
+  }
+
+  /** Nothing is sent once the time is up. A token that has expired or been revoked is replaced. */
+  JsonNode call(
+      Service service,
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration within,
+      String requestId)
       throws IOException {
     long endNanos = System.nanoTime() + within.toNanos();
     for (boolean again = false; ; again = true) {
@@ -184,9 +204,7 @@ public final class CloudClient {
       var request =
           request(URI.create(now.urls().get(service) + path), method, body)
               .header("X-Auth-Token", now.token())
-              .header(
-                  "X-OpenStack-Request-ID",
-                  REQUEST_MARK + ("req-" + UUID.randomUUID()).substring(REQUEST_MARK.length()));
+              .header("X-OpenStack-Request-ID", requestId);
       if (service != Service.NEUTRON) {
         request.header("OpenStack-API-Version", service.type + " " + version(service, path, now));
       }
@@ -253,6 +271,7 @@ public final class CloudClient {
               .firstValue("X-Subject-Token")
               .orElseThrow(() -> new IOException("Keystone gave no token")),
           urls,
+          token.at("/user/id").asText(),
           token.path("roles").findValuesAsText("name").contains("admin"));
     } catch (BadInput e) {
       throw new IOException(e.getMessage(), e);

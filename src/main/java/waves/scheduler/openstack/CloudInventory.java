@@ -36,10 +36,12 @@ import waves.site.imports.OpenStack;
 
 /**
  * Reads a cloud's inventory, and then follows it. The importer does the mapping, from lists in the
- * form that the {@code openstack} client prints. One thread uses it.
+ * form that the {@code openstack} client prints. One thread follows it, and any may ask {@link
+ * #providerOf} and {@link #isCurrent}.
  */
 public final class CloudInventory implements CloudFollower.Source {
   private static final Duration HOSTS_EVERY = Duration.ofSeconds(20);
+  private static final Duration CURRENT_FOR = Duration.ofSeconds(6);
 
   /** What gives hosts their labels. */
   private record Aggregate(
@@ -52,6 +54,7 @@ public final class CloudInventory implements CloudFollower.Source {
   private final Hypervisors hypervisors;
   private final Servers servers;
   private final Stopwatch sinceLayout;
+  private final Ticker ticker;
 
   /** The rows that were given out, by the server's id and the host's name. */
   private final Map<String, CloudVm> vms = new HashMap<>();
@@ -65,6 +68,8 @@ public final class CloudInventory implements CloudFollower.Source {
   private Layout layout = new Layout(List.of(), List.of());
   private Map<String, Compute> computes = Map.of();
   private boolean admin;
+  private volatile Map<String, String> providers = Map.of();
+  private volatile long currentUntilNanos;
 
   public CloudInventory(CloudClient cloud, Ticker ticker) {
     this.cloud = cloud;
@@ -72,6 +77,18 @@ public final class CloudInventory implements CloudFollower.Source {
     hypervisors = new Hypervisors(cloud);
     servers = new Servers(cloud, ticker);
     sinceLayout = Stopwatch.createStarted(ticker);
+    this.ticker = ticker;
+    currentUntilNanos = ticker.read();
+  }
+
+  /** The host's UUID in Placement, if that has been read. */
+  @Nullable String providerOf(String host) {
+    return providers.get(host);
+  }
+
+  /** Whether the servers were read a moment ago. */
+  boolean isCurrent() {
+    return ticker.read() - currentUntilNanos < 0;
   }
 
   /** The whole cloud as it is now, for an import. */
@@ -90,6 +107,9 @@ public final class CloudInventory implements CloudFollower.Source {
   public boolean isDeleted(CloudVm vm) throws IOException {
     JsonNode found = cloud.find(NOVA, Server.path(vm.getUuid()));
     Server server = found == null ? null : Server.of(found.path("server"));
+    if (server != null) {
+      servers.adopt(server);
+    }
     return server == null || (!server.isOutline() && server.host().isEmpty());
   }
 
@@ -103,12 +123,18 @@ public final class CloudInventory implements CloudFollower.Source {
     Layout next = due ? readLayout(listed) : layout;
     Set<String> ids = servers.refresh();
     // Nothing fails from here on, so no change is taken in and then lost.
+    currentUntilNanos = ticker.read() + CURRENT_FOR.toNanos();
     computes = listed;
     if (due) {
       sinceLayout.reset().start();
     }
     if (!next.equals(layout)) {
       layout = next;
+      providers =
+          next.hypervisors().stream()
+              .collect(
+                  ImmutableMap.toImmutableMap(
+                      Hypervisor::host, Hypervisor::provider, (_, later) -> later));
       ids.addAll(servers.byId().keySet());
       labelsByHost.clear();
       export(List.of(), OpenStack.Storage.SHARED, _ -> {})

@@ -19,6 +19,9 @@ final class ComputeServices {
   /** The mark by which any leader knows the hosts that it may enable again. */
   static final String DRAINED = "Drained by waves, which enables it again afterwards";
 
+  /** Takes its place before a host is called empty. The driver there then refuses any arrival. */
+  static final String EMPTIED = "Emptied by waves, which enables it again afterwards";
+
   private static final Duration KEPT = Duration.ofSeconds(4);
 
   /**
@@ -35,6 +38,10 @@ final class ComputeServices {
       String reason,
       String heartbeat) {
     boolean isDrained() {
+      return isBeingDrained() || (!enabled && reason.equals(EMPTIED));
+    }
+
+    boolean isBeingDrained() {
       return !enabled && reason.equals(DRAINED);
     }
 
@@ -83,7 +90,8 @@ final class ComputeServices {
   Standing close(Set<String> hosts) throws IOException {
     Stopwatch spent = Stopwatch.createStarted();
     Standing standing = Standing.DONE;
-    for (Compute compute : fresh().values()) {
+    last.invalidateAll();
+    for (Compute compute : recent().values()) {
       boolean wanted = hosts.contains(compute.host());
       if (wanted ? !compute.enabled() : !compute.isDrained()) {
         continue;
@@ -93,9 +101,7 @@ final class ComputeServices {
             NOVA,
             "PUT",
             "/os-services/" + compute.id(),
-            wanted
-                ? Map.of("status", "disabled", "disabled_reason", DRAINED)
-                : Map.of("status", "enabled"),
+            wanted ? disabledAs(DRAINED) : Map.of("status", "enabled"),
             CloudClient.TIMEOUT.minus(spent.elapsed()));
       } catch (IOException e) {
         standing =
@@ -106,5 +112,14 @@ final class ComputeServices {
       last.invalidateAll();
     }
     return standing;
+  }
+
+  void markEmptied(Compute compute) throws IOException {
+    cloud.call(NOVA, "PUT", "/os-services/" + compute.id(), disabledAs(EMPTIED));
+    last.invalidateAll();
+  }
+
+  private static Map<String, String> disabledAs(String reason) {
+    return Map.of("status", "disabled", "disabled_reason", reason);
   }
 }

@@ -22,7 +22,8 @@ final class Hypervisors {
    *
    * @param memoryMb what guests may have in all, and so for {@code vcpus}
    */
-  record Hypervisor(String host, int cores, long memoryMb, long vcpus, List<String> traits) {}
+  record Hypervisor(
+      String host, String provider, int cores, long memoryMb, long vcpus, List<String> traits) {}
 
   /** A provider's generation rises with each change of it. */
   private record Version(String provider, long generation) {}
@@ -34,13 +35,19 @@ final class Hypervisors {
     this.cloud = cloud;
   }
 
-  List<Hypervisor> read() throws IOException {
-    Map<String, Version> versions = new HashMap<>();
+  /** By provider, its generation. */
+  static Map<String, Long> generations(CloudClient cloud) throws IOException {
+    Map<String, Long> generations = new HashMap<>();
     for (JsonNode provider :
         cloud.get(PLACEMENT, "/resource_providers").path("resource_providers")) {
-      String id = provider.path("uuid").asText();
-      versions.put(id, new Version(id, provider.path("generation").asLong()));
+      generations.put(provider.path("uuid").asText(), provider.path("generation").asLong());
     }
+    return generations;
+  }
+
+  List<Hypervisor> read() throws IOException {
+    Map<String, Version> versions = new HashMap<>();
+    generations(cloud).forEach((id, generation) -> versions.put(id, new Version(id, generation)));
     known.keySet().retainAll(Set.copyOf(versions.values()));
     try {
       return cloud.list("/os-hypervisors/detail", "hypervisors").stream()
@@ -73,6 +80,7 @@ final class Hypervisors {
     JsonNode stock = cloud.get(PLACEMENT, provider + "/inventories").path("inventories");
     return new Hypervisor(
         json.at("/service/host").asText(),
+        json.path("id").asText(),
         json.path("vcpus").asInt(),
         room(stock.path("MEMORY_MB")),
         room(stock.path("VCPU")) + room(stock.path("PCPU")),

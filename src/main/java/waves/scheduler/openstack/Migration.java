@@ -15,6 +15,7 @@ import waves.control.proto.Booking;
  * Nova's record of one move of a server, of any kind.
  *
  * @param destination empty until Nova's scheduler has agreed to one
+ * @param user who asked for it, or empty before compute API 2.80
  */
 record Migration(
     long id,
@@ -23,9 +24,10 @@ record Migration(
     String status,
     String source,
     String destination,
+    String user,
     Instant created) {
   /** Stands for the record of a server that has none. */
-  static final Migration NONE = new Migration(0, "", false, "none", "", "", Instant.EPOCH);
+  static final Migration NONE = new Migration(0, "", false, "none", "", "", "", Instant.EPOCH);
 
   private static final Set<String> AT_SOURCE = Set.of("queued", "preparing", "running");
 
@@ -40,6 +42,15 @@ record Migration(
         .toList();
   }
 
+  /** All that have left that host, or tried to. */
+  static List<Migration> from(CloudClient cloud, String host) throws IOException {
+    return cloud
+        .list("/os-migrations?source_compute=" + CloudClient.escape(host), "migrations")
+        .stream()
+        .map(Migration::of)
+        .toList();
+  }
+
   private static Migration of(JsonNode json) {
     return new Migration(
         json.path("id").asLong(),
@@ -48,19 +59,25 @@ record Migration(
         json.path("status").asText(),
         json.path("source_compute").asText(""),
         json.path("dest_compute").asText(""),
+        json.path("user_id").asText(""),
         Instant.parse(json.path("created_at").asText().replaceFirst("Z?$", "Z")));
   }
 
-  /** Whether it is, or may yet become, the booking's move. */
-  boolean fits(Booking booking) {
+  /** Whether it goes, or may yet go, the booking's way. Somebody else's may too. */
+  boolean hasRouteOf(Booking booking) {
     return live
         && source.equals(booking.getSource())
         && (destination.isEmpty() || destination.equals(booking.getDestination()));
   }
 
-  /** Whether the source's nova-compute has it in hand. Only then can it be aborted. */
+  /** Whether the source's nova-compute has it in hand. */
   boolean isAtSource() {
     return AT_SOURCE.contains(status);
+  }
+
+  /** A cold migration reads its source's disks, and its revert boots the guest there again. */
+  boolean needsItsSource() {
+    return !live && !Set.of("confirmed", "reverted", "error", "failed").contains(status);
   }
 
   boolean isOpen() {

@@ -3,6 +3,7 @@ package waves.scheduler.openstack;
 import static waves.scheduler.openstack.CloudClient.Service.NOVA;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
@@ -26,6 +27,9 @@ import waves.site.Problems;
 
 /**
  * Has Nova begin, give up and record the moves that are booked. Every call looks before it acts.
+ *
+ * <p>A migration that has reached its source is the driver's to end, since only the driver can tell
+ * who asked for it, and whether anything is still at work on it.
  */
 public final class Nova implements Cloud {
   /** Nova clears up for a moment after it has called a migration over. */
@@ -34,6 +38,8 @@ public final class Nova implements Cloud {
   private final CloudClient cloud;
   private final Ticker ticker;
   private final ComputeServices services;
+  private final CloudInventory inventory;
+  private final Vacancies vacancies;
   private final PortWatch ports;
   private final LoadingCache<Long, Progress> progress;
 
@@ -45,6 +51,8 @@ public final class Nova implements Cloud {
     this.ticker = ticker;
     ports = new PortWatch(cloud, ticker);
     services = new ComputeServices(cloud, ticker);
+    inventory = new CloudInventory(cloud, ticker);
+    vacancies = new Vacancies(cloud, ticker, services, inventory);
     progress =
         CacheBuilder.newBuilder()
             .maximumSize(20_000)
@@ -53,7 +61,7 @@ public final class Nova implements Cloud {
 
   @Override
   public CloudFollower.Source inventory() {
-    return new CloudInventory(cloud, ticker);
+    return inventory;
   }
 
   @Override
@@ -62,7 +70,7 @@ public final class Nova implements Cloud {
   }
 
   @Override
-  public Standing ask(Booking booking) throws IOException {
+  public Standing ask(Booking booking, boolean inherited) throws IOException {
     if (booking.getUuid().isEmpty()) {
       return Standing.guestRefused("Nova lists no such server");
     }
@@ -70,7 +78,7 @@ public final class Nova implements Cloud {
     if (seen.isResting()) {
       return Standing.DONE;
     }
-    var move = new Move(booking);
+    var move = new Move(booking, inherited);
     boolean ended = move.isAnswer() && !move.newest.isOpen();
     if ((move.isAnswer() && move.newest.isAtSource()) || (!ended && seen.wasJustAccepted())) {
       // The record must be seen soon, since it goes if the server is deleted.
@@ -85,20 +93,20 @@ public final class Nova implements Cloud {
   }
 
   @Override
-  public Standing withdraw(Booking booking) throws IOException {
+  public Standing withdraw(Booking booking, boolean inherited) throws IOException {
     if (booking.getUuid().isEmpty()) {
       return Standing.DONE;
     }
-    var move = new Move(booking);
+    var move = new Move(booking, inherited);
     return move.server() instanceof Server server
-        ? move.withdraw(server)
+        ? move.settle(server)
         : move.clearUpAfterDeletion();
   }
 
   @Override
   public Standing record(Booking booking) throws IOException {
     ports.landed(booking, progress.getUnchecked(booking.getId()).ports);
-    var move = new Move(booking);
+    var move = new Move(booking, /* inherited= */ true);
     return move.server() instanceof Server server
         ? move.record(server)
         : move.clearUpAfterDeletion();
@@ -107,6 +115,11 @@ public final class Nova implements Cloud {
   @Override
   public Standing closeHosts(Set<String> hosts) throws IOException {
     return services.close(hosts);
+  }
+
+  @Override
+  public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed) throws IOException {
+    return vacancies.keep(hosts, closed);
   }
 
   /** One call about one booking. */
@@ -118,17 +131,29 @@ public final class Nova implements Cloud {
     private final Migration newest;
     private final Reconciler reconciler;
 
-    Move(Booking booking) throws IOException {
+    /** An earlier leader may have asked for it, unknown to this one. */
+    private final boolean inherited;
+
+    private final String user;
+
+    Move(Booking booking, boolean inherited) throws IOException {
       this.booking = booking;
+      this.inherited = inherited;
+      user = cloud.user();
       seen = progress.getUnchecked(booking.getId());
       path = Server.path(booking.getUuid());
       List<Migration> all = Migration.of(cloud, booking.getUuid());
       newest = all.getFirst();
+      if (seen.askedAfter >= 0 && seen.answer == 0) {
+        seen.answer =
+            all.stream()
+                .filter(one -> one.id() > seen.askedAfter && couldBeOwn(one))
+                .mapToLong(Migration::id)
+                .min()
+                .orElse(0);
+      }
       // Each leader may have asked once.
-      all.stream()
-          .filter(one -> one.fits(booking))
-          .limit(3)
-          .forEach(one -> seen.migrations.add(one.uuid()));
+      all.stream().filter(this::isOwn).limit(3).forEach(one -> seen.migrations.add(one.uuid()));
       reconciler = new Reconciler(cloud, booking, seen.migrations);
       seen.pastConductor |=
           booking.getStage() == Booking.Stage.LANDED
@@ -145,38 +170,56 @@ public final class Nova implements Cloud {
 
     /** Whether the newest record came of this scheduler's request. */
     boolean isAnswer() {
-      return seen.askedAfter >= 0 && newest.id() > seen.askedAfter && newest.fits(booking);
+      return seen.answer != 0 && newest.id() == seen.answer;
     }
 
-    /** A restart of nova-compute clears the server's task, though a migration may go on. */
-    private boolean isUnderWay(Server server) {
-      boolean recent =
-          newest.created().plus(Progress.PATIENCE).toEpochMilli() > booking.getBookedEpochMs();
-      return server.isMigrating()
-          || (newest.isOpen()
-              && newest.fits(booking)
-              && (recent || isAnswer())
-              && !abandoned.contains(newest.uuid()));
+    private boolean couldBeOwn(Migration one) {
+      return one.hasRouteOf(booking) && (one.user().isEmpty() || one.user().equals(user));
     }
 
-    private boolean isMovedByOthers(Server server) {
-      return server.isMigrating()
-          && newest.isOpen()
-          && !newest.fits(booking)
+    /** An earlier leader's request is known by its user, and by a time that another clock gave. */
+    private boolean isOwn(Migration one) {
+      return couldBeOwn(one)
+          && (one.id() == seen.answer
+              || (inherited
+                  && one.created().plus(Progress.PATIENCE).toEpochMilli()
+                      > booking.getBookedEpochMs()));
+    }
+
+    private boolean hasOpenRecord() {
+      return newest.isOpen()
           && newest.id() != seen.askedAfter
           && !abandoned.contains(newest.uuid());
     }
 
+    /** A restart of nova-compute clears the server's task, though a migration may go on. */
+    private boolean isUnderWay(Server server) {
+      return server.isMigrating() || (hasOpenRecord() && isOwn(newest));
+    }
+
+    /** Until a conductor has made the record, only the server's actions show who has asked. */
+    private boolean isMovedByOthers(Server server) throws IOException {
+      if (!server.isMigrating()) {
+        return false;
+      } else if (hasOpenRecord()) {
+        return !isOwn(newest);
+      }
+      return !((inherited || seen.askedAfter >= 0)
+          && lastRequest().path("user_id").asText().equals(user));
+    }
+
+    /** A source may queue or prepare a migration for any time, so no wait proves that one lost. */
+    private boolean isLost(Server server) {
+      return seen.hasStalled() && !(server.isMigrating() && hasOpenRecord() && newest.isAtSource());
+    }
+
     Standing ask(Server server) throws IOException {
       if (isMovedByOthers(server)) {
-        return Standing.guestRefused(
-            "somebody else is having Nova move it to " + newest.destination());
+        return Standing.guestRefused("somebody else is having Nova move it");
       } else if (isAnswer() && !newest.isOpen()) {
         return refusal();
       } else if (isUnderWay(server)) {
-        return seen.hasStalled() && !newest.isAtSource()
-            ? Standing.guestRefused("Nova has lost the request")
-            : Standing.DONE;
+        return isLost(server) ? Standing.guestRefused("Nova has lost the request") : Standing.DONE;
       } else if (!server.host().equals(booking.getSource())) {
         return Standing.guestRefused(
             "Nova has it on %s, and not on %s"
@@ -202,7 +245,9 @@ public final class Nova implements Cloud {
     /** Nova takes a request only for a server with no task, so a repeat begins no second move. */
     private Standing request() throws IOException {
       seen.ports = reconciler.activePorts();
+      long askedBefore = seen.askedAfter;
       seen.askedAfter = newest.id();
+      seen.answer = 0;
       var order = Map.of("host", booking.getDestination(), "block_migration", "auto");
       try {
         cloud.call(
@@ -210,11 +255,13 @@ public final class Nova implements Cloud {
             "POST",
             path + "/action",
             Map.of("os-migrateLive", order),
-            CloudClient.TIMEOUT.minus(spent.elapsed()));
+            CloudClient.TIMEOUT.minus(spent.elapsed()),
+            CloudClient.requestId(booking.getId()));
         seen.accepted();
         return Standing.DONE;
       } catch (CloudClient.Rejection e) {
         if (Set.of(400, 403, 404, 409).contains(e.status)) {
+          seen.askedAfter = askedBefore;
           return Standing.guestRefused(String.valueOf(e.getMessage()));
         }
         throw e;
@@ -223,20 +270,13 @@ public final class Nova implements Cloud {
 
     /** Nova tells why only among the events of the server's action, a moment after the failure. */
     private Standing refusal() throws IOException {
-      String why = "";
-      for (JsonNode action : actions()) {
-        if (action.path("action").asText().equals("live-migration")) {
-          JsonNode events =
-              cloud.get(NOVA, path + "/os-instance-actions/" + action.path("request_id").asText());
-          why =
-              events.findValues("details").stream()
-                  .map(text -> text.asText(""))
-                  .filter(text -> !text.isEmpty())
-                  .distinct()
-                  .collect(Collectors.joining("; "));
-          break;
-        }
-      }
+      String request = lastRequest().path("request_id").asText();
+      String why =
+          cloud.get(NOVA, path + "/os-instance-actions/" + request).findValues("details").stream()
+              .map(text -> text.asText(""))
+              .filter(text -> !text.isEmpty())
+              .distinct()
+              .collect(Collectors.joining("; "));
       if (why.isEmpty() && !seen.isUnchangedFor(Duration.ofSeconds(1))) {
         return Standing.pending("Nova has given the migration up");
       }
@@ -254,16 +294,13 @@ public final class Nova implements Cloud {
       return cloud.get(NOVA, path + "/os-instance-actions").path("instanceActions");
     }
 
-    Standing withdraw(Server server) throws IOException {
-      if (server.isMigrating()
-          && newest.isAtSource()
-          && newest.fits(booking)
-          && !abandoned.contains(newest.uuid())
-          && !seen.hasStalled()
-          && seen.takeTurnToAbort()) {
-        cloud.delete(NOVA, path + "/migrations/" + newest.id());
-      }
-      return settle(server);
+    /** The action that began the server's latest live migration. */
+    private JsonNode lastRequest() throws IOException {
+      return actions()
+          .valueStream()
+          .filter(action -> action.path("action").asText().equals("live-migration"))
+          .findFirst()
+          .orElse(MissingNode.getInstance());
     }
 
     Standing record(Server server) throws IOException {
@@ -284,16 +321,24 @@ public final class Nova implements Cloud {
     private Standing settle(Server server) throws IOException {
       if (isMovedByOthers(server)) {
         return seen.migrations.isEmpty() ? Standing.DONE : Standing.pending(busy(server));
-      } else if (isUnderWay(server) && !seen.hasStalled()) {
+      } else if (isUnderWay(server) && !isLost(server)) {
         return isDown(server.host())
             ? Standing.cannotMend(
                 "Nova cannot end its migration until the nova-compute of %s runs"
                     .formatted(server.host()))
-            : Standing.pending("Nova is still ending its migration");
+            : Standing.pending(
+                newest.status().equals("preparing")
+                    ? "Nova must first finish preparing " + newest.destination()
+                    : "Nova is still ending its migration");
       } else if (!server.task().isEmpty() && !server.isMigrating()) {
         return seen.migrations.isEmpty() ? Standing.DONE : Standing.pending(busy(server));
+      } else if (seen.migrations.isEmpty() && !server.isMigrating()) {
+        return Standing.DONE;
       }
-      Reconciler.Repairs repairs = reconciler.repairs(server);
+      // After another's live migration, the server's own records are no longer the booking's to
+      // judge.
+      boolean movedSince = newest.live() && !isOwn(newest) && !server.isMigrating();
+      Reconciler.Repairs repairs = movedSince ? reconciler.leftovers() : reconciler.repairs(server);
       if (server.isMigrating() || (server.vmState().equals("error") && failedByMigration())) {
         reconciler.addReset(server, repairs);
       }
@@ -313,12 +358,12 @@ public final class Nova implements Cloud {
 
     /** An error that a tenant's own action brought about is not for a move to hide. */
     private boolean failedByMigration() throws IOException {
-      return newest.fits(booking)
+      return isOwn(newest)
           && actions().path(0).path("action").asText().matches("live.migration.*|resetState");
     }
 
     private void noteIfAbandoned() {
-      if (newest.isOpen() && newest.fits(booking) && abandoned.add(newest.uuid())) {
+      if (newest.isOpen() && isOwn(newest) && abandoned.add(newest.uuid())) {
         EventLog.warn(
             "cloud_record_left_open",
             "vm",

@@ -27,6 +27,9 @@ final class Progress {
   /** The id of the server's newest migration when Nova was first asked, or -1 before that. */
   long askedAfter = -1;
 
+  /** The id of the record that this scheduler's request made, or 0 until that is seen. */
+  long answer;
+
   /** The migrations and ports that Nova will no longer name if the server is deleted. */
   final Set<String> migrations = new HashSet<>();
 

@@ -31,6 +31,9 @@ final class Servers {
   /** A whole list makes up for any change that was missed all the same. A slow one is rarer. */
   private static final Duration WHOLE_EVERY = Duration.ofMinutes(10);
 
+  /** Deleting a group changes no server. A slow list of them is rarer. */
+  private static final Duration GROUPS_EVERY = Duration.ofSeconds(15);
+
   private static final String LIST = "/servers/detail?all_tenants=1";
 
   /** A server group. One that allows several servers on a host counts as soft. */
@@ -57,6 +60,7 @@ final class Servers {
 
   private Duration listedAt = Duration.ZERO;
   private Duration wholeDueAt = Duration.ZERO;
+  private Duration groupsDueAt = Duration.ZERO;
 
   Servers(CloudClient cloud, Ticker ticker) {
     this.cloud = cloud;
@@ -113,6 +117,8 @@ final class Servers {
           remove(id);
         }
       }
+    } else if (!groupByMember.isEmpty() && began.compareTo(groupsDueAt) >= 0) {
+      readGroups();
     }
     for (Server server : listed.values()) {
       take(server, whole);
@@ -122,12 +128,21 @@ final class Servers {
         Comparators.max(origin, Comparators.min(stamps.last(), Instant.now()).minus(age.elapsed()));
     listedAt = began;
     if (whole) {
-      wholeDueAt =
-          began.plus(Comparators.max(WHOLE_EVERY, age.elapsed().minus(began).multipliedBy(20)));
+      wholeDueAt = nextAfter(began, WHOLE_EVERY);
     }
     Set<String> news = new LinkedHashSet<>(changed);
     changed.clear();
     return news;
+  }
+
+  /** A read that began then, and has just ended, takes at most a twentieth of the time. */
+  private Duration nextAfter(Duration began, Duration every) {
+    return began.plus(Comparators.max(every, age.elapsed().minus(began).multipliedBy(20)));
+  }
+
+  /** Follows a server that a whole list leaves out, as it does one that is soft-deleted. */
+  void adopt(Server server) throws IOException {
+    take(server, /* groupsAreRead= */ false);
   }
 
   private void take(Server server, boolean groupsAreRead) throws IOException {
@@ -165,6 +180,7 @@ final class Servers {
 
   /** This list has no links to its next page. */
   private void readGroups() throws IOException {
+    Duration began = age.elapsed();
     Map<String, Group> groups = new HashMap<>();
     for (int offset = -1; offset < groups.size(); ) {
       offset = groups.size();
@@ -184,6 +200,7 @@ final class Servers {
           return gone;
         });
     groups.values().forEach(this::put);
+    groupsDueAt = nextAfter(began, GROUPS_EVERY);
   }
 
   /** A server joins a group only as it is made. */

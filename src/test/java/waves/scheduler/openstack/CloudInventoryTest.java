@@ -134,6 +134,37 @@ class CloudInventoryTest {
   }
 
   @Test
+  void aDeletedGroupSoonHoldsNoServer() {
+    group("affinity", "1", "2");
+    group("anti-affinity", "3", "4");
+    poll();
+    assertThat(List.of(vm("1").getObstacle(), vm("3").getSpreadGroup())).doesNotContain("");
+    mock.groups.clear();
+    mock.pass(20);
+    poll();
+
+    assertThat(List.of(vm("1").getObstacle(), vm("3").getSpreadGroup())).containsOnly("");
+  }
+
+  @Test
+  void aNewLeaderFollowsASoftDeletedServerToItsEnd() {
+    mock.task("1", "soft-deleting");
+    poll();
+    mock.change("1").put("status", "SOFT_DELETED");
+    mock.task("1", null);
+    mock.pass(100);
+    mock.change("5");
+    follower = follower();
+    poll();
+    poll();
+    assertThat(vm("1").getTask()).isEmpty();
+    mock.change("1").put("status", "DELETED");
+    poll();
+
+    assertThat(rows.vm("instance-1")).isNull();
+  }
+
+  @Test
   void zonesTraitsAndAggregatesBecomeNeedsAndLabels() {
     mock.aggregates.add(
         MockCloud.json("{'name':'ssd','metadata':{'ssd':'true'},'hosts':['a','c']}"));

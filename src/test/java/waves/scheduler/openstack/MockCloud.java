@@ -68,6 +68,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   volatile String lastAction = "live-migration";
   volatile String portStatus = "ACTIVE";
   volatile boolean losesAnswers;
+  volatile Runnable beforeServiceChanges = () -> {};
   private final AtomicLong seconds = new AtomicLong();
   private final HttpServer http;
 
@@ -189,7 +190,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   }
 
   private ObjectNode catalog() {
-    ObjectNode all = json("{'token':{'roles':[{'name':'admin'}]}}");
+    ObjectNode all = json("{'token':{'user':{'id':'u'},'roles':[{'name':'admin'}]}}");
     for (String type : List.of("compute", "placement", "network")) {
       all.withArray("/token/catalog")
           .add(
@@ -222,14 +223,16 @@ final class MockCloud extends Ticker implements AutoCloseable {
       case "GET " -> json("{'version':{'version':'2.100'}}");
       case "GET servers/*" -> id.equals("detail") ? page(query) : show(id);
       case "POST servers/*/action" -> act(id, body);
-      case "DELETE servers/*/migrations/*" -> Map.of();
       case "GET servers/*/os-instance-actions" ->
-          json("{'instanceActions':[{'action':'%s','request_id':'r'}]}", lastAction);
+          json("{'instanceActions':[{'action':'%s','request_id':'r','user_id':'u'}]}", lastAction);
       case "GET servers/*/os-instance-actions/*" ->
           json("{'instanceAction':{'events':[{'details':'No valid host was found. '}]}}");
       case "GET os-migrations" -> Map.of("migrations", migrations);
       case "GET os-services" -> Map.of("services", services.values());
-      case "PUT os-services/*" -> service(id).putNull("disabled_reason").setAll((ObjectNode) body);
+      case "PUT os-services/*" -> {
+        beforeServiceChanges.run();
+        yield service(id).putNull("disabled_reason").setAll((ObjectNode) body);
+      }
       case "GET os-aggregates" -> Map.of("aggregates", aggregates);
       case "GET os-server-groups" ->
           Map.of(
@@ -255,8 +258,10 @@ final class MockCloud extends Ticker implements AutoCloseable {
               "resource_providers",
               HOSTS.stream()
                   .filter(host -> query.getOrDefault("name", host).equals(host))
-                  .map(host -> Map.of("uuid", host))
+                  .map(host -> Map.of("uuid", host, "generation", allocations.hashCode()))
                   .toList());
+      case "GET resource_providers/*/allocations" ->
+          Map.of("allocations", Maps.filterValues(allocations, id::equals));
       case "GET resource_providers/*/inventories" ->
           json(
               """
@@ -307,7 +312,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
             .stream()
             .filter(server ->
                 since == null
-                    ? !isDeleted(server)
+                    ? !server.get("status").asText().endsWith("DELETED")
                     : server.get("updated").asText().compareTo(since) >= 0)
             .limit(PAGE)
             .toList();

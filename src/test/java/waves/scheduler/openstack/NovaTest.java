@@ -13,6 +13,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
 import waves.control.proto.Booking;
@@ -30,6 +32,7 @@ class NovaTest {
           .setBookedEpochMs(mock.now().toEpochMilli())
           .build();
   private Nova nova;
+  private boolean inherited;
 
   NovaTest(@TempDir Path folder) throws IOException {
     client = mock.client(folder);
@@ -38,6 +41,7 @@ class NovaTest {
   }
 
   private void failOver() {
+    inherited = true;
     nova = new Nova(client, mock);
   }
 
@@ -49,6 +53,7 @@ class NovaTest {
                 "{'id':%d,'uuid':'m%1$d','migration_type':'live-migration','status':'%s','source_compute':'a'}",
                 id, status)
             .put("dest_compute", status.equals("accepted") ? null : host)
+            .put("user_id", "u")
             .put("created_at", mock.now().toString().replace("Z", ".000000"));
     mock.migrations.add(migration);
     mock.task("s", "migrating");
@@ -77,34 +82,37 @@ class NovaTest {
   @Test
   void asksOnceThroughALostAnswerAndAFailover() throws IOException {
     mock.losesAnswers = true;
-    assertThatThrownBy(() -> nova.ask(booking)).isInstanceOf(IOException.class);
-    assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    assertThatThrownBy(() -> nova.ask(booking, inherited)).isInstanceOf(IOException.class);
+    assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
     failOver();
-    assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
     conduct("queued", "b");
 
-    assertThat(during(200, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(200, plane -> plane.ask(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
   }
 
   @Test
   void aRequestHasAnIdThatNovaAcceptsAndTheDriverKnows() throws IOException {
-    assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+    assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
     String id = String.valueOf(mock.lastRequestId);
 
-    assertThat(id).matches("req-[a-f0-9]{8}(-[a-f0-9]{4}){3}-[a-f0-9]{12}");
-    assertThat(Files.readString(Path.of("nova-driver/waves/driver.py")))
+    assertThat(id)
+        .matches("req-[a-f0-9]{8}(-[a-f0-9]{4}){3}-[a-f0-9]{12}")
+        .endsWith("-0000-0000-000000000001");
+    assertThat(Files.readString(Path.of("nova-driver/waves/offer.py")))
         .contains("REQUEST_MARK = '%s'".formatted(id.substring(0, 18)));
   }
 
   @Test
   void aServerThatIsShelvedInItsMoveKeepsNothingAtTheDestination() throws IOException {
+    failOver();
     conduct("cancelled", "b");
     mock.task("s", null);
     mock.place("s", "");
     mock.allocations.remove("s");
 
-    assertThat(during(20, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(20, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.allocations).isEmpty();
     assertThat(mock.bindings).doesNotContainKey("b");
   }
@@ -113,67 +121,96 @@ class NovaTest {
   void hearsItsOwnRefusalAndNotAnEarlierOne() throws IOException {
     conduct("error", "b");
     mock.task("s", null);
-    assertThat(during(20, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(20, plane -> plane.ask(booking, inherited))).isEqualTo(Standing.DONE);
     conduct("error", "b");
 
-    assertThat(nova.ask(booking))
+    assertThat(nova.ask(booking, inherited))
         .isEqualTo(
             Standing.hostRefused("Nova's migration 2 ended as error: No valid host was found"));
   }
 
   @Test
   void seldomLooksAtAMoveThatIsGoingWell() throws IOException {
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     conduct("accepted", "b");
     mock.requests.clear();
     for (int second = 0; second < 12; second++) {
       mock.pass(1);
-      assertThat(nova.ask(booking)).isEqualTo(Standing.DONE);
+      assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
     }
     assertThat(mock.requests).hasSize(3);
   }
 
-  @Test
-  void leavesAnotherMigrationAlone() throws IOException {
-    conduct("running", "c");
+  @ParameterizedTest
+  @CsvSource({
+    "running,c,u,false",
+    "preparing,b,u,false",
+    "accepted,b,u,false",
+    "preparing,b,other,true",
+    "accepted,b,other,true"
+  })
+  void leavesAnotherMigrationAlone(String status, String host, String user, boolean newLeader)
+      throws IOException {
+    inherited = newLeader;
+    conduct(status, host).put("user_id", user);
 
-    assertThat(nova.ask(booking).kind()).isEqualTo(Standing.Kind.GUEST_REFUSED);
-    assertThat(during(200, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(nova.ask(booking, inherited).kind()).isEqualTo(Standing.Kind.GUEST_REFUSED);
+    assertThat(during(200, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.writes()).isEmpty();
   }
 
   @Test
-  void abortsOnceAndMendsWhatTheRollbackLeaves() throws IOException {
+  void keepsTheErrorOfAnothersMigration() throws IOException {
     ObjectNode migration = conduct("running", "b");
-    nova.withdraw(booking);
-    assertThat(nova.withdraw(booking).kind()).isEqualTo(Standing.Kind.PENDING);
-    assertThat(mock.writes()).containsExactly("DELETE /v2.1/servers/s/migrations/1");
+    nova.ask(booking, inherited);
+    migration.put("status", "error");
+    mock.change("s").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
+    mock.task("s", null);
+
+    assertThat(during(20, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(mock.writes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"queued,false", "preparing,false", "running,false", "queued,true", "preparing,true"})
+  void mendsNothingUntilTheSourceHasEndedItsMigration(String status, boolean newLeader)
+      throws IOException {
+    nova.ask(booking, inherited);
+    ObjectNode migration = conduct(status, "b");
+    if (newLeader) {
+      failOver();
+    }
+    assertThat(during(100, plane -> plane.ask(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(during(100, plane -> plane.withdraw(booking, inherited)).kind())
+        .isEqualTo(Standing.Kind.PENDING);
+    assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
     migration.put("status", "error");
     mock.task("s", null);
 
-    assertThat(during(20, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(20, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertAtRestOn("a");
   }
 
   @Test
   void givesUpOnADeadConductorOnlyWhileHeartbeatsArrive() throws IOException {
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     conduct("accepted", "b");
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     mock.pass(1000);
-    assertThat(during(40, plane -> plane.ask(booking))).isEqualTo(Standing.DONE);
-    assertThat(during(40, plane -> plane.ask(booking)).kind())
+    assertThat(during(40, plane -> plane.ask(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(during(40, plane -> plane.ask(booking, inherited)).kind())
         .isEqualTo(Standing.Kind.GUEST_REFUSED);
-    assertThat(during(10, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(10, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertAtRestOn("a");
 
     mock.requests.clear();
-    nova.ask(booking.toBuilder().setId(2).build());
+    nova.ask(booking.toBuilder().setId(2).build(), inherited);
     assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
   }
 
   @Test
   void mendsALandingThatTheDestinationMissed() throws IOException {
+    failOver();
     conduct("error", "b");
     mock.place("s", "b").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
     mock.task("s", null);
@@ -184,7 +221,7 @@ class NovaTest {
 
   @Test
   void tellsOfAPortThatStaysDownWithoutHoldingItsBooking() throws IOException {
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     conduct("completed", "b");
     mock.place("s", "b");
     mock.task("s", null);
@@ -201,12 +238,13 @@ class NovaTest {
 
   @Test
   void keepsAnErrorThatATenantsActionCaused() throws IOException {
+    failOver();
     conduct("error", "b");
     mock.change("s").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
     mock.task("s", null);
     mock.lastAction = "reboot";
 
-    assertThat(during(20, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(20, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.change("s").get("status").asText()).isEqualTo("ERROR");
   }
 
@@ -223,26 +261,26 @@ class NovaTest {
 
   @Test
   void clearsUpAfterADeletedServer() throws IOException {
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     conduct("queued", "b");
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     mock.servers.clear();
     mock.migrations.clear();
     mock.allocations.remove("s");
 
-    assertThat(during(10, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(10, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.allocations).isEmpty();
   }
 
   @Test
   void waitsForAConductorThatClaimsRoomForADeletedServer() throws IOException {
-    nova.ask(booking);
+    nova.ask(booking, inherited);
     mock.servers.clear();
     mock.allocations.clear();
-    assertThat(during(30, plane -> plane.withdraw(booking))).isNotEqualTo(Standing.DONE);
+    assertThat(during(30, plane -> plane.withdraw(booking, inherited))).isNotEqualTo(Standing.DONE);
     mock.allocations.put("s", "b");
 
-    assertThat(during(50, plane -> plane.withdraw(booking))).isEqualTo(Standing.DONE);
+    assertThat(during(50, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.allocations).isEmpty();
   }
 

@@ -1,0 +1,77 @@
+"""Keeps orders that come late from harming a guest that has arrived, or from putting one on a host that is empty."""
+import contextlib
+from typing import Any
+
+from nova import exception, objects, utils
+from oslo_concurrency import lockutils
+from oslo_log import log
+
+from .hooks import around
+from .records import later_migrations
+
+LOG = log.getLogger(__name__)
+# The reason that the leader gives a disabled service before it calls the host empty.
+EMPTIED = 'Emptied by waves, which enables it again afterwards'
+
+
+class Destination:
+    def __init__(self, manager: Any) -> None:
+        self._manager = manager
+        around(manager, 'pre_live_migration', self._prepare)
+        around(manager, 'rollback_live_migration_at_destination', self._roll_back)
+        around(manager.driver, 'check_can_live_migrate_destination', self._check)
+        for claim in ('instance_claim', 'rebuild_claim', 'resize_claim'):
+            around(manager.rt, claim, self._claim)
+        manager.waves_reap = self._reap
+
+    def _claim(self, claim: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
+        """Each build, unshelving, evacuation and resize begins so. Nova tries its other hosts after this refusal."""
+        if instance.host != self._manager.host and self._is_emptied(context):
+            raise exception.ComputeResourcesUnavailable(reason='waves has emptied this host')
+        with _turn(instance):
+            return claim(context, instance, *args, **kwargs)
+
+    def _check(self, check: Any, context: Any, *args: Any, **kwargs: Any) -> Any:
+        if self._is_emptied(context):
+            raise exception.MigrationPreCheckError(reason='waves has emptied this host')
+        return check(context, *args, **kwargs)
+
+    def _is_emptied(self, context: Any) -> bool:
+        service = objects.Service.get_by_compute_host(context.elevated(), self._manager.host)
+        return bool(service.disabled and service.disabled_reason == EMPTIED)
+
+    def _prepare(self, prepare: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
+        with _turn(instance):
+            return prepare(context, instance, *args, **kwargs)
+
+    def _roll_back(self, roll_back: Any, context: Any, instance: Any, destroy_disks: bool, migrate_data: Any) -> None:
+        """It destroys the domain, folder and bindings that have the server's name, and its source does not wait."""
+        with _turn(instance):
+            if self._has_come_since(context, migrate_data.migration):
+                LOG.warning('waves: migration %s is superseded, and is not rolled back', migrate_data.migration.uuid,
+                            instance=instance)
+            else:
+                roll_back(context, instance, destroy_disks, migrate_data)
+
+    def _has_come_since(self, context: Any, migration: Any) -> bool:
+        """Whether the server is on this host, or a later move may have brought some of it."""
+        here = self._manager.host
+        return _host_of(context, migration.instance_uuid) == here or any(
+            later.dest_compute == here and later.status not in ('accepted', 'queued', 'cancelled')
+            for later in later_migrations(context, migration))
+
+    def _reap(self, context: Any, instance: Any) -> None:
+        """Removes what is left here of a server that was deleted in its move. Nova no longer knows its ports."""
+        instance.save = lambda: None  # This copy is outdated, and its row may be gone.
+        utils.synchronized(instance.uuid)(self._manager.driver.destroy)(context, instance, instance.get_network_info())
+
+
+def _turn(instance: Any) -> Any:
+    """No arrival begins between a rollback's look at the records and its end."""
+    return lockutils.lock(f'waves-arrival-{instance.uuid}')
+
+
+def _host_of(context: Any, uuid: str) -> Any:
+    with contextlib.suppress(exception.InstanceNotFound):
+        return objects.Instance.get_by_uuid(context, uuid, expected_attrs=[]).host
+    return None

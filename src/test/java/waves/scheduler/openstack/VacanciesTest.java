@@ -1,0 +1,100 @@
+package waves.scheduler.openstack;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ControlPlane.Standing;
+
+class VacanciesTest {
+  @AutoClose final MockCloud mock = new MockCloud();
+  private final Nova nova;
+
+  VacanciesTest(@TempDir Path folder) throws IOException {
+    nova = new Nova(mock.client(folder), mock);
+    mock.boot("s", "b");
+    var _ = nova.inventory().changes();
+  }
+
+  /** What is said of that host while a is drained. */
+  private Standing of(String host) throws IOException {
+    assertThat(nova.closeHosts(Set.of("a"))).isEqualTo(Standing.DONE);
+    return requireNonNull(nova.keepEmpty(Set.of(host), Set.of("a")).get(host));
+  }
+
+  @Test
+  void anEmptyHostGetsTheMarkThatItsDriverObeysUntilItIsOpened() throws IOException {
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    assertThat(Files.readString(Path.of("nova-driver/waves/destination.py")))
+        .contains("EMPTIED = '%s'".formatted(mock.service("a").get("disabled_reason").asText()));
+
+    assertThat(nova.closeHosts(Set.of())).isEqualTo(Standing.DONE);
+    assertThat(mock.service("a").get("status").asText()).isEqualTo("enabled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scheduling", "rebuild_spawning", "migrating", "resize_migrating"})
+  void aServerOnItsWayCountsThoughNovaNamesAnotherHost(String task) throws IOException {
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    mock.task("s", task);
+    mock.allocations.put("s", "a");
+
+    assertThat(of("a").why()).contains("server s", task);
+  }
+
+  @Test
+  void aClaimJustBeforeTheMarkIsSeen() throws IOException {
+    assertThat(nova.closeHosts(Set.of("a"))).isEqualTo(Standing.DONE);
+    mock.task("s", "scheduling");
+    mock.beforeServiceChanges = () -> mock.allocations.put("s", "a");
+
+    assertThat(of("a").why()).contains("server s");
+  }
+
+  @Test
+  void aHostThatNoDrainClosesIsEmptyOnlyOnceSomebodyDisablesIt() throws IOException {
+    assertThat(of("c").why()).contains("Nova may put servers on c");
+    mock.service("c").put("status", "disabled").put("disabled_reason", "bad fan");
+
+    assertThat(of("c")).isEqualTo(Standing.DONE);
+    assertThat(mock.service("c").get("disabled_reason").asText()).isEqualTo("bad fan");
+  }
+
+  @Test
+  void roomThatIsHeldForNothingDoesNotCountButAnUnconfirmedResizeDoes() throws IOException {
+    mock.allocations.put("leaked", "a");
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    mock.allocations.put("m", "a");
+    mock.migrations.add(
+        MockCloud.json(
+            "{'id':7,'uuid':'m','migration_type':'resize','status':'finished','created_at':'%s'}",
+            mock.now()));
+
+    assertThat(of("a").why()).contains("migration 7");
+  }
+
+  @Test
+  void aStartIsSeenThoughTheInventoryIsBehind() throws IOException {
+    mock.boot("idle", "a").put("OS-EXT-STS:vm_state", "stopped").put("OS-EXT-STS:power_state", 4);
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    mock.task("idle", "powering-on");
+    mock.pass(10);
+
+    assertThat(of("a").why()).contains("powering-on");
+  }
+
+  @Test
+  void aHostThatNovaLacksIsEmptyUnlessItIsMisnamed() throws IOException {
+    assertThat(of("other")).isEqualTo(Standing.DONE);
+    assertThat(of("A").kind()).isEqualTo(Standing.Kind.CANNOT_MEND);
+    assertThat(of("a.example.org").kind()).isEqualTo(Standing.Kind.CANNOT_MEND);
+  }
+}
