@@ -50,6 +50,11 @@ public record Backlog(
         labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripsS, disks);
   }
 
+  /** With these VMs kept off more hosts. */
+  public Backlog refusing(Map<String, Impediments.Refusal> refusals) {
+    return withSite(Impediments.labelled(site, refusals));
+  }
+
   public Backlog withCompressions(Map<String, Compression> measured) {
     return new Backlog(
         site, goals, inFlight, controls, epochMs, impediments, measured, roundTripsS, disks);
@@ -138,6 +143,14 @@ public record Backlog(
   public Backlog withDisks(Map<String, DiskMove> others) {
     return new Backlog(
         site, goals, inFlight, controls, epochMs, impediments, compressions, roundTripsS, others);
+  }
+
+  /** The same work, were nothing of these VMs' disks copied yet. */
+  Backlog withoutSeeds(Set<String> vms) {
+    Map<String, DiskMove> afresh = new LinkedHashMap<>(disks);
+    afresh.replaceAll((vm, move) ->
+        vms.contains(vm) ? move.seedingOn("", false, (double) move.bytes(), 1) : move);
+    return withDisks(afresh);
   }
 
   /** The same work, once this share of what the disks' copies lack has been seeded. */

@@ -125,12 +125,12 @@ public interface ClusterView {
   }
 
   /** Moves leave rate for these, since other copies of disks take only what is left over. */
-  default List<SplitSeed> splitSeeds() {
+  default List<PressingSeed> pressingSeeds() {
     return List.of();
   }
 
-  /** A copy of disks for which a split group waits. */
-  record SplitSeed(Host from, Host to, double bytesPerS) {}
+  /** A copy of disks for which a split group waits, or else a VM whose window closes. */
+  record PressingSeed(String vm, boolean split, Host from, Host to, double bytesPerS) {}
 
   /** Whether disks are being copied for moves that will follow. */
   default boolean isSeeding() {

@@ -41,6 +41,10 @@ public record DiskMove(
         bytes, fromStore, toStore, destination, whole, lackingBytes, measuredPacked, obstacle);
   }
 
+  double copiedBytes() {
+    return Math.max(0, (double) bytes - leftBytes);
+  }
+
   /** By VM, those of a site's whole evacuation, as its files have them. */
   public static Map<String, DiskMove> of(Site site) {
     Map<String, Store> leaving = new HashMap<>();

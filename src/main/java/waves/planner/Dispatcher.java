@@ -68,6 +68,17 @@ public interface Dispatcher {
     return Map::of;
   }
 
+  /** What its own plans would start from for this work, for another thread to gather. */
+  default Supplier<PlanInput> input(Supplier<Backlog> work) {
+    Supplier<Map<String, Writes>> writes = measured();
+    return () -> new PlanInput(work.get(), writes.get(), Map.of());
+  }
+
+  /** Whether its plan calls for a {@link SeedReview}. */
+  default boolean doubtsSeeds() {
+    return false;
+  }
+
   /** A survey wants every guest sampled afresh. */
   default void surveyed(double nowS) {}
 

@@ -14,6 +14,7 @@ import waves.control.proto.Evacuate;
 import waves.scheduler.api.DrainStatus;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.Units;
 import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.World;
@@ -131,5 +132,25 @@ class RegionNightsTest {
     drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
     assertThat(drill.pass(120).ledger().fleet().vmsLeft()).isEqualTo(5);
     assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("chatter");
+  }
+
+  @Test
+  void aDrainFindsTheOneFastHostThoughManyHaveMoreRoom() {
+    Site site = Drill.hall(1, vm -> vm.withLimits(0.3, 0).withGuesses(300 * Units.MB, null)).site();
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    IntStream.range(0, 20)
+        .forEach(i -> hosts.add(new Host("slow" + i, "a", "slow", 128L << 30, 16, Units.GBPS)));
+    Drill drill = surveyed(site.withHosts(hosts));
+    drill.ask(drain(AskDrain.newBuilder().addHosts("a0")));
+    assertThat(drill.pass(20).runs("vm0")).containsExactly("a0", "a1");
+  }
+
+  @Test
+  void aTalkerWaitsWhileItsPeersDisksFillTheLinks() {
+    Drill drill = surveyed(SeedingTest.talkingToVmsWithDisks());
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    drill.pass(3).ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+    assertThat(drill.pass(10).runs("vm0")).hasSize(1);
+    assertThat(drill.runs("vm1")).hasSize(2);
   }
 }

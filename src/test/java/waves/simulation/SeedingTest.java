@@ -211,7 +211,7 @@ final class SeedingTest {
     assertThat(drill.pass(600).runs("vm1")).containsExactly("a1", "b0");
   }
 
-  private static Command.Builder cordon(String host, boolean on) {
+  static Command.Builder cordon(String host, boolean on) {
     return Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host).setCordoned(on));
   }
 
@@ -229,7 +229,7 @@ final class SeedingTest {
     return requireNonNull(transfers(drill).seedOf("vm0")).getDestination();
   }
 
-  private static World onStores(World world, double leavingBytesPerS, String movesTo) {
+  static World onStores(World world, double leavingBytesPerS, String movesTo) {
     Site site = world.site();
     return world.withSite(
         site.withVms(site.vms().stream().map(vm -> vm.withStore("old")).toList())
@@ -535,8 +535,8 @@ final class SeedingTest {
         .isTrue();
   }
 
-  @Test
-  void aVmThatTalksToOthersWaitsWhileTheirDisksFillTheLinks() {
+  /** Two VMs have no disks, and the first of them talks to the five that have. */
+  static Site talkingToVmsWithDisks() {
     Site site =
         Drill.hall(
                 7,
@@ -544,7 +544,12 @@ final class SeedingTest {
             .site();
     List<Flow> talk =
         IntStream.range(2, 7).mapToObj(i -> new Flow("vm0", "vm" + i, 100 * Units.MB)).toList();
-    Drill drill = preparing(World.asGuessed(site.withTraffic(talk))).pass(3).evacuate().pass(8);
+    return site.withTraffic(talk);
+  }
+
+  @Test
+  void aVmThatTalksToOthersWaitsWhileTheirDisksFillTheLinks() {
+    Drill drill = preparing(World.asGuessed(talkingToVmsWithDisks())).pass(3).evacuate().pass(8);
     assertThat(drill.runs("vm0")).hasSize(1);
     assertThat(drill.runs("vm1")).hasSize(2);
     assertThat(drill.finish().moved()).isEqualTo(7);

@@ -125,6 +125,24 @@ final class AgentRegistry {
     return impediments.mayGoTo(vm, host) && !sightings.bars(vm, host);
   }
 
+  /** Those of each host that answers and has listed them. */
+  List<DiskFolders.HostFolders> diskFolders() {
+    return sessions.keySet().stream()
+        .filter(host -> reachable(host) && session(host).listing != null)
+        .map(host -> new DiskFolders.HostFolders(host, diskFolders(host)))
+        .toList();
+  }
+
+  /** A folder that cannot be read is listed with no size. */
+  List<DiskFolders.Folder> diskFolders(String host) {
+    return find(host) instanceof Session session && session.listing instanceof Listing listing
+        ? listing.getDiskFoldersList().stream()
+            .filter(folder -> folder.getSizeBytes() > 0)
+            .map(folder -> new DiskFolders.Folder(folder.getStore(), folder.getFreeBytes()))
+            .toList()
+        : List.of();
+  }
+
   /** Its agent may have yet to join, or to list its guests. */
   boolean isConnected(String host) {
     Session session = sessions.get(host);

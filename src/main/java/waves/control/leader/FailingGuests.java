@@ -1,5 +1,7 @@
 package waves.control.leader;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ final class FailingGuests {
   private static final class Streak {
     final List<Failure> latest = new ArrayList<>();
     final Probation probation = new Probation();
+    final Multiset<String> refusers = HashMultiset.create();
     int failures;
     boolean suspect;
     double divertedUntilS = Double.NEGATIVE_INFINITY;
@@ -73,6 +76,9 @@ final class FailingGuests {
       streak.latest.removeFirst();
     }
     streak.latest.add(new Failure(destination, end));
+    if (end == End.DESTINATION) {
+      streak.refusers.add(destination);
+    }
     if (streak.failures < FAILURES_BEFORE_DIVERTING) {
       return;
     }
@@ -109,6 +115,13 @@ final class FailingGuests {
     return streak != null && tickedAtS < streak.divertedUntilS && streak.hasTried(host);
   }
 
+  /** Whether this host keeps failing the guest, and there is one that has never done so. */
+  boolean isRefusedBy(String vm, String host) {
+    return streaks.get(vm) instanceof Streak streak
+        && streak.refusers.count(host) >= FAILURES_BEFORE_DIVERTING
+        && alternatives.exist(vm, other -> !streak.refusers.contains(other));
+  }
+
   /** The host has taken a guest, so those that failed there before were at fault themselves. */
   void vindicated(String host) {
     streaks.values().forEach(streak -> streak.suspect |= streak.hasTried(host));
@@ -132,6 +145,7 @@ final class FailingGuests {
   /** The same for those that have failed on their way to this host. */
   void retryThoseOf(String host, double nowS) {
     streaks.forEach((vm, streak) -> {
+      streak.refusers.setCount(host, 0);
       if (streak.latest.removeIf(failure -> failure.destination.equals(host))) {
         beginTrial(vm, streak, nowS);
       }

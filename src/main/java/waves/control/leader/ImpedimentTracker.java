@@ -141,6 +141,10 @@ final class ImpedimentTracker implements FailingHosts.Records {
         && !guests.shuns(vm, host);
   }
 
+  boolean isRefusedBy(String vm, String host) {
+    return guests.isRefusedBy(vm, host);
+  }
+
   /** The VM that holds this one back: itself, or one of its declared group that must go with it. */
   @Nullable String holder(VmState tracked) {
     Impediments now = current();

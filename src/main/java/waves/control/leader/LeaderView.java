@@ -106,6 +106,10 @@ public final class LeaderView {
     return seeder.facts(ledger, nowS);
   }
 
+  public List<DiskFolders.HostFolders> diskFolders() {
+    return registry.diskFolders();
+  }
+
   public Impediments impediments() {
     return registry.impediments.current();
   }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Admissions;
@@ -28,7 +27,6 @@ import waves.planner.ClusterView.Split;
 import waves.planner.Controls;
 import waves.planner.CostModel;
 import waves.planner.Goal;
-import waves.planner.Impediments;
 import waves.planner.LinkState;
 import waves.planner.Offers;
 import waves.planner.SampledTraffic;
@@ -97,11 +95,7 @@ final class LiveClusterView implements ClusterView {
   }
 
   private Supplier<Backlog> asMeasured(Supplier<Backlog> work) {
-    Impediments known = registry.impediments.current();
-    Map<String, Double> slow = slowHosts();
-    Map<HallPair, Double> roundTripsS = leases.accounts().roundTripsS();
-    UnaryOperator<Backlog> seeded = seeder.seeds().measured();
-    return () -> seeded.apply(work.get()).with(known).slowedTo(slow).apart(roundTripsS);
+    return seeder.backlogs().of(work, epochMs());
   }
 
   @Override
@@ -244,8 +238,8 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public List<SplitSeed> splitSeeds() {
-    return isSeeding() ? seeder.scheduler().ofSplitGroups() : List.of();
+  public List<PressingSeed> pressingSeeds() {
+    return isSeeding() ? seeder.scheduler().pressing() : List.of();
   }
 
   @Override

@@ -113,10 +113,8 @@ final class Seed {
     return !report.getFailure().isEmpty();
   }
 
-  /** Whether another host might do better. It would write to the same shared stores. */
-  boolean failsOnDestinationsOwnDisks() {
-    return report.getDestinationFailed()
-        && transfer.getDisksList().stream().anyMatch(copy -> copy.getStore().isEmpty());
+  boolean failsAtDestination() {
+    return report.getDestinationFailed();
   }
 
   void freshened(double nowS) {

@@ -1,8 +1,9 @@
 package waves.control.leader;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,12 +13,14 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SeedRoom;
 import waves.control.ledger.VmState;
+import waves.control.proto.DiskCopy;
 import waves.control.proto.Entry;
 import waves.control.proto.Listing;
 import waves.control.proto.Seeding;
@@ -27,15 +30,16 @@ import waves.planner.DiskMove;
 import waves.planner.Dispatcher;
 import waves.planner.Goal;
 import waves.planner.Obstacle;
+import waves.planner.PlanInput;
 import waves.planner.SeedPlan;
+import waves.planner.SeedReview;
 import waves.planner.SeedWait;
-import waves.planner.Writes;
 import waves.site.Host;
 
 /**
  * Opens a transfer for each VM whose disks must move, and ends those that are no longer of use. The
  * places come from a plan of all that is due or being prepared for, so that the seeds leave room
- * for the VMs that have none.
+ * for the VMs that have none. That plan starts from the same facts as the night's.
  */
 final class SeedPlacer {
   private static final int MOST_CHECKS_A_TICK = 500;
@@ -46,6 +50,9 @@ final class SeedPlacer {
   private static final double REPLAN_S = 10;
 
   private static final double REPLAN_S_PER_VM = 0.03;
+
+  /** Seeds that the night's plan has no doubt of, or does not know, are reviewed this often. */
+  private static final double REVIEW_EVERY_S = 1800;
 
   /** How long a VM that is due waits for a destination that holds none of its data. */
   private static final double DUE_PATIENCE_S = 30;
@@ -62,6 +69,7 @@ final class SeedPlacer {
   private final Outbox outbox;
   private final AgentRegistry registry;
   private final Seeds seeds;
+  private final MeasuredBacklogs backlogs;
   private final SequencedSet<String> toCheck = new LinkedHashSet<>();
 
   /** The VMs that need a place, or a better one than their seed has. */
@@ -73,6 +81,12 @@ final class SeedPlacer {
   /** By VM and host, until when a failed seed keeps the next away. */
   private final Table<String, String, Double> barredUntilS = HashBasedTable.create();
 
+  /** By store, the destinations at which copies to it fail. */
+  private final SetMultimap<String, String> failingOn = HashMultimap.create();
+
+  /** See {@link SeedReview#misplaced}. */
+  private final Map<Seed, Double> misplacedS = new HashMap<>();
+
   private Map<String, Obstacle> homeless = new HashMap<>();
   private Seeding.Builder record = Seeding.newBuilder();
   private boolean logging;
@@ -81,8 +95,15 @@ final class SeedPlacer {
   private long plannedRevision = -1;
   private double checkAllAtS;
   private double replanAtS = Session.LONG_AGO;
+  private double reviewAtS = Session.LONG_AGO;
 
-  SeedPlacer(Ledger ledger, Outbox outbox, AgentRegistry registry, Seeds seeds) {
+  SeedPlacer(
+      Ledger ledger,
+      Outbox outbox,
+      AgentRegistry registry,
+      Seeds seeds,
+      MeasuredBacklogs backlogs) {
+    this.backlogs = backlogs;
     this.ledger = ledger;
     this.outbox = outbox;
     this.registry = registry;
@@ -93,28 +114,51 @@ final class SeedPlacer {
     if (logging) {
       return;
     }
-    if (toCheck.isEmpty() && (revision != ledger.revision() || nowS >= checkAllAtS)) {
-      revision = ledger.revision();
+    if (toCheck.isEmpty() && (revision != revision() || nowS >= checkAllAtS)) {
+      revision = revision();
       checkAllAtS = nowS + Math.min(CHECK_ALL_EVERY_S, replanEveryS());
       toCheck.addAll(ledger.fleet().withDisks());
       seeds.all().forEach(seed -> toCheck.add(seed.transfer.getVm()));
       toCheck.addAll(unplaced);
       barredUntilS.values().removeIf(untilS -> untilS < nowS);
+      failingOn.clear();
+      seeds.all().stream()
+          .filter(seed -> seed.failsAtDestination() && !seed.transfer.getEnded())
+          .forEach(seed ->
+              stores(seed).forEach(store -> failingOn.put(store, seed.transfer.getDestination())));
     }
     for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
       check(toCheck.removeFirst(), epochMs, nowS);
     }
-    openPlaced(epochMs);
+    openPlaced();
     if (record.getOpensCount() + record.getEndsCount() > 0) {
       logging = true;
       outbox.submit(Entry.newBuilder().setSeeding(record), (_, _) -> logging = false);
       record = Seeding.newBuilder();
-    } else if (toCheck.isEmpty()
-        && !placed.keySet().containsAll(unplaced)
-        && !registry.isCallingRoll()
-        && ((!planning && plannedRevision != revision) || nowS >= replanAtS)) {
-      planner.tell(dispatcher -> plan(planner, dispatcher, epochMs, nowS));
+    } else if (toCheck.isEmpty() && !registry.isCallingRoll()) {
+      if (!placed.keySet().containsAll(unplaced)) {
+        if ((!planning && plannedRevision != revision) || nowS >= replanAtS) {
+          planner.tell(dispatcher -> plan(planner, dispatcher, epochMs, nowS));
+        }
+      } else if (nowS >= replanAtS && placed.isEmpty() && !seeds.all().isEmpty()) {
+        replanAtS = nowS + REPLAN_S;
+        planner.tell(dispatcher -> {
+          if (nowS >= reviewAtS || dispatcher.doubtsSeeds()) {
+            plan(planner, dispatcher, epochMs, nowS);
+          } else {
+            misplacedS
+                .keySet()
+                .removeIf(seed ->
+                    ledger.fleet().find(seed.transfer.getVm()) instanceof VmState vm
+                        && vm.goal() != null);
+          }
+        });
+      }
     }
+  }
+
+  private long revision() {
+    return ledger.revision() + registry.impediments.revision();
   }
 
   private double replanEveryS() {
@@ -135,7 +179,7 @@ final class SeedPlacer {
                 || isOutOfPatience(seed, vm, epochMs, nowS)
                 || tiesGroupToFullHall(seed, vm));
     if (needsPlace) {
-      unplaced.add(name);
+      plannedRevision = unplaced.add(name) ? -1 : plannedRevision;
     } else if (unplaced.remove(name)) {
       placed.remove(name);
     }
@@ -194,58 +238,112 @@ final class SeedPlacer {
    */
   private boolean isOutOfPatience(Seed seed, VmState vm, long epochMs, double nowS) {
     String host = seed.transfer.getDestination();
-    boolean allowed =
-        !ledger.attempts().ofVm(vm.name()).isEmpty()
-            || (ledger.fleet().findHost(host) instanceof Host known
-                && Admissions.fits(ledger, vm, known));
+    boolean allowed = isAllowed(seed, vm);
     boolean due = vm.goal() != null && !ledger.holds(vm, epochMs);
     double patienceS = due ? DUE_PATIENCE_S : PREPARING_PATIENCE_S;
-    if (seed.failsOnDestinationsOwnDisks()) {
+    boolean failing = failsByItsHost(seed);
+    boolean usable = allowed && isOpen(seed) && !failing;
+    if (failing || registry.impediments.isRefusedBy(vm.name(), host)) {
       barredUntilS.put(vm.name(), host, nowS + TRIES_BEFORE_RETURN * patienceS);
-    } else if (allowed && registry.reachable(host) && registry.mayTake(vm.name(), host)) {
+    } else if (usable && !misplacedS.containsKey(seed)) {
       barredUntilS.remove(vm.name(), host);
       seed.misplacedSinceS = Flight.NEVER;
       return false;
     }
     seed.misplacedSinceS = Math.min(seed.misplacedSinceS, nowS);
+    if (usable && !ledger.attempts().ofVm(vm.name()).isEmpty()) {
+      return false;
+    }
     double copiedS =
-        Math.max(0, (double) seed.transfer.getDataBytes() - seed.leftBytes())
-            / ledger.fleet().site().limits().streamBytesPerS();
+        Math.max(
+            misplacedS.getOrDefault(seed, 0.0),
+            ((double) seed.transfer.getDataBytes() - seed.leftBytes())
+                / ledger.fleet().site().limits().streamBytesPerS());
     return (due && !allowed) || nowS - seed.misplacedSinceS > patienceS + copiedS;
+  }
+
+  /** Whether the ledger would admit the VM to its seed's host. */
+  private boolean isAllowed(Seed seed, VmState vm) {
+    return !ledger.attempts().ofVm(vm.name()).isEmpty()
+        || (ledger.fleet().findHost(seed.transfer.getDestination()) instanceof Host known
+            && Admissions.fits(ledger, vm, known));
+  }
+
+  private boolean isOpen(Seed seed) {
+    String host = seed.transfer.getDestination();
+    return registry.reachable(host) && registry.mayTake(seed.transfer.getVm(), host);
+  }
+
+  /**
+   * Whether the copy fails where another host might do better. That one would write to the same
+   * shared stores, so a store that is full, or fails other hosts too, takes the blame itself.
+   */
+  private boolean failsByItsHost(Seed seed) {
+    return seed.failsAtDestination()
+        && stores(seed)
+            .anyMatch(store ->
+                store.isEmpty()
+                    || registry.diskFolders(seed.transfer.getDestination()).stream()
+                        .filter(folder -> folder.store().equals(store))
+                        .allMatch(
+                            folder -> folder.freeBytes() > 0 && failingOn.get(store).size() <= 1));
+  }
+
+  private static Stream<String> stores(Seed seed) {
+    return seed.transfer.getDisksList().stream().map(DiskCopy::getStore);
   }
 
   private void plan(Supervisor planner, Dispatcher dispatcher, long epochMs, double nowS) {
     planning = true;
     plannedRevision = revision;
     replanAtS = nowS + replanEveryS();
-    Supplier<Backlog> backlog =
-        SeedBacklog.of(
-            ledger,
-            registry,
-            Set.copyOf(unplaced),
-            Maps.transformValues(barredUntilS.rowMap(), Map::keySet),
-            epochMs);
-    Supplier<Map<String, Writes>> writes = dispatcher.measured();
+    reviewAtS = nowS + REVIEW_EVERY_S;
+    Set<String> free = Set.copyOf(unplaced);
+    var bars =
+        SeedBars.of(
+            ledger, registry, unplaced, Maps.transformValues(barredUntilS.rowMap(), Map::keySet));
+    Supplier<Backlog> work = backlogs.of(ledger.preparedBacklog(epochMs), epochMs);
+    Supplier<PlanInput> input = dispatcher.input(() -> work.get().refusing(bars));
     planner.background(
-        () -> SeedPlan.of(backlog.get(), writes.get()),
+        () -> SeedPlan.of(input.get(), free),
         plan -> {
           planning = false;
           homeless = new HashMap<>(plan.blocked());
-          for (String vm : plan.yielding()) {
-            if (seeds.of(vm) instanceof Seed seed && ledger.attempts().ofVm(vm).isEmpty()) {
-              end(seed, "its VM cannot move, and another needs its room");
-            }
-          }
+          follow(plan, free);
           placed.clear();
           placed.putAll(Maps.filterKeys(plan.hosts(), unplaced::contains));
         },
         () -> {});
   }
 
+  /**
+   * A seed that was freed as misplaced stays so for as long as the plan has another host for it.
+   */
+  private void follow(SeedPlan plan, Set<String> free) {
+    misplacedS
+        .keySet()
+        .removeIf(seed ->
+            !(free.contains(seed.transfer.getVm())
+                && plan.hosts().get(seed.transfer.getVm()) instanceof String host
+                && !host.equals(seed.transfer.getDestination())));
+    SeedReview review = plan.review();
+    review
+        .misplaced()
+        .forEach((vm, lostS) -> {
+          if (seeds.of(vm) instanceof Seed seed) {
+            misplacedS.put(seed, lostS);
+            toCheck.add(vm);
+          }
+        });
+    for (String vm : review.yielding()) {
+      if (seeds.of(vm) instanceof Seed seed && ledger.attempts().ofVm(vm).isEmpty()) {
+        end(seed, "its VM cannot move, and another needs its room");
+      }
+    }
+  }
+
   /** A VM that has a seed elsewhere gets its new one once its source has cleared that away. */
-  private void openPlaced(long epochMs) {
-    Supplier<StoreSpace> stores =
-        Suppliers.memoize(() -> new StoreSpace(ledger, registry, epochMs));
+  private void openPlaced() {
     var entries = placed.entrySet().iterator();
     while (entries.hasNext() && record.getOpensCount() < MOST_OPENS_A_RECORD) {
       Map.Entry<String, String> entry = entries.next();
@@ -259,24 +357,10 @@ final class SeedPlacer {
         }
       } else if (!(ledger.fleet().find(vm) instanceof VmState known
           && ledger.transfers().hasOn(vm, known.host().name()))) {
-        if (reserve(vm, stores) instanceof Obstacle full) {
-          homeless.put(vm, full);
-        } else {
-          record.addOpensBuilder().setVm(vm).setDestination(entry.getValue());
-        }
+        record.addOpensBuilder().setVm(vm).setDestination(entry.getValue());
         entries.remove();
       }
     }
-  }
-
-  private @Nullable Obstacle reserve(String name, Supplier<StoreSpace> stores) {
-    return ledger.fleet().find(name) instanceof VmState vm
-            && ledger.diskRules().move(vm) instanceof DiskMove move
-            && !move.toStore().isEmpty()
-        ? stores
-            .get()
-            .reserve(ledger.diskRules().copies(vm), move.bytes() - vm.vm().disks().localBytes())
-        : null;
   }
 
   Map<String, Obstacle> homeless() {
@@ -291,7 +375,11 @@ final class SeedPlacer {
         && seed.failure(nowS) instanceof Obstacle failure) {
       return failure;
     }
-    return unplaced.contains(vm.name()) ? homeless.get(vm.name()) : null;
+    // With no better place, a guest may still be tried where its seed is.
+    return !unplaced.contains(vm.name())
+            || (seeds.of(vm.name()) instanceof Seed seed && isAllowed(seed, vm) && isOpen(seed))
+        ? null
+        : homeless.get(vm.name());
   }
 
   /** What the VM's disks keep it waiting for, or null if it may begin its move. */

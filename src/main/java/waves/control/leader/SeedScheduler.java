@@ -3,6 +3,7 @@ package waves.control.leader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import waves.planner.Goal;
 import waves.planner.Pace;
 import waves.site.HallPair;
 import waves.site.Host;
+import waves.site.SwitchWindow;
 
 /**
  * Leases to transfers what the moves leave. Each runs as fast as it can, in turn, so that seeds are
@@ -59,6 +61,7 @@ final class SeedScheduler {
       Need need,
       boolean split,
       int drainPriority,
+      double closesEpochMs,
       int priority,
       long id,
       HallPair halls,
@@ -67,8 +70,14 @@ final class SeedScheduler {
         Comparator.comparing(Turn::need)
             .thenComparing(turn -> !turn.split)
             .thenComparingInt(turn -> -turn.drainPriority)
+            .thenComparingDouble(Turn::closesEpochMs)
             .thenComparingInt(turn -> -turn.priority)
             .thenComparingLong(Turn::id);
+
+    /** Whether it cannot wait for what the moves leave. */
+    boolean presses() {
+      return need == Need.DUE && (split || Double.isFinite(closesEpochMs));
+    }
   }
 
   private final Ledger ledger;
@@ -138,25 +147,29 @@ final class SeedScheduler {
             });
   }
 
-  /** The copies that keep a declared group split, with the rates that they could use. */
-  List<ClusterView.SplitSeed> ofSplitGroups() {
-    List<Seed> pressing =
-        queue.entrySet().stream()
-            .takeWhile(entry -> entry.getKey().need == Need.DUE && entry.getKey().split)
-            .map(Map.Entry::getValue)
-            .filter(seed -> seed.lease instanceof SeedLease lease && lease.flight.able())
-            .filter(seed -> !seed.hasFailed() && isInInventory(seed.transfer))
-            .toList();
-    if (pressing.isEmpty()) {
-      return List.of();
-    }
+  /** The copies that go ahead of moves, in turn, with the rates that they could use. */
+  List<ClusterView.PressingSeed> pressing() {
+    SortedMap<Turn, Seed> pressing = new TreeMap<>(Turn.ORDER);
+    leased.forEach((seed, lease) -> {
+      if (turns.get(seed) instanceof Turn turn
+          && turn.presses()
+          && lease.flight.able()
+          && !seed.hasFailed()
+          && isInInventory(seed.transfer)) {
+        pressing.put(turn, seed);
+      }
+    });
     var rates = new SeedRates(ledger, leases.accounts(), reads, List.of());
-    return pressing.stream()
-        .map(seed ->
-            new ClusterView.SplitSeed(
-                ledger.fleet().host(seed.transfer.getSource()),
-                ledger.fleet().host(seed.transfer.getDestination()),
-                take(seed, rates)))
+    return pressing.entrySet().stream()
+        .map(entry -> {
+          Transfer transfer = entry.getValue().transfer;
+          return new ClusterView.PressingSeed(
+              transfer.getVm(),
+              entry.getKey().split,
+              ledger.fleet().host(transfer.getSource()),
+              ledger.fleet().host(transfer.getDestination()),
+              take(entry.getValue(), rates));
+        })
         .toList();
   }
 
@@ -280,10 +293,24 @@ final class SeedScheduler {
         ready ? Need.STALE : due ? Need.DUE : Need.PREPARING,
         ledger.fleet().isSplit(vm.group()) && !halls.isLocal(),
         ledger.controls().termsOf(goal.drain()).priority(),
+        closesEpochMs(vm, epochMs),
         goal.priority(),
         transfer.getId(),
         halls,
         goal.drain());
+  }
+
+  /** The end of the VM's window, or of its group's. Infinite if there is none to come. */
+  private double closesEpochMs(VmState vm, long epochMs) {
+    double closes =
+        SwitchWindow.of(
+                vm.group().isEmpty()
+                    ? List.of(vm.vm())
+                    : Lists.transform(
+                        ledger.fleet().members(vm.group()), mate -> ledger.fleet().get(mate).vm()),
+                ledger.controls().acknowledgedEpochMs())
+            .closesEpochMs();
+    return closes > (double) epochMs ? closes : Double.POSITIVE_INFINITY;
   }
 
   /** Returns whether the lease is over. */
@@ -315,6 +342,7 @@ final class SeedScheduler {
   /** Gives a lease to each transfer whose turn has come. */
   private void choose(Collection<Flight> moves, double nowS) {
     var rates = new SeedRates(ledger, leases.accounts(), reads, moves);
+    var ahead = new SeedRates(ledger, leases.accounts(), reads, List.of());
     Multiset<HallPair> standingBy = HashMultiset.create();
     int fullWays = 0;
     for (Map.Entry<Turn, Seed> entry : queue.entrySet()) {
@@ -331,7 +359,9 @@ final class SeedScheduler {
           || !hasAgents(transfer)) {
         continue;
       }
-      if (!rates.hasRoom(halls)) {
+      if (entry.getKey().presses() && !isSilent(seed, nowS) && take(seed, ahead) > 0) {
+        var _ = take(seed, rates);
+      } else if (!rates.hasRoom(halls)) {
         fullWays += standingBy.add(halls, 1) + 1 == STANDING_BY ? 1 : 0;
       } else if (!isSilent(seed, nowS) && take(seed, rates) == 0) {
         continue;

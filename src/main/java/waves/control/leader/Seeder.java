@@ -10,7 +10,12 @@ import waves.control.ledger.Ledger;
  * has disks indexed.
  */
 record Seeder(
-    Seeds seeds, SeedPlacer placer, SeedScheduler scheduler, ReadLeases reads, Indexer indexer) {
+    Seeds seeds,
+    MeasuredBacklogs backlogs,
+    SeedPlacer placer,
+    SeedScheduler scheduler,
+    ReadLeases reads,
+    Indexer indexer) {
   SeedFacts facts(Ledger ledger, double nowS) {
     Map<Long, SeedFacts.Figures> figures = new HashMap<>();
     seeds.all().forEach(seed -> figures.put(seed.transfer.getId(), seed.figures(nowS)));
@@ -31,9 +36,11 @@ record Seeder(
       SchedulerEffects effects) {
     var seeds = new Seeds(term, ledger, outbox, registry, leases, effects);
     var reads = new ReadLeases(ledger);
+    var backlogs = new MeasuredBacklogs(ledger, registry, leases, seeds);
     return new Seeder(
         seeds,
-        new SeedPlacer(ledger, outbox, registry, seeds),
+        backlogs,
+        new SeedPlacer(ledger, outbox, registry, seeds, backlogs),
         new SeedScheduler(ledger, seeds, leases, reads, registry),
         reads,
         new Indexer(ledger, registry, reads, effects, leases));

@@ -158,13 +158,15 @@ final class Bandwidth implements StartRule {
         true);
   }
 
-  /** Keeps from the moves that have yet to ask what the disks of split groups can use. */
-  void serveSplitSeeds() {
-    for (ClusterView.SplitSeed seed : cluster.splitSeeds()) {
-      var _ =
-          allocator.grant(
-              ports(seed.from(), seed.to(), Compression.RAW).withLinks(), 0, seed.bytesPerS());
-    }
+  List<ClusterView.PressingSeed> pressingSeeds() {
+    return cluster.pressingSeeds();
+  }
+
+  /** Keeps from the moves that have yet to ask what this copy of disks can use. */
+  void serve(ClusterView.PressingSeed seed) {
+    var _ =
+        allocator.grant(
+            ports(seed.from(), seed.to(), Compression.RAW).withLinks(), 0, seed.bytesPerS());
   }
 
   /** All that the links have. */

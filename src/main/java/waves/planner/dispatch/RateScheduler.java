@@ -1,12 +1,15 @@
 package waves.planner.dispatch;
 
 import com.google.common.collect.ComparisonChain;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import waves.planner.Allocator;
+import waves.planner.ClusterView.PressingSeed;
 import waves.planner.LinkShares;
 import waves.planner.Move;
 import waves.planner.Move.Stage;
@@ -159,11 +162,10 @@ final class RateScheduler {
     awaitLeads();
     giveTrickles();
     boolean first = true;
-    boolean seedsServed = false;
+    Deque<PressingSeed> seeds = new ArrayDeque<>(bandwidth.pressingSeeds());
     for (Place place : line) {
-      if (!seedsServed && !place.precedence.apart() && !place.precedence.isDue()) {
-        seedsServed = true;
-        bandwidth.serveSplitSeeds();
+      while (seeds.peek() instanceof PressingSeed seed && goesBefore(seed, place.precedence)) {
+        bandwidth.serve(seeds.remove());
       }
       vacancies.nextIs(place.group, place.precedence);
       boolean yields = place.priority == Priority.PARKED;
@@ -496,5 +498,15 @@ final class RateScheduler {
                 member.readBytesPerS()));
       }
     }
+  }
+
+  /** A seed ranks as its VM will once that one's window presses, but never delays a split group. */
+  private boolean goesBefore(PressingSeed seed, Precedence move) {
+    if (move.apart() || seed.split()) {
+      return !move.apart() && !move.isDue();
+    }
+    return queue.of(seed.vm()) instanceof QueueEntry own
+        && Precedence.of(own.precedence.priority(), false, false, false, own.closesS)
+            .outranks(move);
   }
 }

@@ -18,9 +18,11 @@ import waves.planner.HallTraffic;
 import waves.planner.Indexing;
 import waves.planner.LinkState;
 import waves.planner.Plan;
+import waves.planner.PlanInput;
 import waves.planner.Planner;
 import waves.planner.Progress;
 import waves.planner.SampledTraffic;
+import waves.planner.SeedReview;
 import waves.planner.Writes;
 import waves.planner.room.ChatterGuards;
 import waves.planner.room.Rooms;
@@ -52,7 +54,13 @@ final class Replanner {
    *
    * @param revised the inventory, the goals or the settings had changed since the plan before
    */
-  record Current(Plan plan, Books book, HallTraffic chatter, PlannedQueue draft, boolean revised) {}
+  record Current(
+      Plan plan,
+      Books book,
+      HallTraffic chatter,
+      PlannedQueue draft,
+      boolean revised,
+      boolean doubtsSeeds) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
@@ -106,7 +114,7 @@ final class Replanner {
     this.chatter = chatter;
     order = new OrderReview(cluster, chatter);
     this.queue = queue;
-    sidePlans = new SidePlans(cluster, sampler);
+    sidePlans = new SidePlans(cluster, sampler, chatter);
     this.groups = groups;
   }
 
@@ -177,7 +185,7 @@ final class Replanner {
   }
 
   /** Queues the units of a side plan that has just been made, and returns them. */
-  List<QueueEntry> reviewSidePlans() {
+  List<QueueEntry> reviewSidePlans(double nowS) {
     if (current == null || !isVeryLarge()) {
       return List.of();
     }
@@ -195,6 +203,7 @@ final class Replanner {
       sampler.watch();
     }
     sidePlans.begin(() -> rooms.states(chatter.byPair()));
+    sidePlans.giveUpBlocked(queue, nowS);
     lacking |= sidePlans.takeOverflow();
     return entries;
   }
@@ -263,9 +272,7 @@ final class Replanner {
       sorting = true;
     }
     measured = changed || learned;
-    Supplier<Map<String, Writes>> writes = sampler.measured();
-    Supplier<Map<String, Compression>> compressions = sampler.compressions();
-    Map<Hop, LinkState> links = rooms.states(chatter.byPair());
+    Supplier<PlanInput> facts = input(backlog);
     boolean revised = changed;
     Map<String, String> earlier =
         current == null || revised ? Map.of() : current.plan.destinations();
@@ -284,18 +291,34 @@ final class Replanner {
           if (sampled != null) {
             sampled.workOut();
           }
-          Backlog now = Indexing.withinStorage(backlog.get().withCompressions(compressions.get()));
-          Map<String, Writes> known = writes.get();
+          PlanInput now = facts.get();
           Plan plan =
-              amendable == null ? null : Amendment.of(amendable, now, known, links, progress);
+              amendable == null
+                  ? null
+                  : Amendment.of(amendable, now.backlog(), now.writes(), now.links(), progress);
           return prepare(
-              plan != null ? plan : rearrange.apply(Planner.replan(now, known, links, progress)),
+              plan != null
+                  ? plan
+                  : rearrange.apply(
+                      Planner.replan(now.backlog(), now.writes(), now.links(), progress)),
               revised);
         },
         result -> {
           arrived = result;
           chatter.follow(sampled);
         });
+  }
+
+  /** Copies what has been measured now, and leaves the rest to any thread. */
+  Supplier<PlanInput> input(Supplier<Backlog> work) {
+    Supplier<Map<String, Writes>> writes = sampler.measured();
+    Supplier<Map<String, Compression>> compressions = sampler.compressions();
+    Map<Hop, LinkState> links = rooms.states(chatter.byPair());
+    return () ->
+        new PlanInput(
+            Indexing.withinStorage(work.get().withCompressions(compressions.get())),
+            writes.get(),
+            links);
   }
 
   /**
@@ -319,7 +342,12 @@ final class Replanner {
   private static Current prepare(Plan plan, boolean revised) {
     HallTraffic chatter = plan.newChatter();
     return new Current(
-        plan, new Books(plan.newDestinations()), chatter, new PlannedQueue(plan, chatter), revised);
+        plan,
+        new Books(plan.newDestinations()),
+        chatter,
+        new PlannedQueue(plan, chatter),
+        revised,
+        SeedReview.isCalledFor(plan));
   }
 
   /** The VM has a new owner. */

@@ -6,16 +6,21 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Backlog;
+import waves.planner.Blocked;
 import waves.planner.ClusterView;
 import waves.planner.Destinations;
 import waves.planner.Goal;
@@ -24,7 +29,10 @@ import waves.planner.LinkState;
 import waves.planner.Plan;
 import waves.planner.Planner;
 import waves.planner.Progress;
+import waves.planner.SampledTraffic;
 import waves.planner.Unit;
+import waves.planner.room.ChatterGuards;
+import waves.site.Flow;
 import waves.site.Hop;
 import waves.site.Host;
 import waves.site.SwitchWindow;
@@ -33,25 +41,38 @@ import waves.site.SwitchWindow;
  * Plans new work in a very large cluster at once, one drain at a time, beside a main plan that
  * takes seconds to make. Each side plan knows only its own VMs and some hosts with room. Of a large
  * request it plans the first VMs, which keep the links busy meanwhile. A failover forgets all of
- * them.
+ * them. A side plan may place a VM, but only the main plan may block one.
  */
 final class SidePlans {
   private static final int MOST_VMS = 1_000;
 
-  /** A side plan, with its own book. */
-  record Part(Plan plan, Destinations book, Map<String, Host> hosts) {}
+  /** Its VMs may put at most this share of their paths' room between the halls, as chatter. */
+  private static final double MOST_CHATTER_SHARE = 0.01;
+
+  private static final double LOOK_FOR_BLOCKED_EVERY_S = 1;
+
+  /**
+   * A side plan, with its own book.
+   *
+   * @param quiet its units that may move with no regard to traffic
+   */
+  record Part(Plan plan, Destinations book, Map<String, Host> hosts, List<Unit> quiet) {}
 
   /** One of its units. */
   record Planned(Unit unit, Part part) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
+  private final ChatterGuards chatter;
 
   /** By drain, the VMs whose goals or limits are new to every plan. */
   private final SetMultimap<String, String> unplanned = LinkedHashMultimap.create();
 
   /** By VM. */
   private final Map<String, Planned> planned = new LinkedHashMap<>();
+
+  /** Those of them that the next main plan is to take over. */
+  private final Set<String> blocked = new HashSet<>();
 
   private @Nullable Part arrived;
   private boolean running;
@@ -60,8 +81,10 @@ final class SidePlans {
   private Set<String> planning = Set.of();
 
   private boolean overflowed;
+  private double lookAtS = Double.NEGATIVE_INFINITY;
 
-  SidePlans(ClusterView cluster, Sampler sampler) {
+  SidePlans(ClusterView cluster, Sampler sampler, ChatterGuards chatter) {
+    this.chatter = chatter;
     this.cluster = cluster;
     this.sampler = sampler;
   }
@@ -98,6 +121,9 @@ final class SidePlans {
     Supplier<Backlog> near = cluster.backlogOf(asked.stream().limit(MOST_VMS).toList());
     var writes = sampler.measured(Iterables.limit(asked, MOST_VMS));
     Map<Hop, LinkState> links = states.get();
+    List<Flow> listed = cluster.inventory().traffic();
+    Supplier<List<Flow>> flows =
+        cluster.sampledTraffic() instanceof SampledTraffic sampled ? sampled::likely : () -> listed;
     running = true;
     cluster.background(
         () -> {
@@ -106,14 +132,56 @@ final class SidePlans {
           return new Part(
               plan,
               plan.newDestinations(),
-              Maps.uniqueIndex(plan.backlog().site().hosts(), Host::name));
+              Maps.uniqueIndex(plan.backlog().site().hosts(), Host::name),
+              quiet(plan, flows));
         },
         part -> arrived = part);
   }
 
   /**
+   * A talker that has a choice of halls is never among them, since it would stay apart for good.
+   */
+  private static List<Unit> quiet(Plan plan, Supplier<List<Flow>> flows) {
+    if (plan.units().stream().allMatch(unit -> unit.halls().isLocal())) {
+      return plan.units();
+    }
+    Map<String, Goal> goals = plan.backlog().goals();
+    Map<String, Double> talk = new HashMap<>(Maps.transformValues(goals, _ -> 0.0));
+    for (Flow flow : flows.get()) {
+      talk.computeIfPresent(flow.from(), (_, sum) -> sum + flow.bytesPerS());
+      talk.computeIfPresent(flow.to(), (_, sum) -> sum + flow.bytesPerS());
+    }
+    List<Unit> quiet = new ArrayList<>();
+    double allBytesPerS = 0;
+    for (Unit unit : plan.units()) {
+      double own =
+          unit.halls().isLocal()
+              ? 0
+              : unit.vms().stream().mapToDouble(vm -> talk.getOrDefault(vm.name(), 0.0)).sum();
+      if (own == 0
+          || (Objects.requireNonNull(goals.get(unit.vms().getFirst().name())).halls().size() == 1
+              && allBytesPerS + own <= MOST_CHATTER_SHARE * plan.room().between(unit.halls()))) {
+        allBytesPerS += own;
+        quiet.add(unit);
+      }
+    }
+    return quiet;
+  }
+
+  /** Leaves to the main plan the VMs that have been found blocked on a side plan's few hosts. */
+  void giveUpBlocked(MoveQueue queue, double nowS) {
+    if (nowS >= lookAtS && !planned.isEmpty()) {
+      lookAtS = nowS + LOOK_FOR_BLOCKED_EVERY_S;
+      Set<String> now = Set.copyOf(Sets.intersection(queue.blocked().keySet(), planned.keySet()));
+      overflowed |= !blocked.containsAll(now);
+      blocked.addAll(now);
+      blocked.retainAll(planned.keySet());
+    }
+  }
+
+  /**
    * The units of a plan that has just been made. Windows, groups that could be split between halls,
-   * and VMs that it gives no host, are the main plan's to judge.
+   * talkers, and VMs that it blocks, are the main plan's to judge.
    */
   List<Planned> takeArrived() {
     if (!(arrived instanceof Part part)) {
@@ -123,8 +191,11 @@ final class SidePlans {
     planning = Set.of();
     running = false;
 
+    Set<String> stuck = part.plan.blocked().stream().map(Blocked::vm).collect(Collectors.toSet());
     List<Planned> units =
-        part.plan.units().stream()
+        part.quiet.stream()
+            .filter(unit -> !stuck.contains(unit.vms().getFirst().name()))
+            .filter(unit -> !chatter.needsOrder(unit.halls()))
             .filter(unit -> unit.window().equals(SwitchWindow.ALWAYS))
             .filter(unit -> !mayBeSplit(unit, part.plan.backlog()))
             .map(unit -> new Planned(unit, part))
@@ -155,6 +226,7 @@ final class SidePlans {
                 planned,
                 one ->
                     one.getValue().unit.halls().isLocal()
+                        && !blocked.contains(one.getKey())
                         && queue.of(one.getKey()) instanceof QueueEntry entry
                         && Double.isNaN(entry.homelessSinceS))
             .keySet());

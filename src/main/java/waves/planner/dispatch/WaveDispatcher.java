@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import waves.planner.Backlog;
 import waves.planner.Blocked;
 import waves.planner.ClusterView;
 import waves.planner.Compression;
@@ -21,6 +22,7 @@ import waves.planner.Move;
 import waves.planner.Obstacle;
 import waves.planner.Outlook;
 import waves.planner.Plan;
+import waves.planner.PlanInput;
 import waves.planner.Restriction;
 import waves.planner.Waits;
 import waves.planner.Writes;
@@ -151,7 +153,7 @@ public final class WaveDispatcher implements Dispatcher {
 
     changed |= groups.follow(moves, nowS);
     Replanner.Current fresh = replanner.review(nowS);
-    List<QueueEntry> added = replanner.reviewSidePlans();
+    List<QueueEntry> added = replanner.reviewSidePlans(nowS);
     if (changed
         || fresh != null
         || !added.isEmpty()
@@ -446,5 +448,16 @@ public final class WaveDispatcher implements Dispatcher {
   @Override
   public Supplier<Map<String, Compression>> measuredCompression() {
     return sampler.compressions();
+  }
+
+  @Override
+  public Supplier<PlanInput> input(Supplier<Backlog> work) {
+    return replanner.input(chatter.corrected(work));
+  }
+
+  @Override
+  public boolean doubtsSeeds() {
+    return (replanner.current() instanceof Replanner.Current current && current.doubtsSeeds())
+        || !queue.blocked().isEmpty();
   }
 }

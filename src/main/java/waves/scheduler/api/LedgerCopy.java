@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
+import waves.control.leader.DiskFolders;
 import waves.control.ledger.Census;
 import waves.control.ledger.CloudRows;
 import waves.control.ledger.Ledger;
@@ -27,6 +28,7 @@ public record LedgerCopy(
     List<Finding> guests,
     List<Finding> hosts,
     List<Outgrown> outgrown,
+    List<DiskFolders.HostFolders> folders,
     boolean sampled) {
 
   /** Why a guest cannot move live, or a host takes none. */

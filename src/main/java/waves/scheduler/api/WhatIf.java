@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.DiskFolders;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
@@ -35,7 +36,9 @@ import waves.planner.Indexing;
 import waves.planner.LinkState;
 import waves.planner.Obstacle;
 import waves.planner.PastMoves;
+import waves.planner.PlanInput;
 import waves.planner.SeedForecast;
+import waves.planner.SeedReview;
 import waves.planner.Writes;
 import waves.site.BadInput;
 import waves.site.HallPair;
@@ -120,7 +123,7 @@ public record WhatIf(
       }
       turnsHalls = !from.equals(ledger.fleet().site().evacuation().from());
       isReturn = request.getBack();
-      backlog = backlog();
+      backlog = DiskFolders.limiting(ledger, copy.folders(), copy.epochMs()).apply(backlog());
     }
 
     private Reply apply(Command.Builder command) {
@@ -152,12 +155,16 @@ public record WhatIf(
     /** After so much more preparation. */
     public Assessment plan(double preparedS) {
       return Assessment.of(
-          SeedForecast.after(preparedS, backlog, links()), writes(), links(), pastMoves());
+          SeedForecast.after(preparedS, reviewed(), links()), writes(), links(), pastMoves());
     }
 
     /** The verdict alone of {@link #plan}, which is quicker. */
     public Fit fit() {
-      return Fit.of(Indexing.withinStorage(backlog), writes(), links(), pastMoves());
+      return Fit.of(Indexing.withinStorage(reviewed()), writes(), links(), pastMoves());
+    }
+
+    private Backlog reviewed() {
+      return SeedReview.outcome(new PlanInput(backlog, writes(), links()));
     }
 
     /**

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.leader.DiskFolders;
 import waves.control.leader.HypervisorTimes;
 import waves.control.leader.LeaderView;
 import waves.control.leader.SeedFacts;
@@ -28,6 +29,7 @@ record LiveState(
     Impediments impediments,
     IntSupplier relisting,
     Supplier<SeedFacts> seeds,
+    Supplier<List<DiskFolders.HostFolders>> diskFolders,
     Supplier<List<String>> servedAfterwards) {
 
   static LiveState of(LeaderView view) {
@@ -43,6 +45,7 @@ record LiveState(
         view.impediments(),
         view::relisting,
         view::seeds,
+        view::diskFolders,
         view::disksServedAfterwards);
   }
 
@@ -66,6 +69,7 @@ record LiveState(
         Impediments.NONE,
         () -> 0,
         () -> SeedFacts.of(ledger),
+        List::of,
         List::of);
   }
 }

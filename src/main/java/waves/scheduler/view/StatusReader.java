@@ -199,6 +199,7 @@ public final class StatusReader {
             ledger.fleet().find(each.getKey()) instanceof VmState vm
                 && each.getValue().obstacle().equals(Impediments.declared(vm.listed())));
     List<LedgerCopy.Outgrown> outgrown = outgrown(guests.keySet());
+    var folders = view.diskFolders().get();
     return () ->
         new LedgerCopy(
             epochMs,
@@ -206,6 +207,7 @@ public final class StatusReader {
             findings(guests),
             findings(view.impediments().hosts()),
             outgrown,
+            folders,
             outlook.chatter().measuredBytesPerS() != null);
   }
 

@@ -1,0 +1,134 @@
+package waves.planner;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import waves.site.HallPair;
+import waves.site.Vm;
+
+/**
+ * Finds the seeds that are in the night's way, by planning again without them.
+ *
+ * @param plan with the seeds that yield taken away, and all others where they are
+ * @param yielding the VMs that cannot move, and whose seeds hold room with which others could
+ * @param misplaced the VMs that would do better elsewhere, each with the time that the links would
+ *     need to make up for all the seeds that are given up with its own
+ */
+public record SeedReview(Plan plan, Set<String> yielding, Map<String, Double> misplaced) {
+  /** A hall is left if the rest of its work takes so many times as long as all of it elsewhere, */
+  private static final double STARVED_TIMES = 2;
+
+  /** and this much more. */
+  private static final double STARVED_S = 30;
+
+  static SeedReview of(PlanInput input) {
+    Backlog backlog = input.backlog();
+    Plan plan = input.plan();
+    Map<String, Double> misplaced = new HashMap<>();
+    Set<String> starved = seeded(starved(plan), backlog);
+    if (!starved.isEmpty()) {
+      Plan freed = input.with(backlog.withoutSeeds(starved)).plan();
+      Map<String, HallPair> before = halls(plan);
+      halls(freed)
+          .forEach((vm, halls) -> {
+            if (halls.equals(before.get(vm))) {
+              starved.remove(vm);
+            }
+          });
+      misplaced.putAll(sentElsewhere(starved, backlog, freed));
+    }
+    Set<String> blocked = blocked(plan);
+    Set<String> stuck = seeded(blocked.stream(), backlog);
+    if (stuck.isEmpty()) {
+      return new SeedReview(plan, Set.of(), misplaced);
+    }
+    Plan freed = input.with(backlog.withoutSeeds(stuck)).plan();
+    Set<String> still = blocked(freed);
+    if (still.size() < blocked.size() && !stuck.containsAll(Sets.difference(blocked, still))) {
+      stuck.removeIf(vm -> backlog.seedHost(vm).equals(freed.destinations().get(vm)));
+      return new SeedReview(freed, stuck, misplaced);
+    }
+    misplaced.putAll(sentElsewhere(stuck, backlog, freed));
+    return new SeedReview(plan, Set.of(), misplaced);
+  }
+
+  /** The work as it will stand once the night has given up the seeds that are in its way. */
+  public static Backlog outcome(PlanInput input) {
+    Backlog backlog = input.backlog();
+    if (seeded(backlog.disks().keySet().stream(), backlog).isEmpty()) {
+      return backlog;
+    }
+    SeedReview review = of(input);
+    return backlog.withoutSeeds(Sets.union(review.yielding, review.misplaced.keySet()));
+  }
+
+  /** Whether some seed may be in this plan's way. */
+  public static boolean isCalledFor(Plan plan) {
+    return !plan.backlog().disks().isEmpty()
+        && !seeded(Stream.concat(blocked(plan).stream(), starved(plan)), plan.backlog()).isEmpty();
+  }
+
+  private static Set<String> seeded(Stream<String> vms, Backlog backlog) {
+    return vms.filter(vm -> !backlog.seedHost(vm).isEmpty() && !backlog.inFlight().containsKey(vm))
+        .collect(toCollection(LinkedHashSet::new));
+  }
+
+  private static Set<String> blocked(Plan plan) {
+    return plan.blocked().stream().map(Blocked::vm).collect(toCollection(LinkedHashSet::new));
+  }
+
+  private static Map<String, HallPair> halls(Plan plan) {
+    Map<String, HallPair> byVm = new HashMap<>();
+    plan.units().forEach(unit -> unit.vms().forEach(vm -> byVm.put(vm.name(), unit.halls())));
+    return byVm;
+  }
+
+  /** The VMs whose paths have so little room that another of their halls would be far quicker. */
+  private static Stream<String> starved(Plan plan) {
+    Map<HallPair, Double> leftBytes = new HashMap<>();
+    Map<HallPair, Double> copiedBytes = new HashMap<>();
+    for (Unit unit : plan.units()) {
+      leftBytes.merge(unit.halls(), unit.bytes(), Double::sum);
+      for (Vm vm : unit.vms()) {
+        if (plan.backlog().disks().get(vm.name()) instanceof DiskMove move) {
+          leftBytes.merge(unit.halls(), move.leftBytes(), Double::sum);
+          copiedBytes.merge(unit.halls(), move.copiedBytes(), Double::sum);
+        }
+      }
+    }
+    return plan.units().stream()
+        .filter(unit -> {
+          double ownBytes = leftBytes.getOrDefault(unit.halls(), 0.0);
+          double afreshBytes = ownBytes + copiedBytes.getOrDefault(unit.halls(), 0.0);
+          double hereS = ownBytes / plan.room().between(unit.halls());
+          Goal goal = requireNonNull(plan.backlog().goals().get(unit.vms().getFirst().name()));
+          return goal.halls().stream()
+              .map(hall -> new HallPair(unit.halls().from(), hall))
+              .mapToDouble(
+                  to -> (afreshBytes + leftBytes.getOrDefault(to, 0.0)) / plan.room().between(to))
+              .anyMatch(thereS -> hereS > STARVED_TIMES * thereS + STARVED_S);
+        })
+        .flatMap(unit -> unit.vms().stream())
+        .map(Vm::name);
+  }
+
+  /** Those of the VMs that can move to other hosts once their seeds are gone, as misplaced. */
+  private static Map<String, Double> sentElsewhere(Set<String> vms, Backlog seeded, Plan freed) {
+    Map<String, HallPair> halls = halls(freed);
+    halls.keySet().retainAll(Sets.difference(vms, blocked(freed)));
+    halls.keySet().removeIf(vm -> seeded.seedHost(vm).equals(freed.destinations().get(vm)));
+    Map<HallPair, Double> lostBytes = new HashMap<>();
+    halls.forEach((vm, pair) ->
+        lostBytes.merge(pair, requireNonNull(seeded.disks().get(vm)).copiedBytes(), Double::sum));
+    Map<String, Double> lostS = new HashMap<>();
+    halls.forEach((vm, pair) ->
+        lostS.put(vm, lostBytes.getOrDefault(pair, 0.0) / Math.max(1, freed.room().between(pair))));
+    return lostS;
+  }
+}

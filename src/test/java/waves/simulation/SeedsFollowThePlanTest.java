@@ -1,0 +1,299 @@
+package waves.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
+import waves.control.proto.SetBudget;
+import waves.control.proto.ToScheduler;
+import waves.control.proto.Transfer;
+import waves.planner.Assessment;
+import waves.site.Evacuation;
+import waves.site.Flow;
+import waves.site.Host;
+import waves.site.Link;
+import waves.site.Moment;
+import waves.site.Site;
+import waves.site.Units;
+import waves.site.Vm;
+import waves.site.VmDisks;
+import waves.world.Defects;
+import waves.world.Fault;
+import waves.world.LinkLoad;
+import waves.world.Steps;
+import waves.world.World;
+
+/** Seeds are placed, ordered and given up by the same facts as the night is planned by. */
+final class SeedsFollowThePlanTest {
+  private static final double LINK_BYTES_PER_S = 40 * Units.GBPS;
+
+  private static Vm withDisk(Vm vm, double gib) {
+    return vm.withDisks(new VmDisks("", (long) (gib * Units.GIB), 0.0));
+  }
+
+  private static Vm until(Vm vm, double closesS) {
+    return vm.withRules(vm.rules().withWindow(null, Moment.after(closesS)));
+  }
+
+  private static Host host(String name, long gib, double gbps) {
+    return new Host(name, name.substring(0, 1), name, gib << 30, 64, gbps * Units.GBPS);
+  }
+
+  /**
+   * The hall {@code a}, which is emptied to these hosts. Each link has the name of its far hall.
+   */
+  private static Site site(int vms, UnaryOperator<Vm> change, Host... targets) {
+    Site site = Drill.hall(vms, change).site();
+    List<Host> hosts = new ArrayList<>(site.hosts().subList(0, vms));
+    hosts.addAll(List.of(targets));
+    List<String> halls = hosts.stream().map(Host::hall).distinct().skip(1).toList();
+    List<Link> links = new ArrayList<>();
+    halls.forEach(hall -> links.add(new Link(hall, "a", hall, LINK_BYTES_PER_S, 0)));
+    return site.withHosts(hosts)
+        .withLinks(links)
+        .withEvacuation(new Evacuation("a", halls, 3600.0, null));
+  }
+
+  private static Site twoHalls(double diskGib) {
+    return site(8, vm -> withDisk(vm, diskGib), host("b0", 64, 25), host("c0", 64, 25));
+  }
+
+  private static List<String> seeds(Drill drill) {
+    return drill.ledger().transfers().all().stream().map(Transfer::getDestination).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.03})
+  void noSeedGoesToAHallWhoseLinkHasNoRoom(double freeShare) {
+    Site site = twoHalls(4);
+    var load = new LinkLoad(LINK_BYTES_PER_S, (1 - freeShare) * LINK_BYTES_PER_S);
+    var drill =
+        new Drill(
+            new World(site, Map.of(), Map.of("c", Steps.constant(load)), List.of(), List.of()));
+    drill.survey(site);
+
+    assertThat(seeds(drill.evacuate().pass(1))).hasSize(8).containsOnly("b0");
+  }
+
+  @Test
+  void seedsOutlastAnOutageForAsLongAsTheyTookToCopyAndThenLeaveItsHall() {
+    Site site = twoHalls(40);
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.prepare(2, _ -> {});
+    List<String> before = seeds(drill.pass(90));
+    drill.ask(
+        Command.newBuilder().setSetBudget(SetBudget.newBuilder().setLink("c").setBytesPerS(0)));
+
+    assertThat(seeds(drill.evacuate().pass(75))).filteredOn("c0"::equals).hasSize(4);
+    assertThat(before).filteredOn("c0"::equals).hasSize(4);
+    assertThat(drill.pass(150).ledger().fleet().residents("b0")).hasSize(8);
+  }
+
+  @Test
+  void talkersThatOnlySamplesShowAreSeededInOneHall() {
+    Site site = twoHalls(1);
+    List<Flow> pairs =
+        IntStream.range(0, 4)
+            .mapToObj(i -> new Flow("vm" + 2 * i, "vm" + (2 * i + 1), Units.GBPS))
+            .toList();
+    var drill = new Drill(new World(site, Map.of(), Map.of(), pairs, List.of()));
+    drill.survey(site);
+    drill.evacuate().pass(60);
+
+    assertThat(pairs)
+        .allSatisfy(pair ->
+            assertThat(drill.runs(pair.from()).getLast())
+                .isEqualTo(drill.runs(pair.to()).getLast()));
+  }
+
+  @Test
+  void aSeedLeavesAHostThatIsTooSlowForItsGuest() {
+    Site site =
+        site(
+            1,
+            vm -> withDisk(vm, 1).withLimits(0.3, 0).withGuesses(300 * Units.MB, null),
+            host("b0", 64, 1),
+            host("b1", 64, 25));
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(SeedingTest.cordon("b1", true));
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertThat(seeds(drill.pass(20))).containsExactly("b0");
+    drill.ask(SeedingTest.cordon("b1", false));
+
+    assertThat(drill.whatIf().ofHall(site).fits()).isTrue();
+    assertThat(drill.evacuate().pass(80).runs("vm0")).containsExactly("a0", "b1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSeedOfAVmWithAWindowGoesBeforeOtherMovesAndSeeds(boolean othersHaveDisks) {
+    Site site =
+        site(
+            12,
+            vm ->
+                vm.name().equals("vm0")
+                    ? until(withDisk(vm, 10), 45)
+                    : othersHaveDisks ? withDisk(vm, 100) : vm.withMemory(32L << 30),
+            host("b0", 512, 25));
+    var drill = new Drill(World.asGuessed(site));
+
+    assertThat(drill.survey(site).fits()).isTrue();
+    assertThat(drill.evacuate().pass(45).runs("vm0")).containsExactly("a0", "b0");
+  }
+
+  @Test
+  void aSeedLeavesAHostThatRefusesItsGuest() {
+    Site site = site(1, vm -> withDisk(vm, 1), host("b0", 512, 25), host("b1", 8, 25));
+    var refusal = new Defects.Defect(Defects.Kind.NO_START, "b0");
+    Drill drill =
+        new Drill(World.asGuessed(site).withDefects(new Defects(Map.of(refusal, 1e9)))).evacuate();
+
+    assertThat(seeds(drill.pass(5))).containsExactly("b0");
+    assertThat(drill.pass(70).runs("vm0")).containsExactly("a0", "b1");
+  }
+
+  @Test
+  void theSeedOfABlockedVmGivesItsRoomToOneWithNoDisks() {
+    Site site =
+        site(
+            2,
+            vm -> vm.name().equals("vm0") ? until(withDisk(vm, 20), 100) : vm,
+            host("b0", 6, 25));
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addHosts("a0")));
+    drill.pass(5).ask(Command.newBuilder().setSetPaused(true));
+    drill.pass(120).ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+    drill.ask(Command.newBuilder().setSetPaused(false));
+
+    assertThat(drill.pass(120).runs("vm1")).containsExactly("a1", "b0");
+  }
+
+  /** A drill in which what each agent says is changed on its way. */
+  private static Drill saying(World world, BiConsumer<String, ToScheduler.Builder> change) {
+    return new Drill(
+        world,
+        Spoilt.agents(host ->
+            (_, args, passOn) -> {
+              args.replaceAll(arg -> {
+                if (!(arg instanceof ToScheduler message)) {
+                  return arg;
+                }
+                ToScheduler.Builder changed = message.toBuilder();
+                change.accept(host, changed);
+                return changed.build();
+              });
+              return passOn.get();
+            }));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"of local disks", "on store new", "disks=DIR"})
+  void aHallDoesNotFitIfItsAgentsListNoPlaceForADisk(String lack) {
+    World local = World.asGuessed(site(1, vm -> withDisk(vm, 2), host("b0", 64, 25)));
+    World world = lack.contains("store") ? SeedingTest.onStores(local, 0, "new") : local;
+    Drill drill =
+        saying(
+            world,
+            (host, message) -> {
+              if (host.equals("b0") && message.hasListing()) {
+                var listing = message.getListingBuilder();
+                listing.getDiskFoldersBuilderList().forEach(one -> one.setFreeBytes(1L << 30));
+                if (lack.contains("DIR")) {
+                  listing.clearDiskFolders();
+                }
+              }
+            });
+    Assessment plan = drill.survey(world.site());
+
+    assertThat(plan.fits()).isFalse();
+    assertThat(plan.blocked().getFirst().reason()).contains(lack);
+  }
+
+  @Test
+  void aSeedLeavesTheOneHostThatCannotWriteItsStore() {
+    Site site = site(1, vm -> withDisk(vm, 2), host("b0", 64, 25), host("b1", 64, 25));
+    var failing = new AtomicReference<>(Transfer.getDefaultInstance());
+    Drill drill =
+        saying(
+            SeedingTest.onStores(World.asGuessed(site), 0, "new"),
+            (_, message) -> {
+              if (message.hasReport()) {
+                message.getReportBuilder().getTransfersBuilderList().stream()
+                    .filter(one -> one.getTransfer() == requireNonNull(failing.get()).getId())
+                    .forEach(one -> one.setFailure("no such folder").setDestinationFailed(true));
+              }
+            });
+    drill.simulation.prepare(2, _ -> {});
+    Transfer first = requireNonNull(drill.pass(20).ledger().transfers().seedOf("vm0"));
+    failing.set(first);
+    drill.fault(Fault.Action.KILL, "a0", 1).pass(10);
+
+    assertThat(drill.evacuate().pass(90).runs("vm0"))
+        .hasSize(2)
+        .doesNotContain(first.getDestination());
+  }
+
+  static IntStream draws() {
+    return IntStream.rangeClosed(1, Integer.getInteger("draws", 25));
+  }
+
+  @ParameterizedTest
+  @MethodSource("draws")
+  void tinyDisksChangeNeitherTheVerdictNorWhichVmsMove(int seed) {
+    var random = new SplittableRandom(seed);
+    Host[] targets =
+        IntStream.range(0, random.nextInt(2, 6))
+            .mapToObj(i ->
+                host(
+                        (i > 0 && random.nextBoolean() ? "c" : "b") + i,
+                        64,
+                        random.nextInt(3) == 0 ? 1 : 25)
+                    .withLabels(random.nextBoolean() ? List.of("ssd") : List.of()))
+            .toArray(Host[]::new);
+    Site site = site(random.nextInt(2, 9), vm -> drawn(vm, random), targets);
+    var load = new LinkLoad(LINK_BYTES_PER_S, random.nextBoolean() ? 0.9 * LINK_BYTES_PER_S : 0);
+    var world = new World(site, Map.of(), Map.of("c", Steps.constant(load)), List.of(), List.of());
+    Site withDisks = site.withVms(site.vms().stream().map(vm -> withDisk(vm, 0.01)).toList());
+
+    assertThat(left(world.withSite(withDisks))).isEqualTo(left(world));
+  }
+
+  private static Vm drawn(Vm vm, SplittableRandom random) {
+    Vm sized = vm.withMemory(random.nextLong(1, 5) << 30).withLimits(0.3, 0);
+    return switch (random.nextInt(5)) {
+      case 0 -> sized.withGuesses(300 * Units.MB, null);
+      case 1 -> until(sized, 400);
+      case 2 -> sized.withRules(vm.rules().withPlacement(List.of("ssd"), false, ""));
+      default -> sized;
+    };
+  }
+
+  /** The VMs that a night with no faults leaves, which are none just if it was said to fit. */
+  private static List<String> left(World world) {
+    var drill = new Drill(world);
+    Assessment plan = drill.survey(world.site());
+    drill.evacuate().pass(30 + 1.5 * plan.timeS());
+    List<String> left =
+        world.site().vms().stream().map(Vm::name).filter(vm -> drill.runs(vm).size() == 1).toList();
+    assertThat(left.isEmpty())
+        .as("%s are left, and %s blocked", left, plan.blocked())
+        .isEqualTo(plan.fits());
+    return left;
+  }
+}
