@@ -5,7 +5,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 
 | question | read |
 | --- | --- |
-| What does the log hold? | [three tables](three-tables.md), [drains](drains.md), [attempts](attempt-lifetime.md), [released formats](released-formats.md) |
+| What does the log hold? | [three tables](three-tables.md), [drains](drains.md), [standing requests](standing-requests.md), [attempts](attempt-lifetime.md), [released formats](released-formats.md) |
 | How does it survive failures and restores? | [Raft](raft-log.md), [the restart rule](restart-rule.md), [eras](eras.md) |
 | Why does a guest never run twice? | [copies and their owners](own-copies.md), [the deputy](deputy.md), [custody under libvirt](libvirt-custody.md), [others' acts](others-acts.md) |
 | When is a rack safe? | [safe racks](safe-racks.md), [served disks](served-disks.md), [one verdict](one-verdict.md) |
