@@ -19,6 +19,7 @@ import waves.control.proto.SplitState;
  * @param halls those in which its members run, if they are several
  * @param seenHalls those of them in which more than files say so
  * @param claims those of host drains on any member, oldest first
+ * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
  */
 record GroupState(
     @Nullable SplitState split,
@@ -27,10 +28,11 @@ record GroupState(
     List<Absentee> absentees,
     Set<String> halls,
     Set<String> seenHalls,
-    List<Claim> claims) {
+    List<Claim> claims,
+    Set<String> emptiedHalls) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   static final GroupState WHOLE =
-      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of());
+      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
@@ -62,15 +64,20 @@ record GroupState(
 
   /**
    * A group lands in one hall, so it joins a member that runs in one of those allowed. One that is
-   * seen to run comes first.
+   * seen to run comes first. It passes over a hall that can take nobody, if another is allowed.
    */
   List<String> narrow(List<String> allowed) {
-    return halls.isEmpty()
-        ? allowed
-        : Stream.of(seenHalls, halls)
-            .flatMap(known -> allowed.stream().filter(known::contains))
-            .findFirst()
-            .map(List::of)
-            .orElse(allowed);
+    if (halls.isEmpty()) {
+      return allowed;
+    }
+    List<String> open =
+        emptiedHalls.containsAll(allowed)
+            ? allowed
+            : allowed.stream().filter(hall -> !emptiedHalls.contains(hall)).toList();
+    return Stream.of(seenHalls, halls)
+        .flatMap(known -> open.stream().filter(known::contains))
+        .findFirst()
+        .map(List::of)
+        .orElse(open);
   }
 }

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -246,7 +247,18 @@ final class Splits {
         List.copyOf(absentees.values()),
         halls.size() > 1 ? halls : Set.of(),
         halls.size() > 1 ? seenHalls : Set.of(),
-        List.copyOf(claims));
+        List.copyOf(claims),
+        halls.size() > 1 && !claims.isEmpty() && !fleet.isFormat4()
+            ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
+            : Set.of());
+  }
+
+  private boolean isAllEmptied(String hall, Set<Claim> claims) {
+    return !fleet.drains().waysOutOf(hall).isEmpty()
+        || claims.stream()
+            .anyMatch(claim ->
+                HostDrains.emptiesAll(
+                    HostDrains.inEffect(fleet.hostDrains().get(claim.drain())), hall));
   }
 
   /** A group that was found split turns back only under no cancel, and to members that are seen. */

@@ -396,4 +396,16 @@ class HostDrainsTest {
     steer(named("patch").setResume(true));
     assertThat(row("patch").getOutList()).containsExactly("b3");
   }
+
+  @Test
+  void aGroupInTwoHallsThatAreBothEmptiedMeetsInAThird() {
+    log = surveyed(INTO_TWO.withStaging());
+    log.give("evacuate {}");
+    log.cross("db1", "b1", true);
+    drain(of().setHall("b").addToHalls("a").addToHalls("c"));
+
+    assertThat(List.of("db1", "db2")).map(log::boundFor).containsOnly(List.of("c"));
+    log.cross("db2", "c1", true);
+    log.cross("db1", "c2", true);
+  }
 }
