@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.DrainPause;
 import waves.control.proto.Entry;
@@ -45,7 +44,7 @@ class RandomRequestsTest {
       entries = seed % 3 == 0 ? entries.withEverything() : entries.withLandings();
       Watch watch = watches.get();
       for (int i = 0; i < ENTRIES; i++) {
-        Entry entry = entries.next();
+        Entry entry = seed % 2 == 0 ? withAnEmptyRack(entries.next()) : entries.next();
         Consumer<Command> check = watch.before(ledger);
 
         Ledger.Applied applied = ledger.apply(entry);
@@ -62,6 +61,22 @@ class RandomRequestsTest {
         }
       }
     }
+  }
+
+  /** Few random nights get as far as a safe rack, unless the files leave one empty. */
+  private static Entry withAnEmptyRack(Entry drawn) {
+    if (Intake.inventoryOf(drawn.getCommand()).getVmsCount() == 0) {
+      return drawn;
+    }
+    Entry.Builder entry = drawn.toBuilder();
+    Command.Builder command = entry.getCommandBuilder();
+    (command.hasSurvey()
+            ? command.getSurveyBuilder()
+            : command.getEvacuateBuilder().getInventoryBuilder())
+        .getVmsBuilderList().stream()
+            .filter(vm -> vm.getHost().equals("a2"))
+            .forEach(vm -> vm.setHost("a1"));
+    return entry.build();
   }
 
   @Test
@@ -111,11 +126,29 @@ class RandomRequestsTest {
             !fleet.hostDrains().out().contains(host)
                 || hasGuest(fleet, host)
                 || command.getCordon().getHost().equals(host));
-        for (Attempt attempt : ledger.attempts().undecided()) {
-          assertThat(attempt.getDestination()).isNotIn(hosts.keySet()).isNotIn(emptied);
-          assertThat(fleet.host(attempt.getDestination()).rackKey()).isNotIn(racks);
+        for (Host host : fleet.site().hosts()) {
+          if (hosts.containsKey(host.name())
+              || emptied.contains(host.name())
+              || racks.contains(host.rackKey())) {
+            assertThat(fleet.all())
+                .filteredOn(vm -> mayBeSent(ledger, vm, host))
+                .map(VmState::name)
+                .as("the guests that may be sent to %s", host.name())
+                .isEmpty();
+          }
         }
       };
+    }
+
+    /**
+     * Whether a move there is open, or could be admitted once there is room and its agents are
+     * ready.
+     */
+    private static boolean mayBeSent(Ledger ledger, VmState vm, Host host) {
+      return (Admissions.isWanted(ledger, vm, host, false) && Inbound.mayEnter(ledger, vm, host))
+          || ledger.attempts().ofVm(vm.name()).stream()
+              .anyMatch(
+                  one -> MoveRecords.undecided(one) && one.getDestination().equals(host.name()));
     }
 
     /** A tenant may boot one anywhere, and files may list one. */
