@@ -56,6 +56,16 @@ public final class Connection<O extends MessageLite> implements Closeable {
     void closed(Connection<O> connection, IOException cause);
   }
 
+  /** A message as it is sent. Any number of connections may queue it, and share its memory. */
+  public static final class Frame<O extends MessageLite> {
+    private final ByteBuffer bytes;
+
+    public Frame(O message) {
+      byte[] body = message.toByteArray();
+      bytes = ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).flip();
+    }
+  }
+
   private final SecureSocket socket;
   private final Poller poller;
   private final int phaseMs;
@@ -113,17 +123,21 @@ public final class Connection<O extends MessageLite> implements Closeable {
    * connection, so the peer never sees a gap.
    */
   public void send(O message) {
+    send(new Frame<>(message));
+  }
+
+  /** The same for a message that is already a frame. */
+  public void send(Frame<O> frame) {
     if (failure.get() != null) {
       return;
     }
-    byte[] frame = message.toByteArray();
-    if (frame.length > MAX_FRAME_BYTES) {
-      fail(tooLong(frame.length));
-    } else if (queuedBytes.addAndGet(Integer.BYTES + frame.length) > MAX_QUEUED_BYTES) {
+    int length = frame.bytes.limit() - Integer.BYTES;
+    if (length > MAX_FRAME_BYTES) {
+      fail(tooLong(length));
+    } else if (queuedBytes.addAndGet(frame.bytes.limit()) > MAX_QUEUED_BYTES) {
       fail(new IOException("the peer is more than " + MAX_QUEUED_BYTES + " bytes behind"));
     } else {
-      outgoing.add(
-          ByteBuffer.allocate(Integer.BYTES + frame.length).putInt(frame.length).put(frame).flip());
+      outgoing.add(frame.bytes.duplicate());
       poller.stir(this);
     }
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.control.proto.Members;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
@@ -30,10 +29,10 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private final Listener listener;
   private final Renewals renewals;
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
+  private final MemberNews news = new MemberNews();
   private volatile int count;
   private boolean speaking;
   private Revocations revoked = Revocations.NONE;
-  private Members news = Members.getDefaultInstance();
 
   AgentLines(Loop loop, Listener listener, Renewals renewals) {
     this.renewals = renewals;
@@ -59,15 +58,15 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
 
   /** On the loop. Tells every agent, now and whenever one connects, where the schedulers are. */
   void announce(List<ClusterFile.Scheduler> schedulers) {
-    var addresses = news.toBuilder().clearAddresses();
-    schedulers.forEach(each -> addresses.putAddresses(each.id(), each.agent().toString()));
-    tell(addresses.build());
+    Map<String, String> addresses = new HashMap<>();
+    schedulers.forEach(each -> addresses.put(each.id(), each.agent().toString()));
+    tell(news.change(members -> members.clearAddresses().putAllAddresses(addresses)));
     renewals.setMembers(schedulers.stream().map(ClusterFile.Scheduler::id).toList());
   }
 
   /** On the loop. Tells every agent which cluster this is. */
   void announceFounders(List<Long> founders) {
-    tell(news.toBuilder().clearFounders().addAllFounders(founders).build());
+    tell(news.change(members -> members.clearFounders().addAllFounders(founders)));
   }
 
   /** On the loop. Drops the agents that are revoked, and tells the others whom to shut out. */
@@ -78,20 +77,11 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
         forget(connection);
       }
     }
-    tell(news.toBuilder().putAllRevokedEpochMs(revoked.ofServers().epochMsByIdentity()).build());
+    tell(news.revoke(revoked));
   }
 
-  private void tell(Members latest) {
-    if (!latest.equals(news)) {
-      news = latest;
-      byHost.values().forEach(this::tell);
-    }
-  }
-
-  private void tell(Connection<ToAgent> connection) {
-    if (!news.equals(Members.getDefaultInstance())) {
-      connection.send(ToAgent.newBuilder().setMembers(news).build());
-    }
+  private void tell(List<Connection.Frame<ToAgent>> frames) {
+    frames.forEach(frame -> byHost.values().forEach(connection -> connection.send(frame)));
   }
 
   int count() {
@@ -113,7 +103,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
         listener.disconnected(host);
       }
       // Before any attempt, so that no stream is expected by an agent that lacks the news.
-      tell(connection);
+      news.whole().forEach(connection::send);
       renewals.connected(connection);
       listener.connected(host);
     });

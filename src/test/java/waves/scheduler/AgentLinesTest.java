@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
 
   private final CompletableFuture<String> connected = new CompletableFuture<>();
   private final BlockingQueue<ToAgent> heard = new LinkedBlockingQueue<>();
+  private final Map<String, Long> revokedAtFirst = new HashMap<>();
 
   @Test
   void noAgentHearsOfAStateThatNoLeaderHasConfirmed(@TempDir Path folder) throws Exception {
@@ -90,6 +92,27 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
         });
   }
 
+  @Test
+  void anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes(@TempDir Path folder) throws Exception {
+    CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
+    for (long i = 1; i < 10_000; i++) {
+      revokedAtFirst.put("agent:%0255d".formatted(i), i);
+    }
+    withAgent(
+        folder,
+        (loop, lines) -> {
+          Map<String, Long> known = new HashMap<>();
+          while (!known.equals(revokedAtFirst)) {
+            known.putAll(heard.take().getMembers().getRevokedEpochMsMap());
+          }
+
+          var last = new Revocations(Map.of("agent:last", 1L));
+          loop.post(() -> lines.shutOut(new Revocations(known).and(last)));
+
+          assertThat(heard.take().getMembers().getRevokedEpochMsMap()).isEqualTo(last.epochMsByIdentity());
+        });
+  }
+
   private interface Steps {
     void take(Loop loop, AgentLines lines) throws Exception;
   }
@@ -98,6 +121,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
     var loop = new Loop(() -> 0, _ -> {}, connected::completeExceptionally);
     var lines =
         new AgentLines(loop, this, new Renewals(Optional.empty(), new SimpleMeterRegistry()));
+    lines.shutOut(new Revocations(revokedAtFirst));
     loop.start(_ -> {});
     try (var port = new Acceptor(new Address("127.0.0.1", 0), 1);
         var _ =

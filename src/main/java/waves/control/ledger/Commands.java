@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import com.google.common.base.Utf8;
 import com.google.common.base.Ascii;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -38,6 +39,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   private static final double MOST_THROTTLE = 0.99;
   private static final int MOST_REVOKED = 10_000;
   private static final int MOST_REASON_CHARS = 4_000;
+
+  /** The whole list must fit in the queue of an agent's connection, and in a replica's report. */
+  private static final int MOST_REVOKED_BYTES = 2_700_000;
+
   private static final Pattern REVOCABLE =
       Pattern.compile("(agent|operator|scheduler|viewer):.{1,255}");
   private static final Set<Command.BodyCase> SETTINGS_ALONE =
@@ -334,12 +339,17 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   private void revoke(String identity) throws Refusal {
     if (!REVOCABLE.matcher(identity).matches()) {
       throw new Refusal("name agent:HOST, scheduler:ID, operator:NAME or viewer:NAME");
-    } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED) {
+    } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED
+        || (!ledger.isFormat4() && revokedBytes() >= MOST_REVOKED_BYTES)) {
       throw new Refusal("too many are revoked already; give the cluster new credentials");
     }
     long atMs = Math.max(epochMs, ledger.settings().getRevokedEpochMsOrDefault(identity, 0));
     ledger.changeSettings(s -> s.putRevokedEpochMs(identity, atMs));
     ledger.hostKeys().revoked(identity);
+  }
+
+  private int revokedBytes() {
+    return ledger.settings().getRevokedEpochMsMap().keySet().stream().mapToInt(Utf8::encodedLength).sum();
   }
 
   private static Set<String> toggled(Collection<String> names, String name, boolean on) {

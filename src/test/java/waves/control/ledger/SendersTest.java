@@ -22,6 +22,15 @@ class SendersTest {
   }
 
   @Test
+  void theListOfRevocationsIsBoundedInBytesToo() {
+    String wide = Character.toString(0x20000).repeat(250);
+    for (int i = 1000; i < 3674; i++) {
+      assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + i + wide)).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    }
+    assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + wide)).getMessage()).contains("too many are revoked");
+  }
+
+  @Test
   void aRepeatWithARenewedCertificateIsStillARepeat() {
     Reply first = fixture.command(pause(1));
 

@@ -1,0 +1,12 @@
+# A long list of revocations cut every agent off
+
+**Found by** a model-run test of the ledger. After 4,100 revocations with names of 245 characters, no agent could connect, and nothing could undo that.
+
+**Cause.** The whole list went in one message at each connection, and again at each change. A frame may have 1 MiB. The ledger bounded the count and not the bytes.
+
+**Fix.** `MemberNews` sends the list in pieces, and later only what is new. Agents of every release add them up. All connections share the frames, so a
+thousand agents that connect at once do not take a thousand copies. From format 5 on, the names may have 2.7 MB, which any 10,000 ASCII names keep to.
+
+**Tests.** `AgentLinesTest.anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes`, `SendersTest.theListOfRevocationsIsBoundedInBytesToo`.
+
+**Cost.** None. A list that an earlier release took, with over 4 MiB of names outside ASCII, would still overflow a connection's queue.
