@@ -15,31 +15,40 @@ final class Bodies {
    */
   private static final int MAX_PROTOBUF_BYTES = 256 << 20;
 
-  /** A replica holds a new inventory, the one before it, and all else. */
-  private static final int HEAP_SHARES = 3;
+  /** Only the leader parses JSON, and drops it before it plans or logs the command. */
+  private static final int HEAP_A_JSON_BYTE = 3;
+
+  /** A leader holds a new inventory and the one before it, each with its ledger and its plan. */
+  private static final int HEAP_A_COMMAND_BYTE = 6;
+
+  /** The young generation, and a scheduler with no inventory. */
+  private static final int IDLE_HEAP_MIB = 96;
 
   private static final String JSON = "application/json";
 
   private final Quota mib = new Quota(128, "MiB of requests");
   private final Quota large = new Quota(1, "request of over 48 MiB");
-  private final int parsedLimitMib = (int) (Runtime.getRuntime().maxMemory() >> 20) / HEAP_SHARES;
-  private final Quota parsedMib = new Quota(parsedLimitMib, "MiB of parsed commands");
+  private final HeapQuota json;
+  private final HeapQuota commands;
+
+  Bodies(long heapBytes) {
+    json = new HeapQuota(heapBytes, 0, HEAP_A_JSON_BYTE);
+    commands = new HeapQuota(heapBytes, IDLE_HEAP_MIB, HEAP_A_COMMAND_BYTE);
+  }
 
   /** Room for this request's body, to be taken before it is read. */
   Quota.Share admit(Context context) {
     return length(context) > MAX_BYTES ? large.take(1) : mib.take(length(context) >> 20);
   }
 
-  /** Room for what a body becomes, to be taken before it is parsed. */
-  Quota.Share admitParsed(long heapBytes) {
-    long needMib = heapBytes >> 20;
-    if (needMib > parsedLimitMib) {
-      throw new Refusal(
-          HttpStatus.CONTENT_TOO_LARGE,
-          "This command needs about %d MiB of memory, so every scheduler needs a heap of %d MiB, and this one has %d. Raise -Xmx in WAVES_JAVA_OPTS."
-              .formatted(needMib, HEAP_SHARES * needMib, HEAP_SHARES * parsedLimitMib));
-    }
-    return parsedMib.take((int) needMib);
+  /** Room to turn a body of JSON into a command. */
+  Quota.Share admitJson(long heapBytes) {
+    return json.take(heapBytes);
+  }
+
+  /** Room for a command, from before it is parsed until the log has answered. */
+  Quota.Share admitCommand(long heapBytes) {
+    return commands.take(heapBytes);
   }
 
   /** A sender that hangs up or falls silent halfway is no fault of this process. */

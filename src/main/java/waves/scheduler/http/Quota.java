@@ -1,6 +1,7 @@
 package waves.scheduler.http;
 
 import io.javalin.http.HttpStatus;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /** A limit on what is in hand at once. Past it a request is refused at once, and never queued. */
@@ -14,15 +15,29 @@ final class Quota {
   }
 
   /** Something taken, and given back on close. */
-  interface Share extends AutoCloseable {
+  final class Share implements AutoCloseable {
+    private final int amount;
+    private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
+
+    private Share(int amount) {
+      this.amount = amount;
+    }
+
+    /** It stays taken after its close, until this work has ended too. */
+    void holdFor(CompletableFuture<?> unfinished) {
+      work = unfinished;
+    }
+
     @Override
-    void close();
+    public void close() {
+      var _ = work.whenComplete((_, _) -> free.release(amount));
+    }
   }
 
   Share take(int amount) {
     if (!free.tryAcquire(amount)) {
       throw new Refusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
     }
-    return () -> free.release(amount);
+    return new Share(amount);
   }
 }

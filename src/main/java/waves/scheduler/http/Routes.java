@@ -58,7 +58,7 @@ final class Routes {
     this.backend = backend;
     this.joining = joining;
     leader = new Leading(backend);
-    var bodies = new Bodies();
+    var bodies = new Bodies(Runtime.getRuntime().maxMemory());
     steering = new Steering(backend, leader, bodies);
     lookups = new Lookups(leader);
     events = new EventStreams(backend, leader, forwarder, gate);

@@ -50,8 +50,8 @@ final class Steering {
       byte[] body = Bodies.read(context);
       leader.require();
       byte[] protobuf = json ? toProtobuf(body) : body;
-      try (Quota.Share _ = bodies.admitParsed(CommandSize.ofProtobuf(protobuf))) {
-        Ack ack = log(CommandReader.read(protobuf, Gate.caller(context)));
+      try (Quota.Share memory = bodies.admitCommand(CommandSize.ofProtobuf(protobuf))) {
+        Ack ack = log(CommandReader.read(protobuf, Gate.caller(context)), memory);
         context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
         return ack;
       }
@@ -59,12 +59,12 @@ final class Steering {
   }
 
   private byte[] toProtobuf(byte[] json) {
-    try (Quota.Share _ = bodies.admitParsed(CommandSize.ofJson(json))) {
+    try (Quota.Share _ = bodies.admitJson(CommandSize.ofJson(json))) {
       return JsonCommand.toProtobuf(json);
     }
   }
 
-  private Ack log(CommandReader.Checked checked) {
+  private Ack log(CommandReader.Checked checked, Quota.Share memory) {
     Command command = checked.command();
     Intake intake = checked.intake();
     Veto veto = Veto.NONE;
@@ -82,9 +82,11 @@ final class Steering {
     } else if (command.hasRevoke()) {
       veto = revokesMember(command.getRevoke());
     }
+    var answer = backend.command(logged.build(), intake, veto);
+    memory.holdFor(answer);
     Reply reply =
         Waits.await(
-            backend.command(logged.build(), intake, veto),
+            answer,
             Waits.COMMIT.plusMillis(
                 intake == null ? 0 : intake.site().vms().size() / VMS_A_MILLISECOND));
     if (reply.getResult() == Reply.Result.NOT_LEADER) {
