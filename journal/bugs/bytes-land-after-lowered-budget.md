@@ -40,5 +40,10 @@ schedulers. No byte arrived, either way, later than 20 ms after an acknowledgeme
 silent, not until it is back or declared off. A small budget also resets handshakes on other links, which are dialled
 again after 0.2 s. Grants have a new field, which older agents ignore: their replies are not dropped.
 
-A destination that has settled a move keeps its connections for 0.4 s, and is not asked. If it freezes just then, with
-that link cut, one confirmation of 23 bytes can still land.
+**After a move.** A destination that had settled a move kept its connections for 0.4 s, and was not asked. If it froze just then, with
+that link cut, one confirmation of 23 bytes could still land. It now resets them before it reports, unless another guest that came over the same links
+waits to resume there. That move is unsettled, so the host is asked, and the order reaches the lingering connections too. The last member of a group on each
+host thus pays for the closing. `RepliesTest.aDestinationThatIsThroughWithItsLastMoveKeepsNoConnection` shows it.
+
+**The finder's script** kept the source frozen until the budget was acknowledged, which is what the fix forbids, so its set-up failed.
+`checks/cases/bytes-land-after-lowered-budget.py` wakes the source by a timer, at the same time as before, and judges the same seconds.

@@ -13,11 +13,15 @@ older, so a gain shows a fast clock, and the rates in that host's grants are div
 spells of a report or two in which the rate was not lowered. The highest pace had been held for a second and then replaced by the latest, which is 1 if
 that one report is late. It is now the highest of the last second (`AgentClockTest`). The onset is as before.
 
-**The onset is open.** On shared cores, 7 of 8 runs held 100.2 to 101.3% in one second. In the one failed run whose record was read, that
+**The onset.** On shared cores, 7 of 8 runs held 100.2 to 101.3% in one second. In the one failed run whose record was read, that
 was the second in which the drift began. The clock gains until the next report, and the first gain is then spread over the time since the
 least delayed report, which may be 2.5 s old. One change was tried: a sender with over half of a link reported every 0.1 s. In turn with those runs, 2 of 8
-then failed, with at most 100.7%. But such a source got only 97.6% of its rate, and the test above asks for 98%, so it was not kept. Dividing a gain by the time
-since the last report, and granting the lower rate at once, are untried.
+then failed, with at most 100.7%. But such a source got only 97.6% of its rate, and the test above asks for 98%, so it was not kept. A later model-run test
+made the clock gain 25% for 2 s at a time, and the fullest second held 112.8% and 116.2%.
 
-**Cost.** A host whose reports were all held up for seconds is leased less for a second after that ends. A drift is seen
-only at the next report, and not at all under 1%.
+**Fix of the onset.** No report can come before the gain that it tells of. So a lane [follows the slower of its two hosts' clocks](../two-clocks.md).
+
+**Tests.** `LaneClockTest`, and `RepliesTest.anAckStatesTheDestinationsClockToASourceThatAsks`.
+
+**Cost.** A host whose reports were all held up for seconds is leased less for a second after that ends. While only the source's clock is fast, both
+corrections apply, so at 25% its lanes carry 80% of their share.

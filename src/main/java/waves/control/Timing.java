@@ -5,8 +5,14 @@ public final class Timing {
   /** How long a lease lasts on its holder's clock. */
   public static final double LEASE_S = 1.5;
 
-  /** How long a leader takes a lease to last: an agent's clock may run up to 10% slower. */
-  public static final double LEASE_WAIT_S = LEASE_S / 0.9;
+  /** An agent's clock may run up to 10% slower than a leader's. */
+  public static final double LEAST_PACE = 0.9;
+
+  /** How long a leader takes a lease to last. */
+  public static final double LEASE_WAIT_S = LEASE_S / LEAST_PACE;
+
+  /** The most seconds that a fast clock counts in a true one. More was a leap or a freeze. */
+  public static final double MOST_PACE = 1.25;
 
   /** Between a source's reports, each of which asks for a new lease. */
   public static final double REPORT_S = 0.25;

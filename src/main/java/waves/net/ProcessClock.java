@@ -10,11 +10,11 @@ public interface ProcessClock {
 
   /** The machine's own clocks. */
   static ProcessClock machine() {
-    long startNanos = System.nanoTime();
+    long startNanos = RawClock.nanos();
     return new ProcessClock() {
       @Override
       public double nowS() {
-        return (System.nanoTime() - startNanos) / 1e9;
+        return (RawClock.nanos() - startNanos) / 1e9;
       }
 
       @Override

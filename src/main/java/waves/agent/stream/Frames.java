@@ -64,8 +64,11 @@ final class Frames {
   /**
    * Says which stream a connection carries, and which of a link's strands it is. It is one TLS
    * record.
+   *
+   * @param timed whether the source asks for {@link Replies.Kind#TIMED_ACK}. An opening that ends
+   *     before this field does not.
    */
-  record Opening(StreamId stream, String link, int strand) {
+  record Opening(StreamId stream, String link, int strand, boolean timed) {
     ByteBuffer toBytes() throws IOException {
       var bytes = new ByteArrayOutputStream();
       var out = new DataOutputStream(bytes);
@@ -74,6 +77,7 @@ final class Frames {
       out.writeLong(stream.attempt());
       out.writeUTF(link);
       out.writeByte(strand);
+      out.writeBoolean(timed);
       return ByteBuffer.wrap(bytes.toByteArray());
     }
 
@@ -85,7 +89,7 @@ final class Frames {
             "stream format " + version + " is not " + Framing.STREAM_FORMAT);
       }
       return new Opening(
-          new StreamId(in.readUTF(), in.readLong()), in.readUTF(), in.readUnsignedByte());
+          new StreamId(in.readUTF(), in.readLong()), in.readUTF(), in.readUnsignedByte(), in.read() > 0);
     }
   }
 }

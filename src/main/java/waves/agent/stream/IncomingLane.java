@@ -34,6 +34,7 @@ final class IncomingLane implements Pump.Client {
 
   private final IncomingStream stream;
   private final TlsChannel channel;
+  private final boolean timed;
   private final double acceptedAtS;
   private final Runnable onClose;
   private final TlsChannel.Reader reader = this::take;
@@ -59,7 +60,8 @@ final class IncomingLane implements Pump.Client {
   /** A connection that is opened ahead of its move has no lease to ping with. */
   private boolean used;
 
-  IncomingLane(IncomingStream stream, TlsChannel channel, double acceptedAtS, Runnable onClose) {
+  IncomingLane(IncomingStream stream, TlsChannel channel, boolean timed, double acceptedAtS, Runnable onClose) {
+    this.timed = timed;
     this.acceptedAtS = acceptedAtS;
     this.stream = stream;
     this.channel = channel;
@@ -172,7 +174,11 @@ final class IncomingLane implements Pump.Client {
     reply.clear();
     if (unanswered > 0 || (taken > toldBytes && offset == frameEnd)) {
       int frames = Math.min(unanswered, Replies.MOST_FRAMES_AN_ACK);
-      Replies.putAck(reply, frames, taken);
+      if (timed && frames > 0) {
+        Replies.putTimedAck(reply, frames, taken, stream.settings.nowS());
+      } else {
+        Replies.putAck(reply, frames, taken);
+      }
       unanswered -= frames;
       toldBytes = taken;
     }

@@ -1,5 +1,6 @@
 package waves.agent.stream;
 
+import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -36,7 +37,7 @@ public final class IncomingStream implements Closeable {
 
   private final WritableByteChannel hypervisor;
   private final Consumer<IOException> onFailure;
-  private final Runnable onClose;
+  private final Consumer<IncomingStream> onClose;
   private final Map<Frames.Opening, IncomingLane> lanes = new ConcurrentHashMap<>();
   private volatile double hurriedAtS = Double.NEGATIVE_INFINITY;
   private volatile @Nullable IncomingLane latestLane;
@@ -50,7 +51,7 @@ public final class IncomingStream implements Closeable {
       WritableByteChannel hypervisor,
       Supplier<Codec> codecs,
       Consumer<IOException> onFailure,
-      Runnable onClose) {
+      Consumer<IncomingStream> onClose) {
     this.source = source;
     this.hypervisor = hypervisor;
     this.onFailure = onFailure;
@@ -91,18 +92,14 @@ public final class IncomingStream implements Closeable {
     synchronized (this) {
       closed = true;
     }
-    onClose.run();
-    if (confirmed()) {
-      Linger.DESTINATION.then(this::closeLanes);
-    } else {
-      closeLanes();
-    }
+    onClose.accept(this);
     reassembly.close();
     SecureSocket.closeQuietly(hypervisor);
   }
 
-  private void closeLanes() {
-    lanes.values().forEach(IncomingLane::close);
+  /** Those on which it has a connection. */
+  List<String> links() {
+    return lanes.keySet().stream().map(Frames.Opening::link).distinct().toList();
   }
 
   /** Serves a connection from now on, in place of any earlier one that opened alike. */
@@ -115,7 +112,7 @@ public final class IncomingStream implements Closeable {
     if (lanes.size() >= MAX_LANES) {
       throw new ProtocolException("a stream is limited to " + MAX_LANES + " connections");
     }
-    var lane = new IncomingLane(this, channel, acceptedAtS, onEnd);
+    var lane = new IncomingLane(this, channel, opening.timed(), acceptedAtS, onEnd);
     IncomingLane replaced = lanes.put(opening, lane);
     if (replaced != null) {
       replaced.close();
@@ -125,13 +122,10 @@ public final class IncomingStream implements Closeable {
 
   /** Resets its connections on these links, and waits until the kernel has dropped their bytes. */
   void reset(List<String> links) {
-    lanes.forEach((opening, lane) -> {
-      if (links.contains(opening.link())) {
-        lane.close();
-        lane.awaitSilence();
-        forget(lane);
-      }
-    });
+    List<IncomingLane> named = List.copyOf(Maps.filterKeys(lanes, opening -> links.contains(opening.link())).values());
+    named.forEach(IncomingLane::close);
+    named.forEach(IncomingLane::awaitSilence);
+    named.forEach(this::forget);
   }
 
   void hurry() {

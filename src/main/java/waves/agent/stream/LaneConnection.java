@@ -7,6 +7,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Outbox.Piece;
 import waves.net.KernelSocket;
@@ -84,7 +85,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         kernel = channel.kernelSocket();
       }
       channel.handshake(gate);
-      channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index).toBytes());
+      channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index, true).toBytes());
       double pathS = stream.settings.paths.roundTripS(channel);
       locked(() -> {
         requireNotClosed();
@@ -347,17 +348,17 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   @Override
-  public void acknowledged(int frames, long takenBytes) throws IOException {
-    locked(() -> settle(frames, takenBytes));
+  public void acknowledged(int frames, long takenBytes, OptionalDouble atS) throws IOException {
+    locked(() -> settle(frames, takenBytes, atS));
   }
 
-  private void settle(int frames, long delivered) throws IOException {
+  private void settle(int frames, long delivered, OptionalDouble atS) throws IOException {
     requireNotClosed();
 
     boolean wasOpen = isOpen();
     stream.outbox.delivered(delivered);
     if (frames > 0) {
-      double sentAtS = unanswered.answer(frames);
+      double sentAtS = unanswered.answer(frames, atS);
       stream.answered(sentAtS);
       lane.answered(sentAtS);
       open = true;

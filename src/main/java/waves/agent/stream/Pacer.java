@@ -9,6 +9,8 @@ import waves.control.RoundTrip;
  * unacknowledged than the allowance. Whenever the bytes land, those that land in any second are at
  * most the allowance plus the lane's rate over that second.
  *
+ * <p>It fills by a {@link LaneClock}, so that also holds while the clock at one end runs fast.
+ *
  * <p>Tokens that a late ack or timer kept it from spending may be spent later, as far as its {@link
  * Stalls} allow. That counts on the rate to come, so a lane that loses rate may owe some time.
  */
@@ -24,6 +26,7 @@ final class Pacer {
   private static final double LATE_SHARE = 0.55;
 
   private final Stalls stalls = new Stalls();
+  private final LaneClock clock = new LaneClock();
   private final RoundTrip roundTrip = new RoundTrip();
   private final int scale;
   private Lease lease = Lease.NONE;
@@ -35,6 +38,9 @@ final class Pacer {
   private double forgoneForAnswersBytes;
   private double settledBytes;
   private double debtBytes;
+
+  /** What the leases gave for the time that the clock doubts. */
+  private double withheldBytes;
 
   /** It gains nothing while an earlier lane on its link may still owe. */
   Pacer(double owedUntilS, int scale) {
@@ -68,15 +74,20 @@ final class Pacer {
     tokens = Math.clamp(spareBytes, 0, tokens);
     if (spareBytes < 0 && lease.bytesPerS() > 0) {
       givenBytes -= spareBytes;
-      filledAtS = Math.max(filledAtS, nowS) - spareBytes / lease.bytesPerS();
+      filledAtS = Math.max(filledAtS, nowS) - spareBytes / sureBytesPerS();
       owedUntilS = filledAtS;
     }
   }
 
   /** What the stalls let it spend, if it counts on a lease for no longer than a burst. */
   private double spareBytes(Lease counted) {
-    double sureUntilS = Math.min(counted.untilS(), filledAtS + MOST_BURST_S);
-    return unspentBytes() - stalls.leastBehindBytes(sureUntilS, filledAtS);
+    double sureForS = Math.min(counted.untilS() - filledAtS, MOST_BURST_S);
+    double timeS = clock.timeS(filledAtS);
+    return unspentBytes() - stalls.leastBehindBytes(timeS + sureForS, timeS);
+  }
+
+  private double sureBytesPerS() {
+    return clock.sureShare() * lease.bytesPerS();
   }
 
   /** Until when a rate that it has lost must not go to another lane. */
@@ -123,7 +134,7 @@ final class Pacer {
       return Double.POSITIVE_INFINITY;
     }
     return bytes > tokens
-        ? filledAtS - nowS + (debtBytes + bytes - tokens) / lease.bytesPerS()
+        ? filledAtS - nowS + (debtBytes + bytes - tokens) / sureBytesPerS()
         : RETRY_S;
   }
 
@@ -156,6 +167,21 @@ final class Pacer {
     return spentBytes;
   }
 
+  /**
+   * Takes the destination's time from an ack, before that ack is settled.
+   *
+   * @param tookS since the frame that it answers was sent
+   */
+  void confirm(double destinationS, double tookS, double nowS) {
+    fill(nowS);
+    double doubtedS = clock.doubtedS(nowS);
+    // A rate that has been lowered since may be another lane's by now.
+    double bytesPerS = doubtedS > 0 ? Math.min(withheldBytes / doubtedS, lease.bytesPerS()) : 0;
+    double confirmedS = clock.confirm(destinationS, tookS, nowS);
+    withheldBytes = bytesPerS * clock.doubtedS(nowS);
+    gain(live(nowS) ? bytesPerS * confirmedS : 0, confirmedS <= LONGEST_TRUSTED_GAP_S, nowS);
+  }
+
   /** This much more of what was spent has arrived, or never will. */
   void settle(double bytes, double nowS) {
     fill(nowS);
@@ -186,11 +212,15 @@ final class Pacer {
       fallBehind(nowS);
     }
     double liveS = Math.min(nowS, lease.untilS()) - filledAtS;
-    if (liveS > 0) {
-      tokens += liveS * lease.bytesPerS();
-      givenBytes += liveS * lease.bytesPerS();
-    }
+    double leasedBytes = liveS > 0 ? liveS * lease.bytesPerS() : 0;
+    withheldBytes += (1 - clock.sureShare()) * leasedBytes;
     filledAtS = Math.max(filledAtS, nowS);
+    gain(clock.sureShare() * leasedBytes, trusted, nowS);
+  }
+
+  private void gain(double bytes, boolean trusted, double nowS) {
+    tokens += bytes;
+    givenBytes += bytes;
     double repaidBytes = Math.min(debtBytes, tokens);
     debtBytes -= repaidBytes;
     tokens -= repaidBytes;
@@ -204,7 +234,7 @@ final class Pacer {
     forgoneForAnswersBytes += lateBytes > LATE_SHARE * marginBytes ? tokens - keptBytes : 0;
     tokens = keptBytes;
     if (tokens > headroom()) {
-      stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), nowS);
+      stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), clock.timeS(nowS));
     }
   }
 }

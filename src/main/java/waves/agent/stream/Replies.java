@@ -2,6 +2,7 @@ package waves.agent.stream;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,10 @@ final class Replies {
     CONFIRMED(2, 0),
 
     /** See {@link IncomingStream#note}. */
-    NOTE(3, IncomingStream.NOTE_BYTES);
+    NOTE(3, IncomingStream.NOTE_BYTES),
+
+    /** An {@link #ACK}, and then a long: the destination's clock in nanoseconds. */
+    TIMED_ACK(4, Short.BYTES + 2 * Long.BYTES);
 
     private final int code;
     private final int length;
@@ -43,7 +47,8 @@ final class Replies {
 
   /** The source's end of the connection. */
   interface Listener {
-    void acknowledged(int frames, long takenBytes) throws IOException;
+    /** {@code atS} is on the destination's clock. */
+    void acknowledged(int frames, long takenBytes, OptionalDouble atS) throws IOException;
 
     void confirmed();
 
@@ -53,7 +58,7 @@ final class Replies {
   static final int MOST_FRAMES_AN_ACK = 0xffff;
 
   /** Room for one reply of each kind. */
-  static final int MOST_BYTES = 3 * Records.HEADER_BYTES + Kind.ACK.length + Kind.NOTE.length;
+  static final int MOST_BYTES = 3 * Records.HEADER_BYTES + Kind.TIMED_ACK.length + Kind.NOTE.length;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -70,6 +75,10 @@ final class Replies {
 
   static void putAck(ByteBuffer into, int frames, long takenBytes) {
     Kind.ACK.begin(into).putShort((short) frames).putLong(takenBytes);
+  }
+
+  static void putTimedAck(ByteBuffer into, int frames, long takenBytes, double nowS) {
+    Kind.TIMED_ACK.begin(into).putShort((short) frames).putLong(takenBytes).putLong(Math.round(1e9 * nowS));
   }
 
   static void putConfirmed(ByteBuffer into) {
@@ -92,7 +101,7 @@ final class Replies {
       header.clear();
       body.flip();
       switch (reading) {
-        case ACK -> listener.acknowledged(Short.toUnsignedInt(body.getShort()), body.getLong());
+        case ACK, TIMED_ACK -> listener.acknowledged(Short.toUnsignedInt(body.getShort()), body.getLong(), body.hasRemaining() ? OptionalDouble.of(body.getLong() / 1e9) : OptionalDouble.empty());
         case CONFIRMED -> listener.confirmed();
         case NOTE -> listener.noted(body);
       }

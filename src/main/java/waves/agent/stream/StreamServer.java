@@ -8,6 +8,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +42,7 @@ public final class StreamServer implements Closeable {
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Set<SocketChannel> open = ConcurrentHashMap.newKeySet();
   private final Set<SocketChannel> greeting = ConcurrentHashMap.newKeySet();
+  private final Set<IncomingStream> lingering = ConcurrentHashMap.newKeySet();
   private final Map<StreamId, IncomingStream> expected = new HashMap<>();
 
   public StreamServer(StreamSettings settings, Address address) throws IOException {
@@ -75,7 +77,7 @@ public final class StreamServer implements Closeable {
       Consumer<IOException> onFailure) {
     var stream =
         new IncomingStream(
-            settings, Identity.agent(sourceHost), hypervisor, codecs, onFailure, () -> forget(id));
+            settings, Identity.agent(sourceHost), hypervisor, codecs, onFailure, ended -> closed(id, ended));
     expected.put(id, stream);
     settings.freezes.watch(true);
     notifyAll();
@@ -89,6 +91,7 @@ public final class StreamServer implements Closeable {
   public void reset(List<String> links) {
     greeting.forEach(SecureSocket::closeQuietly);
     streams().forEach(stream -> stream.reset(links));
+    lingering.forEach(stream -> stream.reset(links));
   }
 
   @Override
@@ -100,6 +103,28 @@ public final class StreamServer implements Closeable {
 
   private synchronized List<IncomingStream> streams() {
     return List.copyOf(expected.values());
+  }
+
+  /**
+   * A host is asked to reset a link only while a move over it is unsettled there. So a stream's
+   * connections linger only while another guest, which came over the same links, waits to resume.
+   */
+  private void closed(StreamId id, IncomingStream stream) {
+    forget(id);
+    lingering.add(stream);
+    Set<String> awaited = new HashSet<>();
+    streams().stream().filter(IncomingStream::confirmed).forEach(other -> awaited.addAll(other.links()));
+    for (IncomingStream each : lingering) {
+      if (!each.confirmed() || !awaited.containsAll(each.links())) {
+        drop(each);
+      }
+    }
+    Linger.DESTINATION.then(() -> drop(stream));
+  }
+
+  private void drop(IncomingStream stream) {
+    stream.reset(stream.links());
+    lingering.remove(stream);
   }
 
   private synchronized void forget(StreamId id) {

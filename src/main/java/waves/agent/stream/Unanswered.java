@@ -2,6 +2,7 @@ package waves.agent.stream;
 
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
+import java.util.OptionalDouble;
 import waves.agent.stream.Outbox.Piece;
 
 /**
@@ -57,13 +58,17 @@ final class Unanswered {
   }
 
   /** Settles the oldest frames, at least one, and returns when the last of them was sent. */
-  double answer(int count) throws ProtocolException {
+  double answer(int count, OptionalDouble destinationS) throws ProtocolException {
     if (count > frames.size()) {
       throw new ProtocolException("an ack for " + count + " of " + frames.size() + " frames");
     }
     Frame frame = frames.remove();
     for (int more = 1; more < count; more++) {
       frame = frames.remove();
+    }
+    if (destinationS.isPresent()) {
+      double nowS = lane.stream.settings.nowS();
+      lane.pacer.confirm(destinationS.getAsDouble(), nowS - frame.sentAtS(), nowS);
     }
     settle(frame.spentBytes());
     givenBack &= !frames.isEmpty();

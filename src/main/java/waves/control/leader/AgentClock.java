@@ -2,11 +2,12 @@ package waves.control.leader;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import waves.control.Timing;
 import waves.control.leader.Session.Ask;
 
 /**
- * How fast one agent's clock runs beside this leader's. The agent paces its streams by it, so its
- * rates are stated that much lower. Delays only ever make a report look older, so one that looks
+ * How fast one agent's clock runs beside this leader's. Its rates are stated that much lower, since
+ * a destination's clock, which also paces its streams, may be as fast. Delays only ever make a report look older, so one that looks
  * younger than all recent ones shows a clock that gains.
  */
 final class AgentClock {
@@ -38,7 +39,7 @@ final class AgentClock {
       }
     }
     double seen = quickest == null ? Double.POSITIVE_INFINITY : paceBetween(quickest, report);
-    if (seen <= ClockCheck.MOST_PACE) {
+    if (seen <= Timing.MOST_PACE) {
       readings.removeIf(old -> nowS - old.atS() > HELD_S || old.pace() <= seen);
       readings.add(new Reading(seen, nowS));
       pace = readings.getFirst().pace();

@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import waves.control.Timing;
 
 /**
  * How fast this leader's clock runs beside the agents'. The links' counters are timed by it, so one
@@ -12,9 +13,6 @@ final class ClockCheck {
 
   /** Less than this cannot be told from a report that was held up. */
   private static final double LEAST_EXCESS = 0.01;
-
-  /** More than this was a leap or a freeze, which is over. */
-  static final double MOST_PACE = 1.25;
 
   /** A few spans show a change at once. Many keep it in sight while some reports are held up. */
   private static final int FEW = 3;
@@ -32,7 +30,7 @@ final class ClockCheck {
       return;
     }
     session.timed = session.latest;
-    if (theirsS > 0 && oursS < MOST_PACE * theirsS) {
+    if (theirsS > 0 && oursS < Timing.MOST_PACE * theirsS) {
       System.arraycopy(latest, 0, latest, 1, MANY - 1);
       latest[0] = oursS / theirsS;
     }

@@ -115,7 +115,7 @@ final class Flight implements Move {
   double stoppedForS(double nowS) {
     double sinceOrderS = nowS - switchover.firstOrderedAtS();
     boolean leapt =
-        sinceOrderS > 0 && reports.source().getStoppedForS() > ClockCheck.MOST_PACE * sinceOrderS;
+        sinceOrderS > 0 && reports.source().getStoppedForS() > Timing.MOST_PACE * sinceOrderS;
     return leapt ? sinceOrderS : reports.source().getStoppedForS();
   }
 

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -108,25 +109,26 @@ class RecordsTest {
 
   @Test
   void repliesAreReadWhereverTheyAreCut() throws IOException {
-    var bytes = ByteBuffer.allocate(2 * Replies.MOST_BYTES);
+    var bytes = ByteBuffer.allocate(3 * Replies.MOST_BYTES);
     Replies.putAck(bytes, Replies.MOST_FRAMES_AN_ACK, 1L << 45);
     Replies.putConfirmed(bytes);
     Replies.putNote(bytes, new byte[IncomingStream.NOTE_BYTES]);
     Replies.putAck(bytes, 0, 7);
     Replies.putConfirmed(bytes);
     Replies.putNote(bytes, new byte[IncomingStream.NOTE_BYTES]);
-    for (int cut = 0; cut <= bytes.capacity(); cut++) {
+    Replies.putTimedAck(bytes, 1, 8, 2.5);
+    for (int cut = 0; cut <= bytes.position(); cut++) {
       assertThat(
               replies(
                   Arrays.copyOf(bytes.array(), cut),
-                  Arrays.copyOfRange(bytes.array(), cut, bytes.capacity())))
+                  Arrays.copyOfRange(bytes.array(), cut, bytes.position())))
           .containsExactly(
               "65535 frames, " + (1L << 45),
               "confirmed",
               "a note of 28",
               "0 frames, 7",
               "confirmed",
-              "a note of 28");
+              "a note of 28", "1 frames, 8 at 2.5");
     }
   }
 
@@ -151,8 +153,8 @@ class RecordsTest {
         new Replies(
             new Replies.Listener() {
               @Override
-              public void acknowledged(int frames, long takenBytes) {
-                heard.add(frames + " frames, " + takenBytes);
+              public void acknowledged(int frames, long takenBytes, OptionalDouble atS) {
+                heard.add(frames + " frames, " + takenBytes + (atS.isPresent() ? " at " + atS.getAsDouble() : ""));
               }
 
               @Override

@@ -50,6 +50,7 @@ class RepliesTest {
   private Relay link;
   private Address entrance;
   private Address sideDoor;
+  private boolean timed;
 
   @BeforeEach
   void open() throws IOException {
@@ -83,6 +84,16 @@ class RepliesTest {
   }
 
   @Test
+  void anAckStatesTheDestinationsClockToASourceThatAsks() throws IOException {
+    timed = true;
+    try (TlsChannel source = dial("north")) {
+      pass(0.25);
+      sendAByte(source);
+      assertThat(receive(source)).startsWith("1 frames, 5 at 0.25");
+    }
+  }
+
+  @Test
   void aReplyThatACutHoldsLandsWhenItHeals() throws IOException {
     try (TlsChannel source = dial("north")) {
       holdAReply(source);
@@ -102,6 +113,17 @@ class RepliesTest {
       link.cut(List.of());
       assertThatIOException().isThrownBy(source::receive);
       assertThat(landedBytes).hasValue(landedBefore);
+    }
+  }
+
+  @Test
+  void aDestinationThatIsThroughWithItsLastMoveKeepsNoConnection() throws IOException {
+    try (TlsChannel source = dial("north")) {
+      incoming.confirm();
+      send(source, END);
+      await().until(incoming::confirmed);
+      incoming.close();
+      assertThat(incoming.laneCount()).isZero();
     }
   }
 
@@ -199,7 +221,7 @@ class RepliesTest {
     var source = new TlsChannel(SocketChannel.open(), context, () -> Revocations.NONE, true);
     source.connect(null, entrance);
     source.handshake(_ -> {});
-    source.send(_ -> {}, new Frames.Opening(ID, name, 0).toBytes());
+    source.send(_ -> {}, new Frames.Opening(ID, name, 0, timed).toBytes());
     await().pollInSameThread().until(() -> source.receive().hasRemaining());
     return source;
   }
