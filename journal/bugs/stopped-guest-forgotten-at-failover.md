@@ -16,3 +16,6 @@ it.
 
 **Cost.** Two fields in format 3. A guest whose order to stop was lost with its agent is listed as stopped though it
 runs.
+
+**The finder's script** no longer reaches the case, because the agent's deputy resumes the guest.
+`checks/cases/stopped-guest-forgotten-at-failover.py` freezes the deputy first, and asks the same of status and the metric.

@@ -130,6 +130,21 @@ class LinkLimitsTest {
     assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
   }
 
+  /** Simulated streams have no replies. On a real link TCP's acks alone are up to 3% of a stream. */
+  @Test
+  void movesThatGoBothWaysLeaveRoomForEachOthersReplies() {
+    Drill drill = new Drill(ofLargeGuests(2)).evacuate();
+    drill.until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(5);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    drill.pass(120);
+    budget(drill, 2);
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0")));
+    assertThat(carriedGbps(drill.pass(20), 5) / 2).as("one way").isBetween(0.98, 1.0);
+
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1").setBack(true)));
+    assertThat(carriedGbps(drill.pass(20), 5) / 4).as("both ways").isBetween(0.93, 0.97);
+  }
+
   @Test
   void aReturnIsNotHeldAgainstCountersOfTheWayOut() {
     Drill drill = emptied(3);

@@ -72,6 +72,10 @@ final class Accounts {
     return requireNonNull(known.get(hop));
   }
 
+  LinkAccount otherWay(LinkAccount link) {
+    return of(link.hop.reversed());
+  }
+
   Outages outages(String link) {
     return outages.computeIfAbsent(link, _ -> new Outages());
   }

@@ -98,6 +98,12 @@ final class LaneLease {
     };
   }
 
+  /** At its target, or at what it still holds. */
+  long mostBytesInASecond() {
+    return Math.max(targetBytesPerS + trickleBytesPerS, heldBytesPerS)
+        + Math.max(wantedAllowanceBytes, heldAllowanceBytes);
+  }
+
   boolean holdsNothing() {
     return heldBytesPerS == 0
         && heldAllowanceBytes == 0

@@ -262,6 +262,8 @@ final class Leases {
     for (LinkAccount account : accounts.links()) {
       account.wantedAllowanceBytes = 0;
       account.strandedBytes = 0;
+      account.sendingBytesPerS = 0;
+      account.repliesBytesPerS = 0;
     }
     for (Flight flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
@@ -286,7 +288,11 @@ final class Leases {
         }
         long excessBytes = Math.max(0, lane.heldAllowanceBytes - lane.wantedAllowanceBytes);
         boolean stranded = !flight.able() || nowS - lane.steadySinceS > DRAINING_S;
+        long sentBytes = lane.mostBytesInASecond();
+        long repliesBytesPerS = ReplyRate.bytesPerS(sentBytes, lane.account.mtu, tuning);
         for (LinkAccount link : lane.account.links) {
+          link.sendingBytesPerS += sentBytes;
+          accounts.otherWay(link).repliesBytesPerS += repliesBytesPerS;
           link.strandedBytes += stranded ? excessBytes : 0;
           link.wantedAllowanceBytes +=
               lane.wantedAllowanceBytes + (flight.able() ? 0 : excessBytes);
@@ -406,10 +412,7 @@ final class Leases {
     long spare =
         Math.max(
             0,
-            lane.account.least(link ->
-                Math.min(link.limitBytesPerS, link.trialBytesPerS)
-                    - link.heldBytesPerS
-                    - link.fetchingBytesPerS));
+            lane.account.least(link -> link.raisableBytesPerS(accounts.otherWay(link))));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());
     }

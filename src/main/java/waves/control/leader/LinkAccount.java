@@ -10,7 +10,7 @@ import waves.site.Hop;
  *
  * <p>A lane's bytes in any second are at most its allowance as the second began, plus the rate held
  * for it over that second. So the budget holds if the rates in use never pass the budget less the
- * highest sum of allowances of the last second.
+ * highest sum of allowances of the last second, and less the replies to lanes that go the other way.
  */
 final class LinkAccount extends Gauge {
   /** The second that safety needs, on a clock that may run fast or take one small leap. */
@@ -69,16 +69,24 @@ final class LinkAccount extends Gauge {
   /** What fetches of indexes may be taking. No lane is raised into it. */
   long fetchingBytesPerS;
 
+  /** The most that its lanes send in a second, at their targets or at what they still hold. */
+  long sendingBytesPerS;
+
+  /** What it carries in reply to the lanes that go the other way. */
+  long repliesBytesPerS;
+
   double carriedBytes;
 
   private boolean clogged;
+  private long unsparedBytesPerS;
 
-  /** The budget less the spare share, as of the last review. */
+  /** The budget less the spare share and the replies, as of the last review. */
   private long ceilingBytesPerS;
 
   private final ArrayDeque<Count> counts = new ArrayDeque<>();
   private final RecentMaximum heldPeak = new RecentMaximum(HELD_PEAK_S);
   private final RecentMaximum wantedPeak = new RecentMaximum(WANTED_PEAK_S);
+  private final RecentMaximum repliesPeak = new RecentMaximum(HELD_PEAK_S);
   private double reviewedAtS = Session.LONG_AGO;
 
   /** Since the last review. */
@@ -104,7 +112,10 @@ final class LinkAccount extends Gauge {
     long peakBytes = Longs.max(heldPeak.value(), wantedPeak.value(), wantedAllowanceBytes);
     long step = Math.max(1, (long) (RESERVE_STEP * hop.link().bytesPerS()));
     long reserve = Math.ceilDiv(peakBytes, step) * step;
-    ceilingBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
+    repliesPeak.pass(passedS);
+    repliesPeak.note(sendingBytesPerS > 0 ? repliesBytesPerS : 0);
+    unsparedBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
+    ceilingBytesPerS = unsparedBytesPerS - Math.ceilDiv(repliesPeak.value(), step) * step;
     double madeWayBytesPerS = wayForStrandedBytesPerS(roomBytesPerS);
     clogged = roomBytesPerS > 0 && madeWayBytesPerS >= MOST_STRANDED_SHARE * roomBytesPerS;
     long room = (long) (roomBytesPerS * (1 - burstShare(marginS)) - madeWayBytesPerS);
@@ -119,6 +130,25 @@ final class LinkAccount extends Gauge {
     usableBytesPerS = limit - diallingBytesPerS;
 
     return changed;
+  }
+
+  /**
+   * By how much the rates may be raised now. They leave room for the replies to the other way's
+   * lanes, and draw no more replies than those lanes have already made room for.
+   */
+  long raisableBytesPerS(LinkAccount otherWay) {
+    long mostBytesPerS = Math.min(limitBytesPerS, trialBytesPerS);
+    if (otherWay.freeBytesPerS() < otherWay.repliesBytesPerS) {
+      double share = (double) otherWay.freeBytesPerS() / otherWay.repliesBytesPerS;
+      mostBytesPerS = Math.min(mostBytesPerS, (long) (share * sendingBytesPerS) - heldAllowanceBytes);
+    }
+    return Math.min(
+        mostBytesPerS - heldBytesPerS - fetchingBytesPerS,
+        freeBytesPerS() - repliesBytesPerS);
+  }
+
+  private long freeBytesPerS() {
+    return Math.max(0, unsparedBytesPerS - heldPeak.value() - heldBytesPerS - fetchingBytesPerS);
   }
 
   /**
