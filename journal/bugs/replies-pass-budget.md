@@ -3,14 +3,15 @@
 **Found by** the outside check's `lowered-budget`. One second held 125.15 MB under a budget of 125, of which 1% was to be spared. The record was not kept.
 
 **Cause.** Each direction was leased its whole budget, and also carried the acks of the lanes that went the other way. Frames are short under a low budget,
-so those came to 1.8%. With one guest moving each way under that budget, the fullest second held 99.98%, where the leases allowed 98.2%.
+so those count for more. With one guest moving each way under 1.5 Gbps, the fullest second held 100.14%. With one guest alone it held 98.42%,
+and the way back 0.88%. Under the check's own budget, two ways gave 99.98%. That this was the check's failure is likely, and cannot be proved.
 
 **A wrong guess** was that `Pacer` makes up for stalls on the rate to come. `PacerTest` already bounds that in every second, so it stays.
 
 **Fix.** `ReplyRate` estimates what each lane draws: two replies for each of its shortest usual frames, its pings, and TCP's acks. The other direction's
 limit leaves that free. A rate is raised only as far as the other direction has already made way. The estimate is not metered, and is at most half of the lane's own bytes.
 
-**Tests.** `LinkLimitsTest.movesThatGoBothWaysLeaveRoomForEachOthersReplies`; `checks/cases/replies-pass-budget.py` on real processes.
+**Tests.** `LinkLimitsTest.movesThatGoBothWaysLeaveRoomForEachOthersReplies`; `checks/cases/replies-pass-budget.py` on real processes now gives 91.2%.
 
 **Cost.** None while moves go one way. While both directions are full, each loses about 5% on a real link, and a tenth in a lab under a low budget.
 Plans do not count that.

@@ -287,7 +287,7 @@ At 35e58beb, from seed 5,000,001: 10,000 nights, and 2,000 of each other trial. 
 | a group was split for 160 to 751 s | night 5008581; disks 5001166; cloud 5000279; cached 5000124, 5001691 |
 | a switchover was outside its window | night 5006455 |
 | status put a guest where it was not | night 5004146 |
-| a store was read 10% to 13% past its limit, while preparing | cached 5000192, 5001494, 5001848 |
+| a store was read 10% to 13% past its limit, while preparing ([since mended](deposed-leader-goes-on-indexing.md)) | cached 5000192, 5001494, 5001848 |
 | bookings never settled ([since traced](guest-is-booked-to-its-own-host.md)) | cloud 5000739, 5000847 |
 | a guest that could have moved was blocked | night 5004415; cached 5000847 |
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.Timing;
 import waves.control.proto.Command;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.MoveVms;
@@ -174,6 +175,14 @@ final class ReferencesTest {
   }
 
   @Test
+  void aLeaderWithNoMajorityHasNoDiskRead() {
+    Drill drill = prepared(hall(4, 200), 10);
+    double cutAtS = drill.simulation.scene.nowS();
+    List<Event.DiskRead> reads = drill.fault(Fault.Action.CUT_IN, Fault.Kind.LEADER, 20).pass(Timing.LEASE_WAIT_S).events(Event.DiskRead.class);
+    assertThat(reads).as("the readings that have ended").anyMatch(read -> read.atS() > cutAtS);
+  }
+
+  @Test
   void indexesOutliveALeader() {
     Drill drill = prepared(hall(4, 2000), 20);
     drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2).pass(80);
@@ -261,7 +270,7 @@ final class ReferencesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 5000192, 5001494})
   void everyPromiseHoldsUnderDrawnFaults(long seed) {
     assertThat(new Ordeal(Ordeal.Kind.CACHED, seed, Policies.waves(Order.GRAPH)).run().failures())
         .isEmpty();

@@ -47,6 +47,7 @@ public final class HostAgent {
   private static final double JOIN_EVERY_S = 0.5;
 
   private final HostEffects effects;
+  private final IndexOrders indexOrders;
   private final Sides sides;
   private final ResumePrograms programs;
   private final Map<String, String> samplers = new HashMap<>();
@@ -75,6 +76,7 @@ public final class HostAgent {
       boolean assumesMtu,
       HostEffects effects) {
     this.effects = effects;
+    indexOrders = new IndexOrders(effects);
     sides = new Sides(host, effects);
     programs = new ResumePrograms(effects);
     join =
@@ -182,8 +184,7 @@ public final class HostAgent {
         return;
       }
       case INDEX_DISKS -> {
-        samplers.put(message.getIndexDisks().getVm(), scheduler);
-        effects.index(message.getIndexDisks());
+        indexOrders.take(scheduler, message.getIndexDisks(), nowS);
         return;
       }
       case TIME_OF_DAY -> {
@@ -369,10 +370,7 @@ public final class HostAgent {
 
   /** Tells the scheduler that last asked about the VM how far its index is. */
   public void indexed(IndexState state) {
-    String scheduler = samplers.get(state.getVm());
-    if (scheduler != null) {
-      effects.send(scheduler, ToScheduler.newBuilder().setIndexState(state).build());
-    }
+    indexOrders.answer(state);
   }
 
   /** All that the host's virtual switch has sampled in a span of time that ends now. */

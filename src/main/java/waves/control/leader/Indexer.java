@@ -114,7 +114,11 @@ final class Indexer {
     /** All that a fetch might cross. */
     List<LinkAccount> links = List.of();
 
+    /** The reader's latest answer, which shows its clock. */
+    Session.Ask answer = Session.Ask.NONE;
+
     double heardAtS;
+    double orderedAtS;
     double bytesPerS;
 
     /** The higher of its last two rates, since the earlier order may still be in force. */
@@ -136,12 +140,19 @@ final class Indexer {
       this.disks = disks;
       heardAtS = nowS;
     }
+
+    /** The least that the reader's clock can have shown at this time of ours. */
+    double readersTimeS(double atS) {
+      double spanS = atS - answer.arrivedAtS();
+      return answer.sentAtS() + Math.min(Timing.LEAST_PACE * spanS, Timing.MOST_PACE * spanS);
+    }
   }
 
   private final Ledger ledger;
   private final AgentRegistry registry;
   private final ReadLeases reads;
   private final Accounts accounts;
+  private final Prover prover;
   private final SchedulerEffects effects;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<String, Reading> readings = new LinkedHashMap<>();
@@ -159,7 +170,9 @@ final class Indexer {
       AgentRegistry registry,
       ReadLeases reads,
       SchedulerEffects effects,
-      Leases leases) {
+      Leases leases,
+      Prover prover) {
+    this.prover = prover;
     this.ledger = ledger;
     this.registry = registry;
     this.reads = reads;
@@ -238,13 +251,21 @@ final class Indexer {
         || entry(vm).index.onDisk() != null) {
       return;
     }
+    boolean first = reading.answer.equals(Session.Ask.NONE);
+    reading.answer = new Session.Ask(state.getSentAfterS(), nowS);
+    if (state.getLapsed()) {
+      if (first) {
+        send(vm, reading, nowS);
+      }
+      return;
+    }
     reading.heardAtS = nowS;
     entry(vm).index = new Index(state.getIndexedBytes(), null, "");
     if (!state.getFailure().isEmpty()) {
       fail(vm, "on %s, %s".formatted(host, state.getFailure()), nowS);
     } else if (state.getComplete()) {
       reading.complete = true;
-      order(vm, reading, 0);
+      order(vm, reading, 0, nowS);
       hold(reading, 0);
       if (host.equals(reading.owner)) {
         sample(vm, host);
@@ -367,7 +388,7 @@ final class Indexer {
     double before = reading.bytesPerS;
     hold(reading, 0);
     if (!reading.complete) {
-      order(name, reading, reading.over ? 0 : rate(reading));
+      order(name, reading, reading.over ? 0 : rate(reading), nowS);
     } else if (!reading.over) {
       sample(name, reading.owner);
     }
@@ -424,18 +445,26 @@ final class Indexer {
     reading.heldBytesPerS = bytesPerS;
   }
 
-  private void order(String vm, Reading reading, double bytesPerS) {
+  private void order(String vm, Reading reading, double bytesPerS, double nowS) {
     reading.bytesPerS = bytesPerS;
+    reading.orderedAtS = nowS;
+    send(vm, reading, nowS);
+  }
+
+  /** An order is a lease, so it counts from before a proof that this leader still leads. */
+  private void send(String vm, Reading reading, double nowS) {
     IndexDisks.Builder order =
         IndexDisks.newBuilder()
             .setVm(vm)
-            .setBytesPerS(bytesPerS)
             .setUuid(uuidOf(vm))
+            .setBytesPerS(reading.bytesPerS)
+            .setFromS(reading.readersTimeS(reading.orderedAtS))
             .setForS(Timing.LEASE_S)
             .addAllDisks(reading.disks)
             .setPreparation(ledger.transfers().preparingSinceEpochMs())
             .setFetch(reading.supply.way != null);
-    effects.send(reading.reader.name(), ToAgent.newBuilder().setIndexDisks(order).build());
+    ToAgent message = ToAgent.newBuilder().setIndexDisks(order).build();
+    prover.read(_ -> effects.send(reading.reader.name(), message), nowS);
   }
 
   private void begin(Supply supply, Deque<String> queue, double nowS) {
@@ -515,7 +544,7 @@ final class Indexer {
     reading.links = linksOf(supply);
     readings.put(vm.name(), reading);
     busyHosts.add(reader.name());
-    order(vm.name(), reading, rate(reading));
+    order(vm.name(), reading, rate(reading), nowS);
     hold(reading, reading.bytesPerS);
     return true;
   }

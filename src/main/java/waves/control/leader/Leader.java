@@ -132,7 +132,7 @@ public final class Leader {
     rackCheck = new RackCheck(ledger, registry, _ -> Finding.CLEAR, effects);
     emptied = new EmptiedHosts(ledger, outbox, rackCheck, nowS);
     losses = new LossWatch(ledger, registry, prover, disks);
-    seeder = Seeder.of(term, ledger, outbox, registry, leases, effects);
+    seeder = Seeder.of(term, ledger, outbox, registry, leases, prover, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, seeder.reads(), budgets, effects);
     gate = flights.gate();

@@ -33,6 +33,7 @@ record Seeder(
       Outbox outbox,
       AgentRegistry registry,
       Leases leases,
+      Prover prover,
       SchedulerEffects effects) {
     var seeds = new Seeds(term, ledger, outbox, registry, leases, effects);
     var reads = new ReadLeases(ledger);
@@ -43,6 +44,6 @@ record Seeder(
         new SeedPlacer(ledger, outbox, registry, seeds, backlogs),
         new SeedScheduler(ledger, seeds, leases, reads, registry),
         reads,
-        new Indexer(ledger, registry, reads, effects, leases));
+        new Indexer(ledger, registry, reads, effects, leases, prover));
   }
 }

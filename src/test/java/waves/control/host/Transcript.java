@@ -3,6 +3,7 @@ package waves.control.host;
 import java.util.ArrayList;
 import java.util.List;
 import waves.control.proto.Attempt;
+import waves.control.proto.IndexDisks;
 import waves.control.proto.Lane;
 import waves.control.proto.Outcome;
 import waves.control.proto.Report;
@@ -50,6 +51,11 @@ final class Transcript implements HostEffects {
   @Override
   public void runResumeProgram(String vm) {
     lines.add("program");
+  }
+
+  @Override
+  public void index(IndexDisks order) {
+    lines.add("index for " + order.getForS());
   }
 
   @Override
