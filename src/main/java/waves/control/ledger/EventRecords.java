@@ -2,7 +2,7 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +12,7 @@ import waves.control.proto.EventRecord;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
 import waves.control.proto.HostDrain;
+import waves.control.proto.Outcome;
 import waves.planner.Goal;
 import waves.site.Host;
 
@@ -30,59 +31,62 @@ public record EventRecords(Ledger ledger, long epochMs) {
 
   public static Sum sum(Ledger ledger, long epochMs) {
     VmTable vms = ledger.fleet().copyOfAll();
-    List<EventRecord> standing =
-        ledger.events().standing().stream()
-            .map(event ->
-                event.getKind() == Kind.BLOCKED
-                    ? withOwner(ledger, event.toBuilder()).build()
-                    : event)
-            .toList();
+    List<EventRecord> standing = new EventRecords(ledger, epochMs).standing();
     return new Sum(
         ledger.events().lastIndex(),
         Iterables.concat(
-            Iterables.transform(vms, vm -> located(vm).setEpochMs(epochMs).build()),
-            standing,
-            ledger.fleet().hostDrains().open().stream()
-                .flatMap(EventRecords::sumOf)
-                .map(event -> event.setEpochMs(epochMs).build())
-                .toList(),
-            paused(Goal.EVACUATION, ledger.fleet().evacuationPaused())
-                .map(event -> event.setEpochMs(epochMs).build())
-                .toList()));
+            Iterables.transform(vms, vm -> located(vm).setEpochMs(epochMs).build()), standing));
   }
 
-  private static Stream<EventRecord.Builder> sumOf(HostDrain drain) {
-    String name = drain.getAsked().getName();
-    return Streams.concat(
-        Stream.of(aboutDrain(Kind.DRAIN, name).setReason("asked for")),
-        drain.getOutList().stream().map(host -> aboutDrain(Kind.HOST_OUT, name).setHost(host)),
-        paused(name, drain.getPaused()));
+  /** An event for all that has begun and not ended. */
+  private List<EventRecord> standing() {
+    List<EventRecord.Builder> open = openDrains();
+    for (Attempt attempt : ledger.attempts().all()) {
+      boolean committed = attempt.getOutcome() == Outcome.COMMITTED;
+      if (committed || attempt.getOutcome() == Outcome.UNDECIDED) {
+        open.add(about(Kind.ADMITTED, attempt).setHost(attempt.getSource()));
+      }
+      if (committed) {
+        open.add(about(Kind.SWITCHOVER, attempt));
+      }
+    }
+    for (VmState vm : ledger.fleet().unwell()) {
+      open.add(about(Kind.CHECK_FAILED, vm.name()).setReason(vm.observed().getFailedCheck().getReason()));
+    }
+    return Stream.concat(
+            open.stream().map(event -> event.setEpochMs(epochMs).build()),
+            ledger.events().standing().stream()
+                .map(event -> event.getKind() == Kind.BLOCKED ? withOwner(ledger, event.toBuilder()).build() : event))
+        .toList();
   }
 
-  private static Stream<EventRecord.Builder> paused(String drain, String why) {
-    return why.isEmpty()
-        ? Stream.of()
-        : Stream.of(aboutDrain(Kind.DRAIN, drain).setReason("paused: " + why));
-  }
-
-  private static EventRecord.Builder aboutDrain(Kind kind, String name) {
-    return EventRecord.newBuilder().setKind(kind).setDrain(name);
+  private List<EventRecord.Builder> openDrains() {
+    List<EventRecord.Builder> open = new ArrayList<>();
+    for (HostDrain drain : ledger.fleet().hostDrains().open()) {
+      String name = drain.getAsked().getName();
+      open.add(aboutDrain(Kind.DRAIN, name).setReason("asked for"));
+      drain.getOutList().forEach(host -> open.add(aboutDrain(Kind.HOST_OUT, name).setHost(host)));
+      if (!drain.getPaused().isEmpty()) {
+        open.add(aboutDrain(Kind.DRAIN, name).setReason("paused: " + drain.getPaused()));
+      }
+    }
+    String paused = ledger.fleet().evacuationPaused();
+    if (!paused.isEmpty()) {
+      open.add(aboutDrain(Kind.DRAIN, Goal.EVACUATION).setReason("paused: " + paused));
+    }
+    return open;
   }
 
   void ofMove(Kind kind, Attempt attempt, String reason) {
     if (kind == Kind.ADMITTED || kind == Kind.SWITCHOVER) {
       unblock(attempt.getVm());
     }
-    add(
-        about(kind, attempt.getVm())
-            .setAttempt(attempt.getId())
-            .setSource(attempt.getSource())
-            .setDestination(attempt.getDestination())
-            .setReason(reason));
+    add(about(kind, attempt)            .setReason(reason));
   }
 
   void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
-    add(aboutDrain(kind, drain.getName()).setHost(host).setReason(reason));
+    add(aboutDrain(kind, drain.getName())            .setHost(host)
+            .setReason(reason));
   }
 
   void ofVm(Kind kind, String vm, String reason) {
@@ -153,6 +157,17 @@ public record EventRecords(Ledger ledger, long epochMs) {
     if (ledger.events().blocked().contains(vm)) {
       add(about(Kind.UNBLOCKED, vm));
     }
+  }
+
+  private static EventRecord.Builder aboutDrain(Kind kind, String name) {
+    return EventRecord.newBuilder().setKind(kind).setDrain(name);
+  }
+
+  private EventRecord.Builder about(Kind kind, Attempt attempt) {
+    return about(kind, attempt.getVm())
+        .setAttempt(attempt.getId())
+        .setSource(attempt.getSource())
+        .setDestination(attempt.getDestination());
   }
 
   private EventRecord.Builder about(Kind kind, String vm) {
