@@ -49,8 +49,7 @@ final class PrepareCommand extends SteeringCommand {
     if (end && (watch || siteDir != null)) {
       throw new BadInput("--end takes no site, and no --watch.");
     }
-    Ack survey = siteDir == null ? null : survey(siteDir, client);
-    Ack ack = survey == null || survey.accepted() ? send(client) : survey;
+    Ack ack = siteDir == null ? send(client) : surveyAndSend(siteDir, client);
     if (!watch || !ack.accepted()) {
       print(ack, out -> describe(ack, out));
       return exitStatus(ack);
@@ -68,6 +67,26 @@ final class PrepareCommand extends SteeringCommand {
           DisksCommand.describe(disks, disks.blocked(), out);
         });
     return disks.blocked() > 0 ? Exit.DOES_NOT_FIT : Exit.OK;
+  }
+
+  /** These are two commands, and a refusal must mean that neither has changed anything. */
+  private Ack surveyAndSend(Path folder, ApiClient client) throws IOException {
+    // Under a taken id nothing changes, so the cluster can say first whether this is a repeat.
+    if (givenId != null && client.actions().stream().anyMatch(old -> old.id().equals(givenId))) {
+      Ack repeat = send(client);
+      if (!repeat.accepted()) {
+        return repeat;
+      }
+    }
+    Ack survey = survey(folder, client);
+    if (!survey.accepted()) {
+      return survey;
+    }
+    Ack ack = send(client);
+    if (!ack.accepted()) {
+      throw new IOException("The cluster has taken the files, but does not prepare: " + ack.message() + ".");
+    }
+    return ack;
   }
 
   private Ack survey(Path folder, ApiClient client) throws IOException {

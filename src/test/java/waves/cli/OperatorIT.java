@@ -78,6 +78,15 @@ class OperatorIT {
     assertThat(ok("status", "--list", "waiting")).doesNotContain("mail");
   }
 
+  @Test
+  void aRefusedPrepareLeavesTheInventoryAlone() throws IOException {
+    assertThat(run("pause", "--id", "taken").exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("prepare", SITE, "--id", "taken").exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(json("status").get("state").asText()).isEqualTo("NO_INVENTORY");
+
+    assertThat(ok("prepare", SITE, "--id", "new")).isEqualTo(ok("prepare", SITE, "--id", "new"));
+  }
+
   private Path tight() throws IOException {
     Path tight = folder.resolve("tight");
     var evacuation = new Evacuation("hall-a", "hall-b", 10.0, null);
