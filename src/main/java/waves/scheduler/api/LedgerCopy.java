@@ -4,12 +4,16 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import waves.control.leader.DiskFolders;
 import waves.control.ledger.Census;
 import waves.control.ledger.CloudRows;
+import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Snapshots;
+import waves.control.ledger.VmState;
 import waves.control.proto.Snapshot;
+import waves.planner.DiskMove;
 import waves.planner.Obstacle;
 import waves.site.BadInput;
 import waves.site.Vm;
@@ -47,6 +51,25 @@ public record LedgerCopy(
     var rows = new CloudRows();
     rows.apply(snapshot().getDeclared().getCloud());
     return rows;
+  }
+
+  /** The VMs whose moves would carry over a tenth more than their rows say, by their listed disks. */
+  public List<String> vmsWithUnstatedDisks(Site files) {
+    Fleet fleet = open().fleet();
+    List<Vm> listed =
+        files.vms().stream()
+            .map(row -> fleet.find(row.name()) instanceof VmState vm ? row.withDisks(vm.vm().disks()) : row)
+            .toList();
+    Map<String, DiskMove> stated = DiskMove.of(files);
+    Map<String, DiskMove> found = DiskMove.of(files.withVms(listed));
+    return files.vms().stream()
+        .filter(row -> carriedBytes(row, found) > 1.1 * carriedBytes(row, stated))
+        .map(Vm::name)
+        .toList();
+  }
+
+  private static double carriedBytes(Vm vm, Map<String, DiskMove> disks) {
+    return (double) vm.memoryBytes() + (disks.get(vm.name()) instanceof DiskMove move ? move.bytes() : 0);
   }
 
   /** A ledger of the caller's own. */
