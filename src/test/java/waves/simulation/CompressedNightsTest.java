@@ -147,6 +147,18 @@ class CompressedNightsTest {
   }
 
   @Test
+  void anAttemptThatEndsInSuchAStretchIsFollowedByACompressedOne() {
+    var changes =
+        List.of(new Steps.Change<>(4, GuestMemory.INCOMPRESSIBLE), new Steps.Change<>(11, USUAL));
+    var drill = new Drill(packing(writing(hall(1, 4, vm -> vm), 1, 200), new Steps<>(USUAL, changes)));
+    drill.evacuate().pass(10).fault(Fault.Action.KILL, "a0", 1);
+    Summary night = drill.finish();
+    assertThat(night.aborts()).isOne();
+    // A raw second attempt would end after 90 s.
+    assertThat(night.timeS()).isLessThan(60);
+  }
+
+  @Test
   void movesThatEachFillTheLinkDoNotTakeItFromEachOther() {
     World world = writing(hall(3, 4, vm -> vm.withMemory(1L << 30).withLimits(0.3, 0)), 22, 50);
     var drill = new Drill(packing(world, Steps.constant(new GuestMemory(0.9, 500 * MB))));

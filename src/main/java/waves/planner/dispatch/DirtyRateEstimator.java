@@ -108,6 +108,9 @@ final class DirtyRateEstimator {
   /** How its memory compresses, by its latest sample or stream. */
   @Nullable Compression compression;
 
+  /** Its memory has been worth compressing since its last sample, in this attempt or an earlier. */
+  boolean hasShrunk;
+
   // Kept by the sampler.
   double compressionAskedAtS = Double.NEGATIVE_INFINITY;
 

@@ -86,8 +86,6 @@ final class Migration {
   private boolean due;
   private double admitAtS = Double.NEGATIVE_INFINITY;
 
-  /** Some of its memory has been seen to compress. */
-  private boolean hasShrunk;
 
   private boolean begun;
   private double bytesPerS;
@@ -196,7 +194,7 @@ final class Migration {
     } else if (move != null && move.compression() instanceof Compression lately) {
       Compression sample = estimator.compression;
       if (lately.onDisk() == null) {
-        hasShrunk |= !Compression.of(vm, sample).equals(Compression.RAW);
+        estimator.hasShrunk |= !Compression.of(vm, sample).equals(Compression.RAW);
         estimator.compression = lately.with(sample == null ? null : sample.onDisk());
       } else if (sample != null) {
         // The pages that references leave say little of those that will be sent again.
@@ -294,7 +292,7 @@ final class Migration {
    */
   private boolean mayShrinkAgain() {
     Compression lately = estimator.compression;
-    return hasShrunk && lately != null && bytesPerS <= lately.coreBytesPerS();
+    return estimator.hasShrunk && lately != null && bytesPerS <= lately.coreBytesPerS();
   }
 
   /** Says whether it should be admitted, so that its lanes are open when its rate comes. */

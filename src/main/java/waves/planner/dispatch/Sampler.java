@@ -193,6 +193,7 @@ final class Sampler {
         compressibleAtS = nowS;
       }
       estimator.compression = compression;
+      estimator.hasShrunk = false;
     }
   }
 
