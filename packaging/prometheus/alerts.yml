@@ -61,8 +61,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} agents do not answer. Their racks are not known empty."}
       - alert: WavesVmsGone
-        expr: max(waves_gone_vms) > min(min_over_time(waves_gone_vms[10m]))
-        # A VM that its tenant ended stops counting after two minutes.
+        expr: max(waves_lost_vms) > min(min_over_time(waves_lost_vms[10m]))
+        # A guest may only be rebooting.
         for: 4m
         labels: {severity: warning}
         annotations: {summary: "VMs were lost with a host, or around a move. See `waves status`."}

@@ -19,8 +19,8 @@ tests:
       - {series: 'waves_link_counters_age_seconds{instance="b",link="north"}', values: _x4 120+30x5 0x24}
       - {series: 'waves_longest_split_seconds{instance="b"}', values: _x4 250+30x5 0x24}
       - {series: 'waves_longest_stop_seconds{instance="b"}', values: _x4 0 0 20 0x27}
-      - {series: 'waves_gone_vms{instance="a"}', values: 0x3 stale}
-      - {series: 'waves_gone_vms{instance="b"}', values: _x4 2x30}
+      - {series: 'waves_lost_vms{instance="a"}', values: 0x3 stale}
+      - {series: 'waves_lost_vms{instance="b"}', values: _x4 2x30}
     promql_expr_test:
       - {eval_time: 90s, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: []}
       - eval_time: 3m
@@ -35,11 +35,20 @@ tests:
       - {eval_time: 7m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesVmsGone"}'}]}
       - {eval_time: 12m, expr: *firing, exp_samples: []}
 
-  - name: a tenant deletes a VM
+  - name: tenants end VMs all the time
     interval: 30s
     input_series:
       - {series: 'waves_scheduler_leader{instance="a"}', values: 1x20}
-      - {series: 'waves_gone_vms{instance="a"}', values: 0 0 1x4 0x14}
+      - {series: 'waves_gone_vms{instance="a"}', values: 0 0 1x18}
+      - {series: 'waves_lost_vms{instance="a"}', values: 0x20}
+    promql_expr_test:
+      - {eval_time: 7m, expr: *firing, exp_samples: []}
+
+  - name: a guest reboots just after its move
+    interval: 30s
+    input_series:
+      - {series: 'waves_scheduler_leader{instance="a"}', values: 1x20}
+      - {series: 'waves_lost_vms{instance="a"}', values: 0 0 1x4 0x14}
     promql_expr_test:
       - {eval_time: 3m, expr: *firing, exp_samples: []}
       - {eval_time: 6m, expr: *firing, exp_samples: []}

@@ -48,6 +48,7 @@ class AbsentVmsTest {
     drill.simulation.halls.host(drill.runs("vm0").getLast()).shutDown("vm0");
     drill.pass(300).simulation.halls.host(drill.runs("vm1").getLast()).shutDown("vm1");
     assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(2);
+    assertThat(status(drill).vms().lost()).as("not the one that its tenant ended").isOne();
     assertThat(status(drill.pass(120)).gone()).extracting(VmStatus::vm).containsExactly("vm0");
 
     drill.ask(Command.newBuilder().setResolveGone("vm0"));

@@ -117,6 +117,7 @@ public record Status(
    * @param moving admitted and not yet running at the destination, stopped ones included
    * @param staying in the hall that is being emptied, and not due to leave it
    * @param gone those that have just stopped, or were lost with a host or around a move
+   * @param lost those of the gone that ended with a host or around a move
    * @param unheard those of the moving and waiting that need a silent agent to answer
    * @param onSilentHosts those in any state whose owner does not answer, so that they may be down
    * @param returning those of the due that have yet to move back into the hall
@@ -131,6 +132,7 @@ public record Status(
       int blocked,
       int staying,
       int gone,
+      int lost,
       int unheard,
       int unknown,
       int onSilentHosts,

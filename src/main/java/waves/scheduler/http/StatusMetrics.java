@@ -62,6 +62,7 @@ final class StatusMetrics {
     gauge("vms", help, status.vms().waiting(), "state", "waiting");
     gauge("vms", help, status.vms().blocked(), "state", "blocked");
     gauge("gone.vms", "VMs that no hypervisor is known to run", status.vms().gone());
+    gauge("lost.vms", "VMs that ended with a host or around a move", status.vms().lost());
     gauge("unknown.vms", "VMs of the inventory that were never seen", status.vms().unknown());
     gauge("cold.move.vms", "VMs that cannot move live", status.vms().coldMoves());
     gauge(

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.VmState;
+import waves.control.proto.ObservedVm.Presence;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
 
@@ -53,7 +54,7 @@ final class VmCounts {
   private int blockedVms;
   private int stayingVms;
   private int goneVms;
-
+  private int lostVms;
   private int unheardVms;
   private int unknownVms;
   private int onSilentHosts;
@@ -74,6 +75,7 @@ final class VmCounts {
         blockedVms,
         stayingVms,
         goneVms,
+        lostVms,
         unheardVms,
         unknownVms,
         onSilentHosts,
@@ -195,6 +197,7 @@ final class VmCounts {
       case GONE -> {
         if (!vm.deleted()) {
           goneVms++;
+          lostVms += vm.observed().getPresence() == Presence.LOST ? 1 : 0;
           list(gone, vm);
         }
       }
