@@ -84,7 +84,8 @@ final class PrepareCommand extends SteeringCommand {
     }
     Ack ack = send(client);
     if (!ack.accepted()) {
-      throw new IOException("The cluster has taken the files, but does not prepare: " + ack.message() + ".");
+      throw new IOException(
+          "The cluster has taken the files, but does not prepare: " + ack.message() + ".");
     }
     return ack;
   }

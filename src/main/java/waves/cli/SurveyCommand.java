@@ -212,7 +212,10 @@ final class SurveyCommand extends SteeringCommand {
               .formatted(cpus.misfits().size() - MOST_REASONS_SHOWN));
     }
     if (writeLab) {
-      add(problems, "A rehearsal leaves out disks that have to move, until vms.csv has their disk_gib", ledger.vmsWithUnstatedDisks(files));
+      add(
+          problems,
+          "A rehearsal leaves out disks that have to move, until vms.csv has their disk_gib",
+          ledger.vmsWithUnstatedDisks(files));
     }
     add(problems, "No word on what guests need", cpus.unanswered());
     if (trafficFile != null && sampled.coverage().seenShare() > 0) {

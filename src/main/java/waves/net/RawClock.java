@@ -30,7 +30,8 @@ final class RawClock {
     long[] timespec = new long[2];
     int status;
     try {
-      status = (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, MemorySegment.ofArray(timespec));
+      status =
+          (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, MemorySegment.ofArray(timespec));
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call the C library", e);
     }

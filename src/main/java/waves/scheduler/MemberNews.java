@@ -59,7 +59,9 @@ final class MemberNews {
   private List<Frame<ToAgent>> frames(Set<Map.Entry<String, Long>> revocations) {
     return revocations.isEmpty()
         ? List.of(frame(List.of()))
-        : Lists.partition(List.copyOf(revocations), REVOCATIONS_A_FRAME).stream().map(this::frame).toList();
+        : Lists.partition(List.copyOf(revocations), REVOCATIONS_A_FRAME).stream()
+            .map(this::frame)
+            .toList();
   }
 
   private Frame<ToAgent> frame(List<Map.Entry<String, Long>> revocations) {

@@ -93,7 +93,8 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
   }
 
   @Test
-  void anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes(@TempDir Path folder) throws Exception {
+  void anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes(@TempDir Path folder)
+      throws Exception {
     CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
     for (long i = 1; i < 10_000; i++) {
       revokedAtFirst.put("agent:%0255d".formatted(i), i);
@@ -109,7 +110,8 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
           var last = new Revocations(Map.of("agent:last", 1L));
           loop.post(() -> lines.shutOut(new Revocations(known).and(last)));
 
-          assertThat(heard.take().getMembers().getRevokedEpochMsMap()).isEqualTo(last.epochMsByIdentity());
+          assertThat(heard.take().getMembers().getRevokedEpochMsMap())
+              .isEqualTo(last.epochMsByIdentity());
         });
   }
 

@@ -150,7 +150,8 @@ class CompressedNightsTest {
   void anAttemptThatEndsInSuchAStretchIsFollowedByACompressedOne() {
     var changes =
         List.of(new Steps.Change<>(4, GuestMemory.INCOMPRESSIBLE), new Steps.Change<>(11, USUAL));
-    var drill = new Drill(packing(writing(hall(1, 4, vm -> vm), 1, 200), new Steps<>(USUAL, changes)));
+    var drill =
+        new Drill(packing(writing(hall(1, 4, vm -> vm), 1, 200), new Steps<>(USUAL, changes)));
     drill.evacuate().pass(10).fault(Fault.Action.KILL, "a0", 1);
     Summary night = drill.finish();
     assertThat(night.aborts()).isOne();

@@ -130,7 +130,9 @@ class LinkLimitsTest {
     assertThat(replies).extracting(Reply::getResult).containsExactly(Reply.Result.ACCEPTED);
   }
 
-  /** Simulated streams have no replies. On a real link TCP's acks alone are up to 3% of a stream. */
+  /**
+   * Simulated streams have no replies. On a real link TCP's acks alone are up to 3% of a stream.
+   */
   @Test
   void movesThatGoBothWaysLeaveRoomForEachOthersReplies() {
     Drill drill = new Drill(ofLargeGuests(2)).evacuate();

@@ -178,7 +178,11 @@ final class ReferencesTest {
   void aLeaderWithNoMajorityHasNoDiskRead() {
     Drill drill = prepared(hall(4, 200), 10);
     double cutAtS = drill.simulation.scene.nowS();
-    List<Event.DiskRead> reads = drill.fault(Fault.Action.CUT_IN, Fault.Kind.LEADER, 20).pass(Timing.LEASE_WAIT_S).events(Event.DiskRead.class);
+    List<Event.DiskRead> reads =
+        drill
+            .fault(Fault.Action.CUT_IN, Fault.Kind.LEADER, 20)
+            .pass(Timing.LEASE_WAIT_S)
+            .events(Event.DiskRead.class);
     assertThat(reads).as("the readings that have ended").anyMatch(read -> read.atS() > cutAtS);
   }
 

@@ -89,7 +89,10 @@ final class Frames {
             "stream format " + version + " is not " + Framing.STREAM_FORMAT);
       }
       return new Opening(
-          new StreamId(in.readUTF(), in.readLong()), in.readUTF(), in.readUnsignedByte(), in.read() > 0);
+          new StreamId(in.readUTF(), in.readLong()),
+          in.readUTF(),
+          in.readUnsignedByte(),
+          in.read() > 0);
     }
   }
 }

@@ -60,7 +60,12 @@ final class IncomingLane implements Pump.Client {
   /** A connection that is opened ahead of its move has no lease to ping with. */
   private boolean used;
 
-  IncomingLane(IncomingStream stream, TlsChannel channel, boolean timed, double acceptedAtS, Runnable onClose) {
+  IncomingLane(
+      IncomingStream stream,
+      TlsChannel channel,
+      boolean timed,
+      double acceptedAtS,
+      Runnable onClose) {
     this.timed = timed;
     this.acceptedAtS = acceptedAtS;
     this.stream = stream;

@@ -122,7 +122,8 @@ public final class IncomingStream implements Closeable {
 
   /** Resets its connections on these links, and waits until the kernel has dropped their bytes. */
   void reset(List<String> links) {
-    List<IncomingLane> named = List.copyOf(Maps.filterKeys(lanes, opening -> links.contains(opening.link())).values());
+    List<IncomingLane> named =
+        List.copyOf(Maps.filterKeys(lanes, opening -> links.contains(opening.link())).values());
     named.forEach(IncomingLane::close);
     named.forEach(IncomingLane::awaitSilence);
     named.forEach(this::forget);

@@ -85,7 +85,8 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         kernel = channel.kernelSocket();
       }
       channel.handshake(gate);
-      channel.send(gate, new Frames.Opening(stream.id, lane.route.link(), strand.index, true).toBytes());
+      channel.send(
+          gate, new Frames.Opening(stream.id, lane.route.link(), strand.index, true).toBytes());
       double pathS = stream.settings.paths.roundTripS(channel);
       locked(() -> {
         requireNotClosed();

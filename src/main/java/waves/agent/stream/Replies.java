@@ -78,7 +78,11 @@ final class Replies {
   }
 
   static void putTimedAck(ByteBuffer into, int frames, long takenBytes, double nowS) {
-    Kind.TIMED_ACK.begin(into).putShort((short) frames).putLong(takenBytes).putLong(Math.round(1e9 * nowS));
+    Kind.TIMED_ACK
+        .begin(into)
+        .putShort((short) frames)
+        .putLong(takenBytes)
+        .putLong(Math.round(1e9 * nowS));
   }
 
   static void putConfirmed(ByteBuffer into) {
@@ -101,7 +105,13 @@ final class Replies {
       header.clear();
       body.flip();
       switch (reading) {
-        case ACK, TIMED_ACK -> listener.acknowledged(Short.toUnsignedInt(body.getShort()), body.getLong(), body.hasRemaining() ? OptionalDouble.of(body.getLong() / 1e9) : OptionalDouble.empty());
+        case ACK, TIMED_ACK ->
+            listener.acknowledged(
+                Short.toUnsignedInt(body.getShort()),
+                body.getLong(),
+                body.hasRemaining()
+                    ? OptionalDouble.of(body.getLong() / 1e9)
+                    : OptionalDouble.empty());
         case CONFIRMED -> listener.confirmed();
         case NOTE -> listener.noted(body);
       }

@@ -77,7 +77,12 @@ public final class StreamServer implements Closeable {
       Consumer<IOException> onFailure) {
     var stream =
         new IncomingStream(
-            settings, Identity.agent(sourceHost), hypervisor, codecs, onFailure, ended -> closed(id, ended));
+            settings,
+            Identity.agent(sourceHost),
+            hypervisor,
+            codecs,
+            onFailure,
+            ended -> closed(id, ended));
     expected.put(id, stream);
     settings.freezes.watch(true);
     notifyAll();
@@ -113,7 +118,9 @@ public final class StreamServer implements Closeable {
     forget(id);
     lingering.add(stream);
     Set<String> awaited = new HashSet<>();
-    streams().stream().filter(IncomingStream::confirmed).forEach(other -> awaited.addAll(other.links()));
+    streams().stream()
+        .filter(IncomingStream::confirmed)
+        .forEach(other -> awaited.addAll(other.links()));
     for (IncomingStream each : lingering) {
       if (!each.confirmed() || !awaited.containsAll(each.links())) {
         drop(each);

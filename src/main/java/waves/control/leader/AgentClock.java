@@ -7,8 +7,8 @@ import waves.control.leader.Session.Ask;
 
 /**
  * How fast one agent's clock runs beside this leader's. Its rates are stated that much lower, since
- * a destination's clock, which also paces its streams, may be as fast. Delays only ever make a report look older, so one that looks
- * younger than all recent ones shows a clock that gains.
+ * a destination's clock, which also paces its streams, may be as fast. Delays only ever make a
+ * report look older, so one that looks younger than all recent ones shows a clock that gains.
  */
 final class AgentClock {
   private static final double LEAST_SPAN_S = 0.2;

@@ -410,9 +410,7 @@ final class Leases {
       next = lane.grantedBytesPerS;
     }
     long spare =
-        Math.max(
-            0,
-            lane.account.least(link -> link.raisableBytesPerS(accounts.otherWay(link))));
+        Math.max(0, lane.account.least(link -> link.raisableBytesPerS(accounts.otherWay(link))));
     for (Gauge gauge : flight.lease.gauges) {
       spare = Math.min(spare, gauge.spareBytesPerS());
     }

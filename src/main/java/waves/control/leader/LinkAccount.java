@@ -10,7 +10,8 @@ import waves.site.Hop;
  *
  * <p>A lane's bytes in any second are at most its allowance as the second began, plus the rate held
  * for it over that second. So the budget holds if the rates in use never pass the budget less the
- * highest sum of allowances of the last second, and less the replies to lanes that go the other way.
+ * highest sum of allowances of the last second, and less the replies to lanes that go the other
+ * way.
  */
 final class LinkAccount extends Gauge {
   /** The second that safety needs, on a clock that may run fast or take one small leap. */
@@ -140,11 +141,11 @@ final class LinkAccount extends Gauge {
     long mostBytesPerS = Math.min(limitBytesPerS, trialBytesPerS);
     if (otherWay.freeBytesPerS() < otherWay.repliesBytesPerS) {
       double share = (double) otherWay.freeBytesPerS() / otherWay.repliesBytesPerS;
-      mostBytesPerS = Math.min(mostBytesPerS, (long) (share * sendingBytesPerS) - heldAllowanceBytes);
+      mostBytesPerS =
+          Math.min(mostBytesPerS, (long) (share * sendingBytesPerS) - heldAllowanceBytes);
     }
     return Math.min(
-        mostBytesPerS - heldBytesPerS - fetchingBytesPerS,
-        freeBytesPerS() - repliesBytesPerS);
+        mostBytesPerS - heldBytesPerS - fetchingBytesPerS, freeBytesPerS() - repliesBytesPerS);
   }
 
   private long freeBytesPerS() {

@@ -1,7 +1,7 @@
 package waves.control.ledger;
 
-import com.google.common.base.Utf8;
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -349,7 +349,9 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   }
 
   private int revokedBytes() {
-    return ledger.settings().getRevokedEpochMsMap().keySet().stream().mapToInt(Utf8::encodedLength).sum();
+    return ledger.settings().getRevokedEpochMsMap().keySet().stream()
+        .mapToInt(Utf8::encodedLength)
+        .sum();
   }
 
   private static Set<String> toggled(Collection<String> names, String name, boolean on) {

@@ -51,12 +51,17 @@ public record EventRecords(Ledger ledger, long epochMs) {
       }
     }
     for (VmState vm : ledger.fleet().unwell()) {
-      open.add(about(Kind.CHECK_FAILED, vm.name()).setReason(vm.observed().getFailedCheck().getReason()));
+      open.add(
+          about(Kind.CHECK_FAILED, vm.name())
+              .setReason(vm.observed().getFailedCheck().getReason()));
     }
     return Stream.concat(
             open.stream().map(event -> event.setEpochMs(epochMs).build()),
             ledger.events().standing().stream()
-                .map(event -> event.getKind() == Kind.BLOCKED ? withOwner(ledger, event.toBuilder()).build() : event))
+                .map(event ->
+                    event.getKind() == Kind.BLOCKED
+                        ? withOwner(ledger, event.toBuilder()).build()
+                        : event))
         .toList();
   }
 
@@ -81,12 +86,11 @@ public record EventRecords(Ledger ledger, long epochMs) {
     if (kind == Kind.ADMITTED || kind == Kind.SWITCHOVER) {
       unblock(attempt.getVm());
     }
-    add(about(kind, attempt)            .setReason(reason));
+    add(about(kind, attempt).setReason(reason));
   }
 
   void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
-    add(aboutDrain(kind, drain.getName())            .setHost(host)
-            .setReason(reason));
+    add(aboutDrain(kind, drain.getName()).setHost(host).setReason(reason));
   }
 
   void ofVm(Kind kind, String vm, String reason) {

@@ -86,7 +86,6 @@ final class Migration {
   private boolean due;
   private double admitAtS = Double.NEGATIVE_INFINITY;
 
-
   private boolean begun;
   private double bytesPerS;
   private double throttle;

@@ -16,6 +16,7 @@ import waves.control.proto.Snapshot;
 import waves.planner.DiskMove;
 import waves.planner.Obstacle;
 import waves.site.BadInput;
+import waves.site.Site;
 import waves.site.Vm;
 
 /**
@@ -53,12 +54,15 @@ public record LedgerCopy(
     return rows;
   }
 
-  /** The VMs whose moves would carry over a tenth more than their rows say, by their listed disks. */
+  /**
+   * The VMs whose moves would carry over a tenth more than their rows say, by their listed disks.
+   */
   public List<String> vmsWithUnstatedDisks(Site files) {
     Fleet fleet = open().fleet();
     List<Vm> listed =
         files.vms().stream()
-            .map(row -> fleet.find(row.name()) instanceof VmState vm ? row.withDisks(vm.vm().disks()) : row)
+            .map(row ->
+                fleet.find(row.name()) instanceof VmState vm ? row.withDisks(vm.vm().disks()) : row)
             .toList();
     Map<String, DiskMove> stated = DiskMove.of(files);
     Map<String, DiskMove> found = DiskMove.of(files.withVms(listed));
@@ -69,7 +73,8 @@ public record LedgerCopy(
   }
 
   private static double carriedBytes(Vm vm, Map<String, DiskMove> disks) {
-    return (double) vm.memoryBytes() + (disks.get(vm.name()) instanceof DiskMove move ? move.bytes() : 0);
+    return (double) vm.memoryBytes()
+        + (disks.get(vm.name()) instanceof DiskMove move ? move.bytes() : 0);
   }
 
   /** A ledger of the caller's own. */

@@ -76,7 +76,8 @@ class LaneClockTest {
         Packet frame = frames.remove();
         landedBytes[step] += frame.bytes();
         int dueStep = step + delaySteps(random, roundTripMs, stallMs);
-        acks.add(new Packet(dueStep, frame.bytes(), frame.sentAtS(), destination.applyAsDouble(trueS)));
+        acks.add(
+            new Packet(dueStep, frame.bytes(), frame.sentAtS(), destination.applyAsDouble(trueS)));
       }
       while (!acks.isEmpty() && acks.element().dueStep() <= step) {
         Packet ack = acks.remove();

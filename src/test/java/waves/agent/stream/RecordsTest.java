@@ -128,7 +128,8 @@ class RecordsTest {
               "a note of 28",
               "0 frames, 7",
               "confirmed",
-              "a note of 28", "1 frames, 8 at 2.5");
+              "a note of 28",
+              "1 frames, 8 at 2.5");
     }
   }
 
@@ -154,7 +155,11 @@ class RecordsTest {
             new Replies.Listener() {
               @Override
               public void acknowledged(int frames, long takenBytes, OptionalDouble atS) {
-                heard.add(frames + " frames, " + takenBytes + (atS.isPresent() ? " at " + atS.getAsDouble() : ""));
+                heard.add(
+                    frames
+                        + " frames, "
+                        + takenBytes
+                        + (atS.isPresent() ? " at " + atS.getAsDouble() : ""));
               }
 
               @Override

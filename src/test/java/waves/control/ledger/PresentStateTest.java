@@ -23,7 +23,9 @@ class PresentStateTest {
   @Test
   void aDrainAndItsHostsStandUntilItEnds() {
     LedgerFixture log = LedgerFixture.surveyed(LedgerFixture.SITE);
-    assertAccepted(log.command(Command.newBuilder().setDrain(AskDrain.newBuilder().setName("d").addHosts("b1"))));
+    assertAccepted(
+        log.command(
+            Command.newBuilder().setDrain(AskDrain.newBuilder().setName("d").addHosts("b1"))));
     var drain = SteerDrain.newBuilder().setName("d");
     log.command(Command.newBuilder().setSteerDrain(drain.clone().setPause("lunch")));
     assertThat(told(log)).containsExactly("DRAIN asked for", "HOST_OUT b1", "DRAIN paused: lunch");

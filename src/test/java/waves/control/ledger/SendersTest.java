@@ -25,9 +25,11 @@ class SendersTest {
   void theListOfRevocationsIsBoundedInBytesToo() {
     String wide = Character.toString(0x20000).repeat(250);
     for (int i = 1000; i < 3674; i++) {
-      assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + i + wide)).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+      assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + i + wide)).getResult())
+          .isEqualTo(Reply.Result.ACCEPTED);
     }
-    assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + wide)).getMessage()).contains("too many are revoked");
+    assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + wide)).getMessage())
+        .contains("too many are revoked");
   }
 
   @Test

@@ -17,7 +17,8 @@ class BodiesTest {
   private static long surveyBytes(int thousandsOfVms) {
     VmSpec vm = VmSpec.newBuilder().setName("v".repeat(60)).build();
     var files = Inventory.newBuilder().addAllVms(Collections.nCopies(1000, vm));
-    return thousandsOfVms * CommandSize.ofProtobuf(Command.newBuilder().setSurvey(files).build().toByteArray());
+    return thousandsOfVms
+        * CommandSize.ofProtobuf(Command.newBuilder().setSurvey(files).build().toByteArray());
   }
 
   @Test

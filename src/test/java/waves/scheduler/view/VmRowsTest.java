@@ -72,7 +72,8 @@ class VmRowsTest {
     }
     blocked.put("stuck", new Obstacle("it writes too fast", "waves limits stuck"));
     var tally = new VmIndex().tally(VmTable.of(vms), rows);
-    assertThat(tally.counts()).isEqualTo(new Status.Counts(6, 5, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+    assertThat(tally.counts())
+        .isEqualTo(new Status.Counts(6, 5, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0));
     assertThat(tally.blocked).extracting(VmStatus::reason).containsExactly("It writes too fast.");
     assertThat(tally.blocked).extracting(VmStatus::fix).containsExactly("waves limits stuck");
   }
