@@ -7,6 +7,8 @@
 **Fix.** `MemberNews` sends the list in pieces, and later only what is new. Agents of every release add them up. All connections share the frames, so a
 thousand agents that connect at once do not take a thousand copies. From format 5 on, the names may have 2.7 MB, which any 10,000 ASCII names keep to.
 
+**A failed run.** The first version took the difference of two `Map.copyOf` entry sets, whose `contains` is linear. At 2,200 revocations each took over half a second on busy cores.
+
 **Tests.** `AgentLinesTest.anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes`, `SendersTest.theListOfRevocationsIsBoundedInBytesToo`.
 
 **Cost.** None. A list that an earlier release took, with over 4 MiB of names outside ASCII, would still overflow a connection's queue.

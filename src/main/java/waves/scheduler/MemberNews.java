@@ -1,7 +1,7 @@
 package waves.scheduler;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +45,9 @@ final class MemberNews {
       return List.of();
     }
     whole = null;
-    return frames(Sets.difference(revoked.entrySet(), before.entrySet()));
+    return frames(
+        Maps.filterEntries(revoked, each -> !each.getValue().equals(before.get(each.getKey())))
+            .entrySet());
   }
 
   /** For an agent that has just connected. */
