@@ -223,6 +223,19 @@ class BookingsTest {
   }
 
   @Test
+  void aRackIsSafeOnlyWhileTheControlPlaneSaysSo() {
+    var drill = managed(Drill.hall(1)).evacuate().pass(60);
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons()).isEmpty();
+    plane(drill).downUntilS = drill.simulation.scene.nowS() + 20;
+    assertThat(drill.pass(5).lookAtRacks().racks().getFirst().reasons())
+        .anyMatch(reason -> reason.contains("has yet to say that it puts no guest on a0"));
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
+    assertThat(drill.pass(10).lookAtRacks().racks().getFirst().reasons())
+        .anyMatch(reason -> reason.contains("has yet to say that it puts no guest on a0"));
+    assertThat(drill.pass(10).lookAtRacks().racks().getFirst().reasons()).isEmpty();
+  }
+
+  @Test
   void onlyTheFirstOfferKeepsTheLinksWaiting() {
     double aloneS = new Drill(Drill.hall(100)).evacuate().finish().timeS();
     var drill = managed(Drill.hall(100)).evacuate();

@@ -344,9 +344,9 @@ final class BookingTracker implements Offers {
   }
 
   /** Whether a control plane may put a guest on a vacant host. Only it knows which hosts it has. */
-  Finding witness(Host host, double nowS) {
+  Finding witness(Host host) {
     if (effects.hasControlPlane()) {
-      return closed.witness(host.name(), nowS);
+      return closed.witness(host.name(), tickedAtS);
     }
     return Bookings.areNeededOn(ledger.fleet(), host)
         ? Finding.unknown(

@@ -129,7 +129,7 @@ public final class Leader {
     flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     bookings = new BookingTracker(ledger, outbox, registry, prover, effects, nowS);
-    rackCheck = new RackCheck(ledger, registry, _ -> Finding.CLEAR, effects);
+    rackCheck = new RackCheck(ledger, registry, bookings::witness, effects);
     emptied = new EmptiedHosts(ledger, outbox, rackCheck, nowS);
     losses = new LossWatch(ledger, registry, prover, disks);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, prover, effects);
