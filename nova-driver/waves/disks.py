@@ -16,9 +16,8 @@ from .offer import FOLDER
 
 
 def share_all(uuids: list[str]) -> None:
-    """The folder of instances is among them, since an agent tries a link there before it takes a seed."""
     _folder('.waves').mkdir(mode=0o770, exist_ok=True)
-    for name in ['.', '.waves', *uuids]:
+    for name in ['.waves', *uuids]:
         share(name)
 
 
