@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import waves.KnownBug;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.qemu.Polling;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
@@ -85,11 +87,7 @@ final class SeedHazardsIT {
   /** QEMU would answer nothing more, once it had begun to wait for that read. */
   @Test
   void aCheckpointDoesNotWaitForTheRequestsOfAnotherDisk() throws IOException {
-    pair.kill();
-    pair.boot(
-        "-drive if=none,id=stalled,driver=null-co,latency-ns="
-            + Duration.ofDays(1).toNanos()
-            + ",read-zeroes=on");
+    bootWithDiskThatStalls();
     Bitmaps bitmaps =
         Bitmaps.begin(pair.qmp(), Drive.of(pair.transfer, pair.qmp(), pair.source.folders));
     pair.qmp().human("qemu-io stalled \"aio_read 0 512\"");
@@ -97,6 +95,33 @@ final class SeedHazardsIT {
     bitmaps.add(point);
     bitmaps.keepOnly(List.of());
     assertThat(bitmaps.dirtyBytes()).isZero();
+  }
+
+  @Test
+  @KnownBug(
+      value = "seed-freezes-guest-while-a-disk-without-virtio-stalls",
+      failsWith = "QEMU's answer")
+  void aSeedDoesNotStopQemuForAStallThatNoVirtioQueueShows() throws IOException {
+    bootWithDiskThatStalls();
+    pair.qmp().human("qemu-io stalled \"aio_read 0 512\"");
+    Thread seed = Workers.start("seed", pair::seed, _ -> {});
+    try {
+      for (int looks = 0; looks < 1000; looks++) {
+        assertThat(Workers.begin(() -> pair.qmp().call("query-status")))
+            .as("QEMU's answer")
+            .succeedsWithin(Duration.ofSeconds(2));
+        Polling.sleep(Duration.ofMillis(100));
+      }
+    } finally {
+      pair.kill();
+      Uninterruptibles.joinUninterruptibly(seed);
+    }
+  }
+
+  private void bootWithDiskThatStalls() throws IOException {
+    pair.kill();
+    pair.boot(
+        "-drive if=none,id=stalled,driver=null-co,latency-ns=" + Duration.ofDays(1).toNanos());
   }
 
   @Test
