@@ -210,14 +210,19 @@ final class Guests {
         attempt.getVm(),
         () -> {
           GuestState state = stateOf(attempt.getVm());
+          boolean own =
+              state != GuestState.ABSENT && hypervisor.owns(attempt.getVm(), attempt.getId());
+          // A copy that has just died is nobody's, and must not pass for another guest.
+          if (!own && state != GuestState.ABSENT && stateOf(attempt.getVm()) == GuestState.ABSENT) {
+            state = GuestState.ABSENT;
+          }
           if (state == GuestState.ABSENT || attempt.getDoubted()) {
             passOnProof(attempt);
           }
           if (state == GuestState.ABSENT) {
             inspected(attempt, Holding.NOTHING);
           } else {
-            inspected(
-                attempt, new Holding(state, hypervisor.owns(attempt.getVm(), attempt.getId())));
+            inspected(attempt, new Holding(state, own));
           }
         },
         _ -> inspected(attempt, Holding.UNKNOWN));

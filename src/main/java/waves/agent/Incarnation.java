@@ -461,7 +461,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     machinery
         .hypervisor()
         .capability(Leftovers.class)
-        .ifPresent(driver -> new ForgottenArrivals(driver, machinery).clear());
+        .ifPresent(driver -> new ForgottenArrivals(driver, machinery, autostarts).clear());
     watches.add(autostarts.watch());
   }
 

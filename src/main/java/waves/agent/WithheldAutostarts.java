@@ -88,7 +88,7 @@ final class WithheldAutostarts {
   /** For a withheld VM that has a copy here, it throws if the leader does not say. */
   void review(String vm) throws IOException {
     if (driver != null && follow(vm) && hypervisor.guest(vm).isPresent()) {
-      driver.reviewAutostart(vm, belongsHere(vm));
+      driver.reviewAutostart(vm, ask(vm).getHere());
       var _ = follow(vm);
     }
   }
@@ -121,7 +121,8 @@ final class WithheldAutostarts {
     }
   }
 
-  private boolean belongsHere(String vm) throws IOException {
+  /** Throws unless the leader says at once where the VM belongs. */
+  Belongs ask(String vm) throws IOException {
     long number = ThreadLocalRandom.current().nextLong();
     BlockingQueue<Belongs> waiting = new ArrayBlockingQueue<>(1);
     questions.put(number, waiting);
@@ -131,7 +132,7 @@ final class WithheldAutostarts {
       Belongs answer = waiting.poll(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
       // An agent that was frozen meanwhile finds an old answer waiting.
       if (answer != null && System.nanoTime() - askedAt <= PATIENCE.toNanos()) {
-        return answer.getHere();
+        return answer;
       }
     } catch (InterruptedException over) {
       Thread.currentThread().interrupt();

@@ -12,6 +12,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.MemoryRisks;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 
@@ -22,7 +23,8 @@ final class Facts {
 
   private Facts() {}
 
-  static Guest describe(String vm, Qmp qmp, Phase phase, DiskRisks risks) throws IOException {
+  static Guest describe(String vm, Qmp qmp, Phase phase, DiskRisks risks, QemuCommands wary)
+      throws IOException {
     State state = state(qmp, phase);
     JsonNode memory = qmp.call("query-memory-size-summary");
     return new Guest(
@@ -31,7 +33,7 @@ final class Facts {
         memoryBytes(memory),
         memory.path("plugged-memory").asLong(),
         state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp, risks),
+        obstacle(qmp, risks, wary),
         uuid(qmp));
   }
 
@@ -41,14 +43,14 @@ final class Facts {
   }
 
   /** All that QEMU can tell beforehand against a live move, or nothing. */
-  private static String obstacle(Qmp qmp, DiskRisks risks) throws IOException {
+  private static String obstacle(Qmp qmp, DiskRisks risks, QemuCommands wary) throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.objection().ifPresent(why -> reasons.add("it is under " + why));
     RunState.obstacle(qmp).ifPresent(reasons::add);
     Hardware.obstacle(qmp).ifPresent(reasons::add);
     if (reasons.isEmpty()) {
       MemoryRisks.obstacle(qmp, _ -> false).ifPresent(reasons::add);
-      risks.obstacle(qmp).ifPresent(reasons::add);
+      risks.obstacle(wary).ifPresent(reasons::add);
     }
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));

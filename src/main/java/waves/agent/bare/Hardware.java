@@ -9,23 +9,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import waves.agent.qemu.DiskLatches;
+import waves.agent.qemu.Disks;
 import waves.agent.qemu.QemuCommands;
 
 /**
  * A guest's devices, and the images that its disks are on. Its destination gets them when it
- * starts, and QEMU's stream says nothing of a later snapshot, pivot, change of medium or
+ * starts, and QEMU's stream says nothing of a later snapshot, resize, pivot, change of medium or
  * unplugging.
  *
  * @param images by disk, from its top image down
  * @param nodes its block nodes. One that no device uses is given up with the rest, and can be lost
  */
-record Hardware(Map<String, List<String>> images, Set<String> devices, Set<String> nodes) {
+record Hardware(
+    Map<String, List<String>> images,
+    Map<String, Long> sizes,
+    Set<String> devices,
+    Set<String> nodes) {
   /** Where QEMU keeps the devices that it was given, with an id and without. */
   static final List<String> DEVICES = List.of("/machine/peripheral", "/machine/peripheral-anon");
 
   static Hardware read(QemuCommands qmp) throws IOException {
     Map<String, List<String>> images = new HashMap<>();
-    for (JsonNode disk : qmp.call("query-block")) {
+    JsonNode drives = qmp.call("query-block");
+    for (JsonNode disk : drives) {
       images.put(
           disk.path("device").asText() + disk.path("qdev").asText(),
           disk.path("inserted").findValuesAsText("filename"));
@@ -34,7 +40,7 @@ record Hardware(Map<String, List<String>> images, Set<String> devices, Set<Strin
     for (String path : DEVICES) {
       devices.addAll(qmp.call("qom-list", Map.of("path", path)).findValuesAsText("name"));
     }
-    return new Hardware(images, devices, DiskLatches.otherNodes(qmp));
+    return new Hardware(images, Disks.sizes(drives), devices, DiskLatches.otherNodes(qmp));
   }
 
   /** A job does not travel, and one that runs while the disks are given up can skip its writes. */

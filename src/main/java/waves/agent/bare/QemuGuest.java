@@ -40,6 +40,7 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
+import waves.agent.qemu.StorageProbe;
 import waves.agent.qemu.SyncTimer;
 import waves.agent.qemu.Watchdog;
 import waves.agent.storage.Volumes;
@@ -65,6 +66,7 @@ final class QemuGuest implements DrivenGuest {
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
+  private final StorageProbe.Images images = new StorageProbe.Images(StorageProbe::openFiles);
   private volatile @Nullable Outgoing outgoing;
   private volatile @Nullable Incoming incoming;
   private volatile @Nullable Custody custody;
@@ -197,7 +199,7 @@ final class QemuGuest implements DrivenGuest {
     if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    return Facts.describe(vm, qmp, custody(qmp).note().phase(), risks);
+    return Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, wary(qmp));
   }
 
   @Override
@@ -231,29 +233,33 @@ final class QemuGuest implements DrivenGuest {
 
   void expectSending(long attempt) throws IOException {
     if (hardware == null || hardwareOf != attempt) {
-      hardware = Hardware.read(monitor.require());
+      hardware = Hardware.read(wary(monitor.require()));
       hardwareOf = attempt;
     }
   }
 
   Optional<QemuCommands> monitor() throws IOException {
-    return ask(qmp -> qmp);
+    return ask(this::wary);
+  }
+
+  private QemuCommands wary(Qmp qmp) {
+    return new StorageProbe(qmp, images);
   }
 
   Storage.Opened opened() throws IOException {
-    return OpenDisks.all(monitor.require());
+    return OpenDisks.all(wary(monitor.require()));
   }
 
   Description description() throws IOException {
     Qmp qmp = requireRunning();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     return Description.of(
-        OpenDisks.read(qmp, volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
+        OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
   }
 
   /** The listing on which the leader chose the guest may be older than its disks. */
   void requireMendableDisks() throws IOException {
-    requireNone(risks.obstacle(requireRunning()));
+    requireNone(risks.obstacle(wary(requireRunning())));
   }
 
   private void requireNone(Optional<String> obstacle) throws IOException {
@@ -298,7 +304,7 @@ final class QemuGuest implements DrivenGuest {
     try {
       Outgoing copy = outgoing();
       Qmp qmp = requireRunning();
-      DiskLatches latches = DiskLatches.close(qmp, folder.file(vm, "latch"), false);
+      DiskLatches latches = DiskLatches.close(wary(qmp), folder.file(vm, "latch"), false);
       Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
       copy.stop(() -> {
         custody(qmp).beginStop();
@@ -561,6 +567,7 @@ final class QemuGuest implements DrivenGuest {
     }
     if (event.path("event").asText().equals("RESUME") && custody instanceof Custody held) {
       held.heardResume();
+      diskMoves.spareSnapshots(vm); // So `savevm` ends.
     }
     if (outgoing instanceof Outgoing copy) {
       copy.heard(event);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import java.io.IOException;
@@ -164,7 +165,23 @@ final class Bitmaps {
 
   /** It looks at every node, since a snapshot leaves bitmaps behind on the old image. */
   private static void removeAllBut(QemuCommands qmp, Set<String> kept) throws IOException {
-    for (var node : Drive.nodes(qmp).entrySet()) {
+    removeAllBut(qmp, kept, Drive.nodes(qmp));
+  }
+
+  /**
+   * An image with snapshots is not copied. QEMU would refuse to revert it while it has a bitmap,
+   * but only once it had reverted the disks before it.
+   */
+  static void removeFromSnapshotted(QemuCommands qmp) throws IOException {
+    removeAllBut(
+        qmp,
+        Set.of(),
+        Maps.filterValues(Drive.nodes(qmp), node -> node.path("image").has("snapshots")));
+  }
+
+  private static void removeAllBut(QemuCommands qmp, Set<String> kept, Map<String, JsonNode> nodes)
+      throws IOException {
+    for (var node : nodes.entrySet()) {
       for (String name : node.getValue().path("dirty-bitmaps").findValuesAsText("name")) {
         if (name.matches(OWN) && !kept.contains(name)) {
           change(qmp, "remove", Map.of("node", node.getKey(), "name", name));

@@ -253,7 +253,7 @@ final class DiskSender implements Outflow {
         long end = base + drives.get(i).sizeBytes();
         if (position < end) {
           awaitGuestsRequests(exports.qmp());
-          try (Exports.Served disk = exports.serve(i, drives.get(i), round, memoryEnded)) {
+          try (Exports.Served disk = exports.serve(i, drives.get(i), round)) {
             if (!carrying) {
               index.begin(drives.get(i).disk().getName(), disk.data()::read, end - base);
             }

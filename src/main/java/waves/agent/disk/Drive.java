@@ -105,6 +105,7 @@ record Drive(GuestDisk disk, String top, String node, @Nullable String backing) 
       Drive drive = byName.get(copy.getName());
       String obstacle = drive == null ? "it is not in a disk folder" : drive.disk.getObstacle();
       if (drive == null || !obstacle.isEmpty()) {
+        Bitmaps.removeFromSnapshotted(qmp);
         throw new IOException(
             "its disk %s cannot be copied: %s".formatted(copy.getName(), obstacle));
       }

@@ -24,31 +24,47 @@ import waves.agent.qemu.QemuCommands;
  */
 record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   private static final String PREFIX = "waves-disk-";
+
+  /**
+   * An unused object that marks the server as the agent's, even if its socket's file is deleted.
+   */
+  private static final String MARK = "waves-disk-server";
+
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** An earlier QEMU opens an image again to serve it after a final copy, which takes longer. */
   private static final int READS_INACTIVE_FROM = 10;
 
-  /** Starts the server, or takes over the one that an earlier agent left. */
+  /** Starts the server, in place of any that an earlier agent left. */
   static Exports open(QemuCommands qmp, Path socket) throws IOException {
-    if (listens(socket)) {
-      removeAll(qmp);
-      removeHolders(qmp);
-    } else {
-      Files.deleteIfExists(socket);
-      var address = Map.of("type", "unix", "data", Map.of("path", socket.toString()));
-      qmp.call("nbd-server-start", Map.of("addr", address));
-    }
+    close(qmp, socket);
+    Files.deleteIfExists(socket);
+    var address = Map.of("type", "unix", "data", Map.of("path", socket.toString()));
+    qmp.call("nbd-server-start", Map.of("addr", address));
+    qmp.call("object-add", Map.of("qom-type", "secret", "id", MARK, "data", "-"));
     int major = qmp.call("query-version").at("/qemu/major").asInt();
     return new Exports(qmp, socket, major >= READS_INACTIVE_FROM);
   }
 
   /** Leaves a server that is somebody else's. */
   static void close(QemuCommands qmp, Path socket) throws IOException {
-    if (listens(socket)) {
+    boolean marked =
+        qmp.call("qom-list", Map.of("path", "/objects")).findValuesAsText("name").contains(MARK);
+    // Somebody may have stopped the marked server, and have started another.
+    boolean own =
+        listens(socket) || (marked && qmp.call("query-block-exports").size() == own(qmp, PREFIX).size());
+    if (own || marked) {
       removeAll(qmp);
-      removeHolders(qmp);
-      qmp.call("nbd-server-stop");
+    }
+    if (marked) {
+      qmp.call("object-del", Map.of("id", MARK));
+    }
+    try {
+      if (own) {
+        qmp.call("nbd-server-stop");
+      }
+    } catch (QemuCommands.Refusal stoppedAlready) {
+      // That is all that QEMU refuses it for.
     }
   }
 
@@ -117,14 +133,15 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   /**
    * Serves a disk until {@link #removeAll}, with the blocks of a round or of all its data marked.
    *
-   * @param givenUp a final copy has made the disk inactive. QEMU then serves its bytes but not its
-   *     bitmaps, so an empty node of the same size serves a copy of the round's
+   * <p>An empty node of the same size serves a copy of a round's bitmap. QEMU does not serve that
+   * of an inactive disk. And it aborts if a pivot takes an export away from a node whose bitmap it
+   * serves.
    */
-  Served serve(int index, Drive drive, long round, boolean givenUp) throws IOException {
+  Served serve(int index, Drive drive, long round) throws IOException {
     String name = PREFIX + index;
-    if (!givenUp || !readsInactive) {
+    if (round == Checkpoint.ALL) {
       Nbd disk = connect(name, drive.node(), drive, round);
-      if (round != Checkpoint.ALL || !(drive.backing() instanceof String backing)) {
+      if (!(drive.backing() instanceof String backing)) {
         return new Served(disk, disk, null);
       }
       try {
@@ -215,6 +232,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
 
   static void removeAll(QemuCommands qmp) throws IOException {
     remove(qmp, PREFIX);
+    removeHolders(qmp);
   }
 
   private static void remove(QemuCommands qmp, String prefix) throws IOException {

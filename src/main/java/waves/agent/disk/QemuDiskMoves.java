@@ -256,6 +256,16 @@ public final class QemuDiskMoves implements DiskMoves {
     }
   }
 
+  /** For a guest that may just have taken a snapshot. It does not wait. */
+  public void spareSnapshots(String vm) {
+    if (senders.containsKey(vm)) {
+      Workers.start(
+          "snapshots",
+          () -> Bitmaps.removeFromSnapshotted(monitor(vm)),
+          failure -> LOG.debug("cannot look for snapshots vm={}", vm, failure));
+    }
+  }
+
   /** Of two checkpoints, the destination may have only the earlier. */
   @Override
   public Backlog backlog(Transfer transfer) throws IOException {

@@ -9,8 +9,11 @@ public interface Leftovers extends Capability {
   Set<String> unusedDefinitions() throws IOException;
 
   /**
-   * Removes the definition if its copy provably never ran, so that the source still has its own.
-   * Any other is kept, and logged. It throws while the move's stopped copy is still here.
+   * Removes the definition if its copy provably never ran, or its guest runs on another host. It
+   * throws while the move's stopped copy is still here.
+   *
+   * @param runsElsewhereAs the UUID of the guest of that name that another host runs, or empty
+   * @return false if it is kept for want of either proof
    */
-  void dropUnused(String vm) throws IOException;
+  boolean dropUnused(String vm, String runsElsewhereAs) throws IOException;
 }

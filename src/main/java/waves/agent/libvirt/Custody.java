@@ -213,14 +213,17 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
   }
 
   /** See {@link waves.agent.hypervisor.Leftovers#dropUnused}. */
-  void dropUnused() throws IOException {
+  boolean dropUnused(String runsElsewhereAs) throws IOException {
     Domain domain = libvirt.find(vm).orElse(null);
     Label label = domain == null ? null : new Definitions(libvirt).label(domain).orElse(null);
     if (domain == null || label == null || !label.isUnused()) {
-      return;
+      return true;
     }
-    if (notes.read(vm, label.attempt()).filter(Note::neverRan).isEmpty()) {
-      LOG.warn("left the definition of a forgotten move, which may have run here vm={}", vm);
+    if (notes.read(vm, label.attempt()).filter(Note::neverRan).isEmpty()
+        && (domain.isActive()
+            || !domain.uuid().toString().equals(runsElsewhereAs)
+            || libvirt.hasSavedImage(domain))) {
+      return false;
     } else if (domain.isActive()
         && libvirt.state(domain) != State.RUNNING
         && owns(domain, label.attempt())) {
@@ -228,6 +231,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     } else {
       settle(label.attempt(), Ending.TURNED_BACK);
     }
+    return true;
   }
 
   /**

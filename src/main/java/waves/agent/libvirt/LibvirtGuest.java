@@ -32,6 +32,7 @@ import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
+import waves.agent.qemu.Disks;
 import waves.agent.qemu.FlashWatch;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Pacing;
@@ -41,7 +42,9 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFeatures;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.RunState;
+import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
+import waves.agent.storage.RealPath;
 
 /**
  * One VM on this host. It has a connection of its own, since libvirt ties a migration to one, and
@@ -60,6 +63,7 @@ final class LibvirtGuest implements DrivenGuest {
   final Pacing pacing = new Pacing();
 
   private final DiskRisks risks = new DiskRisks(true);
+  private final StorageProbe.Images images = new StorageProbe.Images(_ -> imageFiles());
   private final String vm;
   private final Attachment attachment;
   private final QemuDiskMoves diskMoves;
@@ -72,6 +76,10 @@ final class LibvirtGuest implements DrivenGuest {
   private @Nullable Libvirt client;
   private boolean clientUsed;
   private Description.@Nullable Answer answer;
+
+  /** No job keeps a resize out while the destination starts. */
+  private volatile @Nullable Map<String, Long> describedSizes;
+
   private volatile @Nullable Departure departure;
   private @Nullable Departure ended;
   private volatile @Nullable Arrival arrival;
@@ -216,7 +224,7 @@ final class LibvirtGuest implements DrivenGuest {
               ? standing
               : sharedFiles(domain, diskMoves.folders::isLocal).obstacle();
       standing = standing.isPresent() ? standing : unopenedDisk(domain);
-      return standing.isPresent() ? standing.get() : risks.obstacle(qmp).orElse("");
+      return standing.isPresent() ? standing.get() : risks.obstacle(wary(domain)).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
     } finally {
@@ -296,7 +304,8 @@ final class LibvirtGuest implements DrivenGuest {
     var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
     requireFit(objection(domain));
     risks.forget();
-    requireNone(risks.obstacle(client().monitor(domain)));
+    requireNone(risks.obstacle(wary(domain)));
+    describedSizes = diskSizes(domain);
     requireNone(button.obstacle(domain));
     requireNone(memoryRisk(domain));
     SharedFiles files = sharedFiles(domain, path -> diskMoves.isBeingCopied(vm, path));
@@ -343,17 +352,32 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   Optional<QemuCommands> monitor() throws IOException {
+    return active() instanceof Domain domain ? Optional.of(wary(domain)) : Optional.empty();
+  }
+
+  private QemuCommands wary(Domain domain) throws IOException {
+    return new StorageProbe(client().monitor(domain), images);
+  }
+
+  private List<Path> imageFiles() throws IOException {
     return active() instanceof Domain domain
-        ? Optional.of(client().monitor(domain))
-        : Optional.empty();
+        ? DomainDisks.of(Xml.parse(client().xml(domain, 0))).stream()
+            .filter(disk -> disk.hasPath() && disk.name().startsWith("/"))
+            .map(disk -> RealPath.parse(disk.name()))
+            .toList()
+        : List.of();
+  }
+
+  private Map<String, Long> diskSizes(Domain domain) throws IOException {
+    return Disks.sizes(wary(domain).call("query-block"));
   }
 
   void closeIfUnplugged(List<String> nodes) throws IOException {
     if (active() instanceof Domain domain) {
       QemuCommands qmp = client().monitor(domain);
-      var images = new UnpluggedImages(qmp, new BlockGraph(qmp), client().xml(domain, 0));
+      var unplugged = new UnpluggedImages(qmp, new BlockGraph(qmp), client().xml(domain, 0));
       for (String node : nodes) {
-        images.close(node);
+        unplugged.close(node);
       }
     }
   }
@@ -377,7 +401,8 @@ final class LibvirtGuest implements DrivenGuest {
       try {
         String offered = attachment.offers.of(vm).xml();
         String live = new Phases(libvirt).begin(domain, hasMovableDisks(domain), offered).xml();
-        if (!Description.liveDigest(live).equals(given.digest())) {
+        if (!Description.liveDigest(live).equals(given.digest())
+            || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
           throw new IOException(vm + " was changed while its destination started");
         }
         var begun =
@@ -662,12 +687,11 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  void dropUnused() throws IOException {
+  boolean dropUnused(String runsElsewhereAs) throws IOException {
     jobs.lock();
     try {
-      if (latestReception == null) { // Otherwise a new move has taken the definition over.
-        custody().dropUnused();
-      }
+      // A new move takes the definition over.
+      return latestReception != null || custody().dropUnused(runsElsewhereAs);
     } finally {
       jobs.unlock();
     }

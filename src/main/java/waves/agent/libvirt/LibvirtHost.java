@@ -355,8 +355,8 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
-  public void dropUnused(String vm) throws IOException {
-    of(vm).dropUnused();
+  public boolean dropUnused(String vm, String runsElsewhereAs) throws IOException {
+    return of(vm).dropUnused(runsElsewhereAs);
   }
 
   private Map<String, Label> labels(Predicate<Label> wanted) throws IOException {
@@ -388,6 +388,17 @@ final class LibvirtHost extends DrivenHost
   @Override
   public Optional<QemuCommands> monitor(String vm) throws IOException {
     return of(vm).monitor();
+  }
+
+  @Override
+  public List<Disk> definedDisks() throws IOException {
+    List<Disk> disks = new ArrayList<>();
+    try (Libvirt libvirt = attachment.connect()) {
+      for (Domain domain : libvirt.stored()) {
+        disks.addAll(DomainDisks.of(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))));
+      }
+    }
+    return disks;
   }
 
   @Override

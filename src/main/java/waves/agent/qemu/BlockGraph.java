@@ -20,24 +20,35 @@ public final class BlockGraph {
 
   private final Map<String, Map<String, String>> children = new HashMap<>();
 
+  /** The children of drives, devices and jobs, any of which may have the name of a node. */
+  private final Map<String, Map<String, String>> ofUsers = new HashMap<>();
+
   public BlockGraph(QemuCommands qmp) throws IOException {
     JsonNode graph = qmp.call("x-debug-query-block-graph");
     Map<Long, String> names = new HashMap<>();
+    Set<Long> others = new HashSet<>();
     for (JsonNode node : graph.path("nodes")) {
       names.put(node.path("id").asLong(), node.path("name").asText());
       if (node.path("type").asText().equals("block-driver")) {
         nodes.add(node.path("name").asText());
+      } else {
+        others.add(node.path("id").asLong());
       }
     }
     for (JsonNode edge : graph.path("edges")) {
-      children
-          .computeIfAbsent(names.get(edge.path("parent").asLong()), _ -> new HashMap<>())
+      long parent = edge.path("parent").asLong();
+      (others.contains(parent) ? ofUsers : children)
+          .computeIfAbsent(names.get(parent), _ -> new HashMap<>())
           .put(edge.path("name").asText(), names.get(edge.path("child").asLong()));
     }
   }
 
   public @Nullable String child(String parent, String role) {
     return children.getOrDefault(parent, Map.of()).get(role);
+  }
+
+  @Nullable String rootOf(String drive) {
+    return ofUsers.getOrDefault(drive, Map.of()).get("root");
   }
 
   Collection<String> childrenOf(String parent) {

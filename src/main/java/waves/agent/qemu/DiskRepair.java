@@ -137,7 +137,7 @@ public final class DiskRepair {
     } catch (QemuCommands.Refusal unplugged) {
       return null;
     }
-    return graph.nodes.contains(drive) ? drive : graph.child(drive, "root");
+    return graph.nodes.contains(drive) ? drive : graph.rootOf(drive);
   }
 
   private @Nullable Layer layerOf(String node) {

@@ -87,6 +87,14 @@ public final class Disks {
     return false;
   }
 
+  /** By device. A destination's devices keep the sizes that they found at its start. */
+  public static Map<String, Long> sizes(JsonNode drives) {
+    Map<String, Long> sizes = new HashMap<>();
+    drives.forEach(drive ->
+        sizes.put(drive.path("qdev").asText(), drive.at("/inserted/image/virtual-size").asLong()));
+    return sizes;
+  }
+
   /** Whether the guest has a disk that could be dropped so. */
   static boolean anyIsAtRisk(QemuCommands qmp) throws IOException {
     return nodes(qmp).valueStream().anyMatch(Disks::isAtRisk);

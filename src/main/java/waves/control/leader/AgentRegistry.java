@@ -21,6 +21,7 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Belongs;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
+import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Listing;
@@ -287,6 +288,14 @@ final class AgentRegistry {
     Belonging found = Belonging.of(ledger, question.getVm(), host, listings);
     if (found != Belonging.UNSURE) {
       Belongs.Builder answer = question.toBuilder().setHere(found == Belonging.HERE);
+      listings.entrySet().stream()
+          .filter(other ->
+              !other.getKey().equals(host)
+                  && Census.isCurrent(ledger, other.getKey(), other.getValue()))
+          .flatMap(other -> other.getValue().getGuestsList().stream())
+          .filter(guest ->
+              guest.getVm().equals(question.getVm()) && guest.getState() == GuestState.RUNNING)
+          .forEach(guest -> answer.setRunsElsewhereAs(guest.getUuid()));
       effects.send(host, ToAgent.newBuilder().setBelongs(answer).build());
     }
   }

@@ -49,6 +49,10 @@ final class FaultyStorage implements Closeable {
     return server.inputReader(UTF_8).readLine();
   }
 
+  void signal(String name) throws IOException {
+    DiskPair.run("kill -" + name, server.pid());
+  }
+
   void reboot() throws IOException {
     Files.delete(folder);
     Files.createSymbolicLink(folder, mount.resolve(ask("reboot")));

@@ -112,6 +112,16 @@ final class GuestPartsIT extends OrdinaryQemus {
     }
   }
 
+  @Test
+  void aDeviceMayHaveTheNameOfItsNode() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
+    bootWith(
+        "-blockdev qcow2,node-name=d,file.driver=file,file.filename=ROOT/disk"
+            + " -device virtio-scsi -device scsi-hd,drive=d,id=d");
+    assertThat(source.guests().getFirst().obstacle()).isEmpty();
+    copy(MEMORY_BYTES);
+  }
+
   static boolean hasSwtpm() {
     return Files.isExecutable(Path.of("/usr/bin/swtpm_setup"));
   }

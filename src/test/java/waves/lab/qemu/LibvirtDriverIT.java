@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -857,7 +858,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Execution(CONCURRENT)
   void theDefinitionOfACopyThatNoLogWillSettleIsDropped() throws IOException {
     Leftovers leftovers = forgetAnArrival();
-    leftovers.dropUnused(VM);
+    assertThat(leftovers.dropUnused(VM, "")).isTrue();
     assertThat(definition(DESTINATION)).isEqualTo("none");
     assertThat(definition(SOURCE)).isEqualTo("autostart");
     assertThat(leftovers(source).unusedDefinitions()).isEmpty();
@@ -870,10 +871,33 @@ final class LibvirtDriverIT extends HypervisorContract {
     administer(SOURCE, Libvirt::destroy);
     traps.release(VM);
     administer(DESTINATION, Libvirt::start);
-    leftovers.dropUnused(VM);
+    assertThat(leftovers.dropUnused(VM, "")).isTrue();
     administer(DESTINATION, Libvirt::destroy);
-    leftovers.dropUnused(VM);
+    assertThat(leftovers.dropUnused(VM, "")).isTrue();
     assertThat(definition(DESTINATION)).isEqualTo("manual");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void afterARebootAForgottenDefinitionGoesOnceItsGuestRunsElsewhere() throws IOException {
+    var _ = forgetAnArrival();
+    destination = loseNotes(DESTINATION);
+    for (String namesake : List.of("", new UUID(1, 1).toString())) {
+      assertThat(leftovers(destination).dropUnused(VM, namesake)).isFalse();
+    }
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+    assertThat(leftovers(destination).dropUnused(VM, uuid())).isTrue();
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestWhoseDiskGrowsWhileItsDestinationStartsIsNotSent() throws IOException {
+    var _ = bootWithImage();
+    virsh(WITH_IMAGE, "blockresize vda 2M");
+    assertThatIOException()
+        .isThrownBy(() -> source.startSending(WITH_IMAGE, 1))
+        .withMessageContaining("was changed");
   }
 
   private Leftovers forgetAnArrival() throws IOException {

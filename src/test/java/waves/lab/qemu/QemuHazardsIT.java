@@ -491,6 +491,16 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   @Test
+  void aGuestWhoseDiskGrowsInItsCopyIsNotStopped() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    var _ = discard(source.startSending(VM, 1));
+    monitor("block_resize", Map.of("device", "d", "size", 2 * MIB));
+    assertThatIOException()
+        .isThrownBy(() -> source.stopAndFinish(VM))
+        .withMessageContaining("were changed");
+  }
+
+  @Test
   void aGuestWhoseMirrorHasPivotedSinceItsMoveBeganIsNotSent() throws IOException {
     boot(withDisk(), 64 * MIB);
     changeCheck(source).expectSending(VM, 1);

@@ -1,0 +1,123 @@
+package waves.agent.qemu;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import waves.agent.storage.RealPath;
+
+/**
+ * A monitor that does not have QEMU describe its images while the storage of one hangs. QEMU looks
+ * at each file for that under its global lock, so even an unused CD would freeze the guest. The
+ * agent looks at them first, and refuses in QEMU's place if one does not answer.
+ */
+public record StorageProbe(QemuCommands qmp, Images images) implements QemuCommands {
+  private static final String NODES = "query-named-block-nodes";
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** A look that hangs would keep a virtual thread's carrier. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("storage-probe").daemon().factory());
+
+  /** Those under way. A file that hangs gets no second, and is waited for only once. */
+  private static final Map<Path, CompletableFuture<Boolean>> LOOKS = new ConcurrentHashMap<>();
+
+  /** Finds the files of a guest's images, without touching them. */
+  public interface Finder {
+    Collection<Path> find(QemuCommands qmp) throws IOException;
+  }
+
+  /** All that a QEMU has open, if the agent may see that. */
+  public static List<Path> openFiles(QemuCommands qmp) throws IOException {
+    String thread = qmp.call("query-cpus-fast").path(0).path("thread-id").asText();
+    try {
+      return MoreFiles.listFiles(Path.of("/proc", thread, "fd"));
+    } catch (AccessDeniedException | NoSuchFileException hidden) {
+      return List.of();
+    }
+  }
+
+  /** One guest's files, as QEMU last named them. */
+  public static final class Images {
+    private final Finder atFirst;
+    private volatile Map<String, Path> byNode = Map.of();
+
+    public Images(Finder atFirst) {
+      this.atFirst = atFirst;
+    }
+
+    private Optional<Path> findHung(QemuCommands qmp) throws IOException {
+      Map<String, Path> named = byNode;
+      if (named.isEmpty()) {
+        return atFirst.find(qmp).stream().filter(file -> !answers(file)).findFirst();
+      }
+      for (Map.Entry<String, Path> image : named.entrySet()) {
+        // It may have been ejected since.
+        if (!answers(image.getValue()) && new BlockGraph(qmp).nodes.contains(image.getKey())) {
+          return Optional.of(image.getValue());
+        }
+      }
+      return Optional.empty();
+    }
+
+    private void learn(JsonNode nodes) {
+      Map<String, Path> files = new HashMap<>();
+      for (JsonNode node : nodes) {
+        if (node.path("file").asText().startsWith("/")) {
+          files.put(node.path("node-name").asText(), RealPath.parse(node.path("file").asText()));
+        }
+      }
+      byNode = files;
+    }
+  }
+
+  @Override
+  public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+    if ((command.equals(NODES) || command.equals("query-block"))
+        && images.findHung(qmp).orElse(null) instanceof Path file) {
+      throw new Refusal(toString(), command, "the storage of " + file + " does not answer");
+    }
+    JsonNode result = qmp.call(command, arguments);
+    if (command.equals(NODES)) {
+      images.learn(result);
+    }
+    return result;
+  }
+
+  private static boolean answers(Path file) {
+    var look = new CompletableFuture<Boolean>();
+    if (LOOKS.putIfAbsent(file, look) instanceof CompletableFuture<Boolean> earlier) {
+      return earlier.join();
+    }
+    THREADS.execute(() -> {
+      var _ = Files.isRegularFile(file);
+      LOOKS.remove(file, look);
+      look.complete(true);
+    });
+    return look.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    qmp.close();
+  }
+
+  @Override
+  public String toString() {
+    return qmp.toString();
+  }
+}

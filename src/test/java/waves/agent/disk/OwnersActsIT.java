@@ -1,0 +1,90 @@
+package waves.agent.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.StorageProbe;
+
+/** What a seed keeps in its guest's QEMU does not turn an ordinary act into a loss. */
+@EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
+@Timeout(240)
+final class OwnersActsIT {
+  @TempDir Path folder;
+  private DiskPair pair;
+
+  @BeforeEach
+  void bootGuest() throws IOException {
+    pair = new DiskPair(folder, folder, "qcow2", "qcow2");
+    pair.write();
+  }
+
+  @AfterEach
+  void endGuest() throws IOException {
+    pair.close();
+  }
+
+  @Test
+  void aGuestOutlivesAPivotInARound() throws IOException {
+    QemuCommands qmp = pair.qmp();
+    List<Drive> drives = Drive.of(pair.transfer, qmp, pair.source.folders);
+    Exports exports = Exports.open(qmp, folder.resolve("nbd"));
+    try (var _ = exports.serve(0, drives.getFirst(), Bitmaps.begin(qmp, drives).rotate())) {
+      qmp.call(
+          "drive-mirror",
+          Map.of("job-id", "j", "device", "node0", "target", folder + "/mirror", "sync", "full"));
+      await().until(() -> qmp.call("query-block-jobs").path(0).path("ready").asBoolean());
+      qmp.call("job-complete", Map.of("id", "j"));
+      await().until(() -> qmp.call("query-block-jobs").isEmpty());
+      qmp.call("blockdev-del", Map.of("node-name", "node0"));
+    }
+    assertThat(qmp.call("query-block").findValuesAsText("file")).contains(folder + "/mirror");
+  }
+
+  @Test
+  void aSnapshotOfASeededGuestCanBeLoaded() throws IOException {
+    pair.seed();
+    assertThat(pair.qmp().human("savevm good")).isBlank();
+    assertThatIOException()
+        .isThrownBy(() -> pair.source.backlog(pair.transfer))
+        .withMessageContaining("snapshots");
+    assertThat(pair.qmp().human("loadvm good")).isBlank();
+  }
+
+  @Test
+  @EnabledIf(value = "waves.agent.disk.FaultyStorage#available", disabledReason = "needs FUSE")
+  void qemuIsNotAskedForItsImagesWhileTheStorageOfOneHangs() throws IOException {
+    try (var storage = new FaultyStorage(folder)) {
+      Path iso = storage.folder.resolve("install.iso");
+      var wary = new StorageProbe(pair.qmp(), new StorageProbe.Images(_ -> List.of(iso)));
+      storage.signal("STOP");
+      try {
+        assertThatIOException()
+            .isThrownBy(() -> wary.call("query-block"))
+            .withMessageContaining(iso + " does not answer");
+      } finally {
+        storage.signal("CONT");
+      }
+      await().ignoreExceptions().until(() -> wary.call("query-block").size() == 2);
+    }
+  }
+
+  @Test
+  void aServerWhoseSocketWasDeletedIsReplaced() throws IOException {
+    Files.delete(Exports.open(pair.qmp(), folder.resolve("nbd")).socket());
+    pair.copy(2);
+    pair.assertWhole("b");
+  }
+}
