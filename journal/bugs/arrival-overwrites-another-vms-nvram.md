@@ -14,3 +14,6 @@ To give the guest another file was weighed. Its next destination would refuse th
 foresee the refusal, since that would be a question for each guest and host.
 
 **Test.** `LibvirtFitIT.anNvramThatAnotherDomainNamesIsNotOverwritten`.
+
+**The reverse stays.** A guest's NVRAM remains at its source, where a new VM of that name would use it. It is not deleted, since the source cannot prove
+that the destination's is another file.

@@ -10,7 +10,10 @@ them up under it. The agent hears of the job and ends the attempt, but drains th
 **Fix.** The agent gives each disk up itself, by name, right after its stop. QEMU refuses that if a job has just put its filter
 on the disk, and refuses a job on a disk that has been given up. See [the design](../others-acts.md).
 
-**Left,** by reading. A job on a lower image of a chain that begins between the last check and that command, about a
-millisecond, is still given up under.
+**A job on a lower image** that began between the last check and that command was still given up under. On 10.0.2 it ran on, and by QEMU's
+source it skips its writes meanwhile. A latch on each lower image did not keep it out. So the agent gives nothing up once it has heard of a job,
+and afterwards cancels any that it finds, which costs one more command in the pause. Only a job that both begins and ends within those two commands is left.
 
-**Test.** `QemuHazardsIT.aBlockJobIsKeptOutOfThePause`.
+**Before QEMU 10.0** nothing keeps a job out, and the agent cancels the copy. That has been run on 10.0.2 with the disks not given up, but on no older QEMU.
+
+**Tests.** `QemuHazardsIT.aBlockJobIsKeptOutOfThePause`, and the two after it.

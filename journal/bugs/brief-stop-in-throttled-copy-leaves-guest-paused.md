@@ -19,3 +19,4 @@ A bitmap that never drains would keep something left, but from 9.0 to 11.0 it al
 no other monitor of a refused command, so the agent cannot repeat it.
 
 **Test.** `QemuHazardsIT.aBriefStopInACopyThatMayBeThrottledIsUndone`.
+`aContIsObeyedBeforeTheAgentHasHeardOfTheStop` is expected to fail. It shows the refusal in a copy that cannot be throttled too.

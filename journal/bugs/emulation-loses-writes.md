@@ -43,7 +43,7 @@ one due. That timer does nothing in the first pass, so neither does the agent. L
 second, with a threshold of what waits just then. A guest that needs a throttle has by then rewritten many of the pages
 that were sent, so that look finds new ones, and the next is as many pages away.
 
-**What remains.** Both were read in the source, and neither has been seen.
+**What remains.** The first shows in a test that is built for it, and the second was only read.
 
 - A prompted look can still find nothing new, if the guest rewrote none of the pages that were sent since the last.
 - At any look, a processor's thread can be preempted between finding a page dirty and clearing its flag. Every live
@@ -59,3 +59,5 @@ held, which would spoil the pause. So the lab reads the pages out of the stream 
 them with that QEMU's memory just before it is dropped, and compares the two ends of the stream by a checksum.
 
 **Test.** `MovedMemoryIT`.
+`GuestPartsIT.anEmulatedGuestLosesNoWriteToALookThatFindsNothingNew` is expected to fail. To fail the attempt after such a look was weighed:
+QEMU's figures do not tell one look from the next between two polls, and the second race would remain.

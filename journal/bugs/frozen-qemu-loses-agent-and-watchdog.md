@@ -19,3 +19,4 @@ then cut off an agent that is only slow.
 
 **Test.** `QemuHazardsIT.theTimerOfAFrozenQemuIsDeletedThoughItsAgentAndItsWatchdogHaveDied`. It shows the deletion, and not the
 abort, which is a race.
+`theTimerIsDeletedThoughTheStandbyHasDiedToo` is expected to fail. No process is left to act then, and a further one could be killed as well.

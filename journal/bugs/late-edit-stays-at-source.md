@@ -20,3 +20,5 @@ With real agents, a `virsh desc --config` during the destination's Finish arrive
 Waiting longer would keep the source's rack from being safe. To turn autostart off in the pause still changes nothing.
 
 **Test.** `LibvirtDriverIT.anEditAfterTheStopTravels`, `aLateEditThatTheDestinationMustRefuseStaysAtTheSource` and `LateEditRelayTest`.
+`autostartThatIsTurnedOffInThePauseStaysOff` is expected to fail. Autostart must be off by then, or a reboot would start a second copy, and
+to turn it off again leaves no trace.

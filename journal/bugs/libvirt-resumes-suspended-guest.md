@@ -36,3 +36,4 @@ breaks any other. libvirt goes on with a Perform whose client has gone, and leav
 And the shell must outlive the agent, as the packaged unit has it.
 
 **Test.** `LibvirtDriverIT.aGuestThatIsSuspendedInItsCopyStaysSoThoughItsDaemonDies`, and `...ThoughItsAgentDies`.
+`...ThoughItsKeeperDiesWithItsAgent` is expected to fail: the stream breaks with its last holder, and no later agent can tell.

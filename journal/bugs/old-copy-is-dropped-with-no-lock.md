@@ -16,4 +16,6 @@ With only unlocked ones neither is safe, and the guest is listed for a cold move
 | the same by an inactive node that can never be activated | QEMU before 10.0 cannot add one. |
 
 **Tests.** `LibvirtDiskMovesIT.anOldCopyThatNoLockHoldsIsNotDroppedThroughAJob` and `aGuestWhoseOnlySharedFileHasNoLockIsNotMovedLive`.
-No TPM or NVRAM was run.
+
+**On real programs,** a Linux guest with OVMF, swtpm and a copied disk moved between two system daemons, and the source's was killed as the old copy was dropped:
+once with a local NVRAM, and once with a shared one, just after the job had begun. A second monitor saw no moment with two copies running, and the next boot read the right value from all three.

@@ -14,3 +14,6 @@ The TPM's folder is read from the options of the swtpm that serves the QEMU, whi
 **Cost.** The report of such a landing waits for those syncs. The guest runs meanwhile.
 
 **Tests.** `LibvirtDriverIT.anNvramIsSyncedAtItsLanding`, and `GuestPartsIT` for a bare guest's TPM and qcow2 NVRAM.
+
+**Before the confirmation** the NVRAM cannot be synced, since the agent may not write it. If both copies die before the resume, the destination's is still the
+template. By reading, the guest is then given back to its source, which has its definition and its NVRAM.

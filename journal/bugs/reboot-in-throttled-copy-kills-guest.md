@@ -20,5 +20,7 @@ nothing is lost, and no destination was given the end of the stream. The new QEM
 
 **Test.** `LibvirtDriverIT.aGuestThatRebootsNearTheEndOfItsCopyRunsAgain`, for a stored and a transient domain.
 
-**Cost.** The reboot takes about 4 s longer, and libvirt's clients see a stop and a start. If the agent is dead or frozen for those
-30 s, libvirt still kills the guest.
+**Cost.** The reboot takes about 4 s longer, and libvirt's clients see a stop and a start.
+
+**With the agent dead or frozen,** libvirt still killed the guest. The stream's keeper now stands in: at the agent's death, and after each 5 s without its
+beat. It gives a frozen agent's copy up only if the guest waits to reboot. The tests are `...RunsAgainThoughItsAgentDies` and `...ThoughItsAgentIsFrozen`.

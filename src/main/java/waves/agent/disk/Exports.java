@@ -52,7 +52,8 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
         qmp.call("qom-list", Map.of("path", "/objects")).findValuesAsText("name").contains(MARK);
     // Somebody may have stopped the marked server, and have started another.
     boolean own =
-        listens(socket) || (marked && qmp.call("query-block-exports").size() == own(qmp, PREFIX).size());
+        listens(socket)
+            || (marked && qmp.call("query-block-exports").size() == own(qmp, PREFIX).size());
     if (own || marked) {
       removeAll(qmp);
     }

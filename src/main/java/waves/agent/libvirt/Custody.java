@@ -219,18 +219,20 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     if (domain == null || label == null || !label.isUnused()) {
       return true;
     }
-    if (notes.read(vm, label.attempt()).filter(Note::neverRan).isEmpty()
+    Optional<Note> note = notes.read(vm, label.attempt());
+    boolean neverRan = note.filter(Note::neverRan).isPresent();
+    if (domain.isActive() && (neverRan || note.isEmpty())) {
+      if (neverRan && libvirt.state(domain) != State.RUNNING && owns(domain, label.attempt())) {
+        throw new IOException("the stopped copy of " + vm + " is still here");
+      }
+      Mark.MOVE.write(libvirt, domain, null); // Somebody has started it, so it stays for good.
+    } else if (!neverRan
         && (domain.isActive()
             || !domain.uuid().toString().equals(runsElsewhereAs)
             || libvirt.hasSavedImage(domain))) {
       return false;
-    } else if (domain.isActive()
-        && libvirt.state(domain) != State.RUNNING
-        && owns(domain, label.attempt())) {
-      throw new IOException("the stopped copy of " + vm + " is still here");
-    } else {
-      settle(label.attempt(), Ending.TURNED_BACK);
     }
+    settle(label.attempt(), Ending.TURNED_BACK);
     return true;
   }
 

@@ -1,0 +1,15 @@
+# A trunk that only some hosts lack is not noticed
+
+**Open.** Found by a reading of [the checks after a move](../canaries.md).
+
+**How it shows.** One guest of a network passes its check on one host, and all its silent guests then move, also to hosts that lack the trunk. Without `--verify` nothing is checked at all.
+
+**Why it stays.** A guest that answers no probe looks the same with its network and without it.
+
+| weighed, and not built | why not |
+| --- | --- |
+| a pass on each host, and not each hall | It allows two silent guests for each host, which is hardly a bound. With none allowed, a network with fewer answering guests than hosts could not move. |
+| refuse to evacuate without `--verify` | A host that has no route to its tenants would need a waiver, and be as blind. |
+| probe the trunk itself | An agent would need an address, or raw frames, on each tenant's VLAN. |
+
+**Test.** `CanariesTest.aTrunkThatOnlySomeHostsHaveCutsOffThree`, which is expected to fail.
