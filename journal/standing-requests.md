@@ -45,5 +45,10 @@ request for a lost one. The others, and later runs:
 One case remains. If a group is excluded after an abort, and a restore that is found late then shows that the member had crossed, the
 group stays split until `exclude --undo`. To move the rest would break the exclusion.
 
+Simulated drains under faults then found two wrong guesses in the fix itself, in 5 of seeds 7000001 to 7000500. A drain that lost a waiting host took
+a host that the same files added for its new name, and so emptied machines that nobody had named (7000005, 7000034, 7000256, 7000340). A guess may
+close a host, but must never take one out, so the drain now ends unfinished. And a host that files had dropped and listed again was cordoned as
+another's new name, which blocked a night (7000234). A name that earlier files had is not new.
+
 A plain test, and not the random ones, found that a move back did not follow its VM through another drain's landing. The property had
 asked only that the request still be there, and now asks that it give the VM a goal.

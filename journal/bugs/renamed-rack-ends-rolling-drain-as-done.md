@@ -4,6 +4,6 @@ Found by a model-run test of drains. Two of three hosts were never patched, and 
 
 **Cause.** New files replaced the waiting hosts by those of the rack's old name.
 
-**Fix.** A drain keeps its waiting hosts, follows their renames, and counts one that files drop as not emptied.
+**Fix.** A drain keeps its waiting hosts, and counts one that files drop as not emptied.
 
 **Test.** `DrainReachTest.aRollingDrainKeepsItsHostsThroughARenameAndDoesNotCountADroppedOneAsDone`.

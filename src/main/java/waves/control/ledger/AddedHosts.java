@@ -50,7 +50,7 @@ final class AddedHosts {
    * By new host, one of these that it may be under a new name. That one is gone from the same rack,
    * or from a rack that may have a new name too.
    */
-  static Map<String, String> successors(
+  private static Map<String, String> successors(
       Ledger ledger, SiteIndex old, SiteIndex next, Collection<String> hosts) {
     Map<String, String> goneByRack = new TreeMap<>();
     for (String name : new TreeSet<>(hosts)) {
@@ -73,8 +73,9 @@ final class AddedHosts {
     for (Host host : next.site().hosts()) {
       String rack = host.rackKey();
       boolean known = oldRacks.contains(rack) || goneByRack.containsKey(rack);
-      if (old.findHost(host.name()) == null
-          && goneByRack.get(known ? rack : vanished) instanceof String gone) {
+      boolean newName =
+          old.findHost(host.name()) == null && ledger.agent(host.name()).getLastHall().isEmpty();
+      if (newName && goneByRack.get(known ? rack : vanished) instanceof String gone) {
         successors.put(host.name(), gone);
       }
     }

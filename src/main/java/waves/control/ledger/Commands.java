@@ -96,7 +96,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       if (!before.equals(ledger.fleet().files())) {
         boolean fromFiles = intake != null && !command.getEvacuate().getBack();
         addNote(reply, new OffHosts(ledger, moves, hosts).follow(before, fromFiles));
-        addNote(reply, new DrainCommands(ledger, epochMs).followFiles(before));
+        addNote(reply, new DrainCommands(ledger, epochMs).followFiles());
         if (wasShut) {
           keepShut(before);
         }

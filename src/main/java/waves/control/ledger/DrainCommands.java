@@ -297,7 +297,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
    * its racks. It waits for none that they drop, but does not count that as done. Returns what the
    * operator should be told, or nothing.
    */
-  String followFiles(SiteIndex before) {
+  String followFiles() {
     SiteIndex files = ledger.fleet().files();
     String note = "";
     for (HostDrain drain : drains().open()) {
@@ -307,17 +307,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
         List<String> owed =
             Stream.concat(drain.getWaitingList().stream(), drain.getDroppedList().stream())
                 .toList();
-        Set<String> renamed =
-            new TreeSet<>(AddedHosts.successors(ledger, before, files, owed).keySet());
-        Iterables.concat(owed, drain.getOutList(), drain.getBackList()).forEach(renamed::remove);
+
         owed.stream().filter(host -> files.findHost(host) != null).forEach(waiting::add);
-        waiting.addAll(renamed);
+
         next.clearDropped()
-            .addAllDropped(
-                owed.stream()
-                    .filter(host -> files.findHost(host) == null)
-                    .skip(renamed.size())
-                    .toList());
+            .addAllDropped(owed.stream().filter(host -> files.findHost(host) == null).toList());
+
         next.clearWithRack()
             .addAllWithRack(
                 Stream.concat(

@@ -123,8 +123,10 @@ class DrainReachTest {
     assertAccepted(log.survey(inRenamedRack()));
     assertThat(drain().getWaitingList()).containsExactly("b2", "b3");
 
-    assertAccepted(log.survey(with(without(inRenamedRack(), "b3"), host("b03", "new"))));
-    assertThat(drain().getWaitingList()).containsExactly("b2", "b03");
+    // Only the operator can tell a new name from another machine, which must not be taken out.
+    assertThat(log.survey(with(without(inRenamedRack(), "b3"), host("b03", "new"))).getMessage())
+        .contains("lack b3");
+    assertThat(drain().getWaitingList()).containsExactly("b2");
 
     assertThat(log.survey(without(inRenamedRack(), "b2", "b3")).getMessage())
         .contains("drain rack-b");
