@@ -93,7 +93,9 @@ final class SeedDestination {
         "seeding failed vm={} transfer={} cause=\"{}\"", transfer.getVm(), transfer.getId(), why);
   }
 
-  /** Tells the source again and again if the copies, however idle, could not be used. */
+  /**
+   * Tells the source again and again if the copies, however idle, are gone or could not be used.
+   */
   void watch(BooleanSupplier wanted, BooleanSupplier moving) {
     Runnable again = () -> host.later(() -> watch(wanted, moving));
     if (!wanted.getAsBoolean()) {
@@ -105,6 +107,12 @@ final class SeedDestination {
     host.commands()
         .aside(
             () -> {
+              if (host.diskMoves().lacksCopies(transfer)) {
+                DiskLetter.Builder news = DiskLetter.newBuilder().setHoldsNothing(true);
+                host.schedulers()
+                    .post(
+                        transfer.getSource(), transfer.getId(), Letter.newBuilder().setDisks(news));
+              }
               host.diskMoves().requireRoom(transfer);
               again.run();
             },

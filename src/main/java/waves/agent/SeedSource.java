@@ -63,6 +63,9 @@ final class SeedSource {
   /** The destination has said what it holds, since this agent began and the last attempt ended. */
   private boolean heard;
 
+  /** The destination's last word was that it holds no copies, whatever the bitmaps here record. */
+  private boolean lost;
+
   /** The totals of its earlier streams. */
   private Progress earlier = Progress.getDefaultInstance();
 
@@ -140,8 +143,12 @@ final class SeedSource {
   void received(Letter letter) {
     if (letter.getDisks().getStream() == SeedDestination.NO_STREAM
         && letter.getHost().equals(transfer.getDestination())) {
-      complaint = letter.getDisks().getClosed();
-      complainedAtS = host.loop().clock().nowS();
+      if (letter.getDisks().getHoldsNothing()) {
+        lost = true;
+      } else {
+        complaint = letter.getDisks().getClosed();
+        complainedAtS = host.loop().clock().nowS();
+      }
     } else if (session instanceof Session open) {
       open.refused |=
           letter.getDisks().hasClosed() && letter.getDisks().getStream() == open.disks.number;
@@ -204,6 +211,11 @@ final class SeedSource {
     host.loop()
         .post((core, nowS) -> {
           backlog = new Backlog(idle.stage(), idle.remainingBytes(), backlog.dirtyBytesPerS(), 0);
+          if (lost && idle.stage() != Stage.UNSTARTED) {
+            heard = true;
+            backlog =
+                new Backlog(Stage.SEEDING, transfer.getDataBytes(), backlog.dirtyBytesPerS(), 0);
+          }
           Progress progress = progress();
           boolean complains = nowS < complainedAtS + COMPLAINT_S;
           String why = complains ? complaint : failure;
@@ -223,6 +235,7 @@ final class SeedSource {
         && open.disks.outflow.backlog().stage() != Stage.UNSTARTED) {
       backlog = open.disks.outflow.backlog();
       heard = true;
+      lost = false;
       open.stream.expect(Lanes.expectedBytes(backlog));
       if (open.disks.answers() > 1 || backlog.remainingBytes() == 0) {
         failure = "";

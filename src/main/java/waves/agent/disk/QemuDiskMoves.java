@@ -284,6 +284,16 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   @Override
+  public boolean lacksCopies(Transfer transfer) throws IOException {
+    return locked(
+        transfer.getVm(),
+        () ->
+            Seed.read(Seed.file(transfer, folders))
+                .filter(seed -> seed.images().stream().allMatch(one -> Files.exists(one.path())))
+                .isEmpty());
+  }
+
+  @Override
   public Inflow receive(
       Transfer transfer, long attempt, List<OfferedDisk> offered, Consumer<CopyState> onState)
       throws IOException {

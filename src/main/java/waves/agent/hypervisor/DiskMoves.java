@@ -107,6 +107,11 @@ public interface DiskMoves extends Capability {
   /** At a destination. It throws if the copies could not be used as they lie. */
   default void requireRoom(Transfer transfer) throws IOException {}
 
+  /** At a destination. Whether the copies were never made, or have gone since. */
+  default boolean lacksCopies(Transfer transfer) throws IOException {
+    return false;
+  }
+
   /**
    * Follows {@link Hypervisor#settle}, and may be repeated like it. The images of a guest that has
    * left are set aside. The copies of one that has turned back are seeds again, unless it may have

@@ -180,6 +180,19 @@ abstract class DiskMovesContract {
   }
 
   @Test
+  void aSeedThatItsDestinationHasLostIsNoLongerCalledSeeded() throws IOException {
+    seed();
+    leader.restart("b");
+    for (Path file : seedFiles()) {
+      Files.delete(file);
+    }
+    until(() -> leader.transfer("a", transfer.getId()).getStage(), Stage.SEEDING::equals);
+    seed();
+    land(ready());
+    assertWhole("b");
+  }
+
+  @Test
   void writesThatWentUntrackedAreFoundByHashes() throws IOException {
     double seededBytes = seed().getProgress().getSentBytes();
     kill("a");
