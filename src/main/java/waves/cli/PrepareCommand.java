@@ -2,7 +2,6 @@ package waves.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,8 +20,6 @@ import waves.site.SiteReader;
     name = "prepare",
     description = "Seed and index disks for the site's evacuation, and keep the seeds fresh.")
 final class PrepareCommand extends SteeringCommand {
-  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
-
   @Parameters(
       arity = "0..1",
       paramLabel = "SITE",
@@ -54,7 +51,11 @@ final class PrepareCommand extends SteeringCommand {
       print(ack, out -> describe(ack, out));
       return exitStatus(ack);
     }
-    DiskStatus disks = follow(client);
+    DiskStatus disks = new PrepareWatch(client).follow();
+    if (disks.preparingSinceEpochMs() == null) {
+      print(disks, out -> out.println("The preparation was ended before it was complete."));
+      return Exit.DOES_NOT_FIT;
+    }
     print(
         disks,
         out -> {
@@ -99,28 +100,5 @@ final class PrepareCommand extends SteeringCommand {
     return cluster.send(
         client,
         waves.control.proto.Command.newBuilder().setId(id).setSurvey(Inventories.encode(site)));
-  }
-
-  /** Agents may list disks that the files lack, so their listings are awaited first. */
-  private static DiskStatus follow(ApiClient client) throws IOException, InterruptedException {
-    try (var progress = new Progress()) {
-      for (boolean listed = false; ; Thread.sleep(LOOK_EVERY)) {
-        DiskStatus disks = client.status().disks();
-        boolean seeded = disks.seeded() + disks.blocked() == disks.vms();
-        DiskStatus.Indexes indexes = disks.indexes();
-        if (listed
-            && seeded
-            && (indexes == null || indexes.indexed() + indexes.failed() == indexes.vms())) {
-          return disks;
-        }
-        listed = listed || client.measurements().uncheckedHosts() == 0;
-        if (seeded && indexes != null) {
-          progress.update((double) indexes.indexed() / indexes.vms(), indexes.words());
-        } else {
-          progress.update(
-              1 - disks.leftBytes() / Math.max(1, disks.bytes()), DisksCommand.line(disks));
-        }
-      }
-    }
   }
 }

@@ -56,16 +56,22 @@ final class Watch {
       try {
         frame = source.next();
         show(frame);
-      } catch (ApiClient.Refused e) {
-        throw e;
       } catch (IOException e) {
-        System.err.println("OUT OF DATE, still trying. " + e.getMessage());
+        rideOut(e);
       }
     }
     if (!isOver(frame)) {
       return Exit.FAILED;
     }
     return frame.ending() == Ending.WELL ? Exit.OK : Exit.DOES_NOT_FIT;
+  }
+
+  /** Tells of a read that no leader answered. It throws a refusal, which no repeat would mend. */
+  static void rideOut(IOException failure) throws IOException {
+    if (failure instanceof ApiClient.Refused) {
+      throw failure;
+    }
+    System.err.println("OUT OF DATE, still trying. " + failure.getMessage());
   }
 
   private boolean isOver(Frame frame) {

@@ -87,6 +87,21 @@ class OperatorIT {
     assertThat(ok("prepare", SITE, "--id", "new")).isEqualTo(ok("prepare", SITE, "--id", "new"));
   }
 
+  @Test
+  void aWatchedPreparationAwaitsSilentHostsAndFailsIfItIsEnded() throws IOException {
+    var watch = CompletableFuture.supplyAsync(() -> run("prepare", SITE, "--watch"));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> json("disks").hasNonNull("preparing_since_epoch_ms"));
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> !watch.isDone());
+    ok("prepare", "--end");
+    assertThat(watch.join().exit()).isEqualTo(Exit.DOES_NOT_FIT);
+    assertThat(watch.join().text()).contains("was ended");
+  }
+
   private Path tight() throws IOException {
     Path tight = folder.resolve("tight");
     var evacuation = new Evacuation("hall-a", "hall-b", 10.0, null);

@@ -140,7 +140,8 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
   private synchronized void list(Connection<ToScheduler> connection, Grant grant) {
     if (grant.getListingSeq() == 0 || grant.getRelist() != relist) {
       relist = grant.getRelist();
-      var listing = Listing.newBuilder().setIncarnation(incarnation).setSeq(++listings);
+      var listing =
+          Listing.newBuilder().setTellsStorage(true).setIncarnation(incarnation).setSeq(++listings);
       listing.setRelist(relist).setAnswered(!hung).addAllGuests(guests);
       connection.send(ToScheduler.newBuilder().setListing(listing).build());
     }

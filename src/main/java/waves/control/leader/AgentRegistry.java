@@ -318,6 +318,7 @@ final class AgentRegistry {
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.listing = listing;
+      session.unchecked |= known == null || !known.getAnswered();
       streamFormats.add(listing.getStreamFormat());
       unheard.remove(host);
       flows.listed(host, listing);
@@ -368,9 +369,14 @@ final class AgentRegistry {
     announceTo(session);
   }
 
-  /** How many connected hosts were asked for a new listing that has yet to be checked. */
+  /**
+   * How many connected hosts have a first listing, or one that was asked for, yet to be checked.
+   */
   int relisting() {
-    return (int) sessions.values().stream().filter(s -> s.connected && s.relist != 0).count();
+    return (int)
+        sessions.values().stream()
+            .filter(s -> s.connected && (s.relist != 0 || s.unchecked))
+            .count();
   }
 
   void check(Session session) {
@@ -452,6 +458,7 @@ final class AgentRegistry {
     } else {
       unsettled.add(session);
     }
+    session.unchecked = false;
     impediments.listed(session.host, listing);
     sightings.listed(session.host, listing);
     if (session.isThroughWith(session.relist)) {

@@ -47,6 +47,9 @@ final class Session {
 
   boolean reconciling;
 
+  /** The first listing on its connection has yet to be held against the log. */
+  boolean unchecked;
+
   /** Its last grant said to send no flows. */
   boolean noFlows;
 
