@@ -37,6 +37,7 @@ final class DrainHistory {
   private final List<Request> later;
 
   private final List<DrainsRead> reads;
+  private final Set<String> perhapsUnlisted;
   private final Map<String, Double> perhapsBackS = new HashMap<>();
   private final Map<String, Double> surelyBackS = new HashMap<>();
   private final Map<String, Double> seenOutS = new HashMap<>();
@@ -48,6 +49,9 @@ final class DrainHistory {
     this.reads = reads;
     name = asked.names().getFirst();
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
+    Set<String> lacking = perhapsUnlisted(asked, requests);
+    // A drain of no listed host is refused.
+    perhapsUnlisted = lacking.containsAll(hosts) ? Set.of() : lacking;
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
     later =
         requests.stream()
@@ -122,7 +126,38 @@ final class DrainHistory {
 
   /** The same, surely and throughout. */
   boolean surelyHolds(String host, double fromS, double toS) {
-    return certain && hosts.contains(host) && asked.atS() < fromS && toS < perhapsBackS(host);
+    return certain
+        && hosts.contains(host)
+        && asked.atS() < fromS
+        && toS < perhapsBackS(host)
+        && (!perhapsUnlisted.contains(host) || wasTakenIn(host, fromS, toS));
+  }
+
+  /** A drain has a host that the files lacked only if it is still open when they list it again. */
+  private boolean wasTakenIn(String host, double fromS, double toS) {
+    return hosts.stream()
+            .anyMatch(other -> !perhapsUnlisted.contains(other) && toS < perhapsBackS(other))
+        || reads.stream()
+            .filter(read -> asked.atS() < read.sentS() && read.atS() < fromS)
+            .anyMatch(read ->
+                in(read) instanceof DrainShown shown
+                    && (shown.waiting().contains(host) || out(shown).contains(host)));
+  }
+
+  /** The hosts that the files in force may have lacked when the request was committed. */
+  private static Set<String> perhapsUnlisted(Request asked, List<Request> requests) {
+    double replacedS =
+        requests.stream()
+            .filter(files -> files.action() == Action.HALLS && files.atS() < asked.sentS())
+            .filter(files -> files.outcome() == Outcome.ACKNOWLEDGED)
+            .mapToDouble(Request::sentS)
+            .max()
+            .orElse(Double.NEGATIVE_INFINITY);
+    return requests.stream()
+        .filter(files -> files.action() == Action.LEAVE_OUT && files.sentS() <= asked.atS())
+        .filter(files -> files.outcome() == Outcome.UNANSWERED || files.atS() >= replacedS)
+        .flatMap(files -> files.names().stream())
+        .collect(ImmutableSet.toImmutableSet());
   }
 
   /** The same, and its turn had come. */

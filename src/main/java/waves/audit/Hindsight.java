@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.ImageState;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.PathRates;
+import waves.site.Store;
 import waves.site.Vm;
 import waves.world.Defects;
 import waves.world.GuestLoad;
@@ -179,13 +181,47 @@ final class Hindsight {
         .orElse(null);
   }
 
-  /** Whether its disks are on a store that may lose power, and has none to move them to. */
+  /**
+   * Whether its disks are on a store that may lose power, and has none with power to move them to.
+   */
   private boolean isStranded(Vm vm) {
     return night.site.stores().stream()
         .anyMatch(store ->
             store.name().equals(vm.store())
-                && store.movesTo().isEmpty()
+                && (store.movesTo().isEmpty()
+                    || isDrainedAtTheEnd(store.movesTo())
+                    || (isDrainedAtTheEnd(store.name()) && isEvacuated(store.movesTo())))
                 && store.hall().equals(night.hall(vm.host())));
+  }
+
+  /**
+   * Whether a drain that is still open has all of a rack out at once, in which the store stands.
+   */
+  private boolean isDrainedAtTheEnd(String name) {
+    ListMultimap<String, String> racks = ArrayListMultimap.create();
+    for (Store store : night.site.stores()) {
+      night.site.hosts().stream()
+          .filter(host -> store.name().equals(name) && store.standsIn(host.hall(), host.rack()))
+          .forEach(host -> racks.put(host.rack(), host.name()));
+    }
+    return night.drains.stream()
+        .filter(drain ->
+            drain.hosts.stream()
+                .anyMatch(host -> drain.mayHold(host, night.endS - NOTICE_S, night.endS)))
+        .anyMatch(drain ->
+            racks.asMap().values().stream()
+                .anyMatch(rack -> rack.size() <= drain.atOnce && drain.hosts.containsAll(rack)));
+  }
+
+  private boolean isEvacuated(String name) {
+    return night.requests.stream()
+            .anyMatch(one ->
+                (one.action() == Event.Action.EVACUATE
+                        || one.action() == Event.Action.EVACUATE_HOSTS)
+                    && one.outcome() != Event.Outcome.REFUSED)
+        && night.site.stores().stream()
+            .anyMatch(store ->
+                store.name().equals(name) && store.hall().equals(night.site.evacuation().from()));
   }
 
   private boolean hadBadDisk(Host host, Vm vm) {

@@ -173,6 +173,19 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aDrainThatEndedWhileTheFilesLackedAHostOfItsRackNeverHadIt() {
+    holds(entered(true, true));
+    breaks("durable", "a drain had its destination out", entered(true, false));
+    breaks("durable", "a drain had its destination out", entered(false, true));
+  }
+
+  private static History entered(boolean unlisted, boolean ended) {
+    History night = drained().ask(25, Action.DRAIN, 0, "rack", "b2", "b3");
+    night = unlisted ? night.ask(23, Action.LEAVE_OUT, 0, "b3") : night;
+    return ended ? night.ask(27, Action.GIVE_BACK, 0, "rack", "b2") : night;
+  }
+
+  @Test
   void anAcknowledgedDrainKeepsItsHosts() {
     breaks("durable", "had lost [b1]", drained().drain(50, "", "", ""));
     holds(drained().drain(50, "", "", "").ask(49, Action.GIVE_BACK, 0, "", "b1"));
