@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.Inventories;
@@ -12,6 +13,8 @@ import waves.control.proto.Listing;
 import waves.control.proto.Reply;
 import waves.control.proto.SteerDrain;
 import waves.scheduler.api.DrainStatus;
+import waves.site.Host;
+import waves.site.Site;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -95,6 +98,21 @@ class EmptiedHostsTest {
     drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(30);
     drain(0);
     assertThat(row().reason()).startsWith("a2 serves the disks of a stray on b0");
+  }
+
+  @Test
+  void aHostThatFilesDropIsStillJudgedAndBlocksItsDrainWhileItIsSilent() {
+    survey();
+    drain(0);
+    Site site = world.site();
+    List<Host> rest = site.hosts().stream().filter(host -> !host.name().equals("a2")).toList();
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site.withHosts(rest))));
+    assertThat(row().hostWords()).isEqualTo("empty: a2");
+    drill.fault(Fault.Action.KILL, "a2", 600).pass(10);
+    assertThat(row().stateWords()).isEqualTo("blocked");
+    assertThat(row().reason()).contains("waves resolve --host-off a2");
+    drill.ask(Command.newBuilder().setResolveHostOff("a2"));
+    assertThat(row().hostWords()).isEqualTo("empty: a2");
   }
 
   private static void servedByA2(String host, Listing.Builder listing) {

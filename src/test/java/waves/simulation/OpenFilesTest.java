@@ -8,9 +8,11 @@ import org.junit.jupiter.api.Test;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.MoveVms;
 import waves.control.proto.OpenFile;
 import waves.control.proto.OpenFile.Trace;
 import waves.control.proto.SteerDrain;
+import waves.planner.Assessment;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.Verdict;
@@ -114,6 +116,23 @@ class OpenFilesTest {
     drill.ask(
         Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("r2").setEnd(true)));
     assertThat(drill.pass(120).runs("vm0")).hasSize(2);
+  }
+
+  @Test
+  void aHallDoesNotFitUntilAGuestThatLeftWithoutItsDiskIsBack() {
+    Drill drill = surveyed(withDiskOnOld());
+    Site site = drill.simulation.scene.world.site();
+    drained(drill, AskDrain.newBuilder().addHosts("a0").addToHalls("b"));
+    drill.ask(
+        Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setEnd(true)));
+    Assessment plan = drill.whatIf().ofHall(site);
+    assertThat(plan.fits()).isFalse();
+    assertThat(plan.blocked()).singleElement().asString().contains("store old", "move --back vm0");
+
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setBack(true)));
+    assertThat(drill.pass(60).whatIf().ofHall(site).fits()).isTrue();
+    drill.ask(drill.simulation.evacuation());
+    assertThat(drill.pass(120).lookAtRacks().status().racks().safe()).hasSize(3);
   }
 
   private static Drill surveyed(Drill drill) {

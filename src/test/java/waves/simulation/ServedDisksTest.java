@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -86,6 +87,14 @@ class ServedDisksTest {
         .singleElement()
         .asString()
         .contains("which machines serve the disks of vm0");
+  }
+
+  @Test
+  @KnownBug(value = "server-with-no-agent-leaves-rack-safe", failsWith = "racks that are safe")
+  void noRackIsSafeWhileADisksServerCouldStandInAny() {
+    serving = false;
+    Drill drill = servedByA1().evacuate().pass(30);
+    assertThat(drill.lookAtRacks().status().racks().safe()).as("racks that are safe").isEmpty();
   }
 
   private static String hostOfVm0(Drill drill) {

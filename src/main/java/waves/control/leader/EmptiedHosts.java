@@ -16,7 +16,6 @@ import waves.control.proto.Findings;
 import waves.control.proto.HostDrain;
 import waves.control.proto.SteerDrain;
 import waves.planner.Goal;
-import waves.site.Host;
 import waves.site.Shell;
 
 /**
@@ -76,11 +75,9 @@ final class EmptiedHosts {
       Set<String> known = Set.copyOf(drain.getOutCount() == 0 ? List.of() : drain.getEmptiedList());
       List<String> hosts = new ArrayList<>();
       for (String name : drain.getOutList()) {
-        if (!known.contains(name)
-            && ledger.fleet().residents(name).isEmpty()
-            && ledger.fleet().findHost(name) instanceof Host host) {
+        if (!known.contains(name) && ledger.fleet().residents(name).isEmpty()) {
           witnesses = witnesses == null ? check.witnesses(round) : witnesses;
-          if (witnesses.forDrain(host, drain).reason() == null) {
+          if (witnesses.forDrain(name, drain).reason() == null) {
             hosts.add(name);
           }
         }
@@ -139,8 +136,7 @@ final class EmptiedHosts {
     for (HostDrain drain : ledger.fleet().hostDrains().all()) {
       if (drain.getAsked().getName().equals(change.getName())
           && drain.getOutList().contains(host)
-          && ledger.fleet().findHost(host) instanceof Host known
-          && check.witnesses(round).forDrain(known, drain).reason() instanceof String why) {
+          && check.witnesses(round).forDrain(host, drain).reason() instanceof String why) {
         entry.setVeto("%s is not empty (%s)".formatted(host, why));
       }
     }
@@ -149,10 +145,7 @@ final class EmptiedHosts {
   /** A host that was found empty need not answer now, but must not be seen to be in use again. */
   private @Nullable String objection(
       Witnesses witnesses, HostDrain drain, String name, boolean emptied) {
-    if (!(ledger.fleet().findHost(name) instanceof Host host)) {
-      return emptied ? null : "the inventory no longer has it";
-    }
-    PowerOff.Verdict verdict = witnesses.forDrain(host, drain);
+    PowerOff.Verdict verdict = witnesses.forDrain(name, drain);
     if (emptied) {
       return verdict.state() == PowerOff.State.OCCUPIED ? verdict.reason() : null;
     }

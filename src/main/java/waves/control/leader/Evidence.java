@@ -22,6 +22,9 @@ public record Evidence(
   /** For a host that no witness was asked about. */
   public static final Evidence NONE = new Evidence(UNASKED, UNASKED, UNASKED, UNASKED, UNASKED);
 
+  /** What the log says of the guests of a host that files have dropped. */
+  public static final Verdict NO_VMS = new Verdict(State.EMPTY, null);
+
   /** Whether it may lose power with its rack, given the verdict on its own guests. */
   public Verdict forRack(Verdict guests) {
     return weigh(guests, rackDisks);

@@ -175,7 +175,7 @@ final class RackCheck {
   private List<String> drainedAndVacant() {
     Fleet fleet = ledger.fleet();
     return ledger.controls().emptied().stream()
-        .filter(host -> fleet.findHost(host) != null && fleet.residents(host).isEmpty())
+        .filter(host -> fleet.residents(host).isEmpty())
         .toList();
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.HostDrains;
 import waves.control.ledger.Ledger;
@@ -17,7 +18,9 @@ import waves.control.ledger.PowerOff;
 import waves.control.ledger.SafeRacks;
 import waves.control.proto.AskDrain;
 import waves.control.proto.HostDrain;
+import waves.control.proto.Listing;
 import waves.site.Host;
+import waves.site.Shell;
 import waves.site.Store;
 
 /** Gathers the {@link Evidence} on hosts and stores at one moment, for one round of listings. */
@@ -82,11 +85,7 @@ final class Witnesses {
     Fleet fleet = ledger.fleet();
     Map<String, Evidence> all = new HashMap<>();
     fleet.racksToEmpty().values().forEach(host -> all.put(host.name(), of(host)));
-    for (String name : ledger.controls().emptied()) {
-      if (fleet.findHost(name) instanceof Host host) {
-        all.computeIfAbsent(name, _ -> of(host));
-      }
-    }
+    ledger.controls().emptied().forEach(name -> all.computeIfAbsent(name, this::of));
     return all;
   }
 
@@ -98,7 +97,32 @@ final class Witnesses {
         disks::ofStore);
   }
 
-  Evidence of(Host host) {
+  /** The log has no VMs on a host that files have dropped, so its listing says all. */
+  private Evidence of(String name) {
+    if (ledger.fleet().findHost(name) instanceof Host host) {
+      return of(host);
+    }
+    Finding proof = check.proof(name, round);
+    Listing listing = registry.currentListing(name);
+    if (listing == null ? !ledger.agent(name).getOff() : Census.holdsGuest(listing)) {
+      proof =
+          Finding.unknown(
+              "the inventory no longer has %s, which %s; put it back, say that it is off with `%s`, or give it up with `%s`"
+                  .formatted(
+                      name,
+                      listing == null ? "does not answer" : "holds guests",
+                      Shell.option("waves resolve --host-off", name),
+                      Shell.option("waves drain --skip", name)));
+    }
+    Finding served = withTakenDown(disks.ofHost(name), name);
+    return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served);
+  }
+
+  private Finding withTakenDown(Finding own, String host) {
+    return takenDown.get(host).stream().map(disks::ofStore).reduce(own, Finding::and);
+  }
+
+  private Evidence of(Host host) {
     String name = host.name();
     boolean vacant = ledger.fleet().residents(name).isEmpty();
     boolean drained = vacant && ledger.controls().emptied().contains(name);
@@ -115,23 +139,22 @@ final class Witnesses {
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }
     }
-    for (Store store : takenDown.get(name)) {
-      ofDrain = ofDrain.and(disks.ofStore(store));
-    }
     return new Evidence(
         drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
         vacant ? cloud.apply(host) : Finding.CLEAR,
         inVacantRack || outByRack.contains(name) ? outsiders.apply(host) : Finding.CLEAR,
         ofRack.and(disks.anywhere()),
-        drained ? ofDrain : Finding.CLEAR);
+        drained ? withTakenDown(ofDrain, name) : Finding.CLEAR);
   }
 
   PowerOff.Verdict forRack(Host host) {
     return of(host).forRack(guestsOf(host));
   }
 
-  PowerOff.Verdict forDrain(Host host, HostDrain drain) {
-    return of(host).forDrain(guestsOf(host), drain.getAsked());
+  PowerOff.Verdict forDrain(String name, HostDrain drain) {
+    PowerOff.Verdict guests =
+        ledger.fleet().findHost(name) instanceof Host host ? guestsOf(host) : Evidence.NO_VMS;
+    return of(name).forDrain(guests, drain.getAsked());
   }
 
   private PowerOff.Verdict guestsOf(Host host) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.DiskCopy;
@@ -160,6 +161,30 @@ public record DiskRules(
               obstacle);
     }
     return sum;
+  }
+
+  /** Why the evacuation cannot take a VM's disks off a store that it is to empty, if it cannot. */
+  public @Nullable Obstacle leftBehind(VmState vm) {
+    if (evacuated.isEmpty()
+        || !vm.present()
+        || vm.excluded()
+        || vm.host().hall().equals(evacuation.from())) {
+      return null;
+    }
+    return Stream.concat(
+            Stream.of(vm.vm().store()),
+            vm.observed().getDisksList().stream().map(GuestDisk::getStore))
+        .filter(name ->
+            evacuated.contains(name)
+                && stores.get(name) instanceof Store store
+                && !store.movesTo().isEmpty())
+        .findFirst()
+        .map(store ->
+            new Obstacle(
+                "its disks are on store %s, and only the guests of %s take theirs along; move it back there first, or copy them elsewhere"
+                    .formatted(store, evacuation.from()),
+                Shell.option("waves move --back", vm.name())))
+        .orElse(null);
   }
 
   private @Nullable Obstacle stranded(Store store, Set<String> leaving) {

@@ -189,6 +189,10 @@ public record WhatIf(
                   null,
                   Goal.EVACUATION);
           goals.put(vm.name(), vm.drainsOnly() ? own : all.goals().getOrDefault(vm.name(), own));
+        } else if (ledger.diskRules().leftBehind(vm) instanceof Obstacle disks) {
+          goals.put(
+              vm.name(), new Goal(List.of(halls.from()), vm.home(), 0, null, Goal.EVACUATION));
+          stuck.put(vm.name(), new Impediment(disks, false));
         }
         if (vm.heldBy() instanceof VmState.Absentee mate && mate.unknown()) {
           stuck.put(vm.name(), new Impediment(mate.obstacle(), false));

@@ -166,20 +166,24 @@ final class DrainRows {
   }
 
   private DrainedHost judge(HostDrain drain, String name) {
-    if (!(hosts.get(name) instanceof HostStatus host)) {
-      return new DrainedHost(
-          name, Stage.EMPTYING, "the inventory no longer has " + name, List.of());
-    }
-    String reason =
-        evidence(name).forDrain(requireNonNull(guests.get(name)), drain.getAsked()).reason();
+    String reason = objection(drain, name);
     return new DrainedHost(
-        name, reason == null ? Stage.EMPTY : Stage.EMPTYING, reason, host.shutOff());
+        name,
+        reason == null ? Stage.EMPTY : Stage.EMPTYING,
+        reason,
+        hosts.get(name) instanceof HostStatus host ? host.shutOff() : List.of());
   }
 
+  private @Nullable String objection(HostDrain drain, String name) {
+    PowerOff.Verdict own = guests.getOrDefault(name, Evidence.NO_VMS);
+    return evidence(name).forDrain(own, drain.getAsked()).reason();
+  }
+
+  /** What keeps the host from being empty, and needs a person. */
   private @Nullable String risk(HostDrain drain, String name) {
     Finding disks = evidence(name).disksAtRisk(drain.getAsked());
-    return disks.isClear() || !hosts.containsKey(name)
-        ? null
+    return disks.isClear()
+        ? hosts.containsKey(name) ? null : objection(drain, name)
         : disks.reason()
             + ". If the storage survives the loss of this host, repeat the drain with"
             + " --redundant-storage";
