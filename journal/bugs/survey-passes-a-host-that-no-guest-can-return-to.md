@@ -8,4 +8,4 @@
 
 **Fix.** It checks every host. `return` itself does not look.
 
-**Test.** `OperatorIT.aSurveyMovesNothingNamesWhatIsMissingAndOverwritesNoLab`.
+**Test.** `SurveyCommandTest`.

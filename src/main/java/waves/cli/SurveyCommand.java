@@ -310,9 +310,9 @@ final class SurveyCommand extends SteeringCommand {
   }
 
   /** {@code vms} are those that do not run, or cannot move live. */
-  private record Known(Status status, List<VmStatus> vms, Measurements measurements) {}
+  record Known(Status status, List<VmStatus> vms, Measurements measurements) {}
 
-  private static List<String> problems(Site files, List<HostStatus> all, Known known) {
+  static List<String> problems(Site files, List<HostStatus> all, Known known) {
     Set<String> listed = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
     Measurements measured = known.measurements();
     List<HostStatus> hosts = all.stream().filter(host -> !host.off()).toList();

@@ -281,7 +281,6 @@ class OperatorIT {
             "No agent is connected: a-1, a-2, b-1",
             "No counters",
             "0 of 2 paths",
-            "as one): a-3 [",
             "a-3 cannot reach b-3 over south");
     assertThat(json("status").get("state").asText()).isEqualTo("IDLE");
     assertThat(WorldReader.read(copy).guest("mail").at(0).hotBytes()).isEqualTo(1 << 30);
