@@ -98,7 +98,7 @@ final class RunReport {
     return new Heading(
         lab ? Source.LAB : Source.SIMULATION,
         site.evacuation().from(),
-        site.evacuation().to(),
+        String.join(", ", site.evacuation().targets()),
         SummaryText.exitStatus(summary) == Exit.OK ? Tone.GOOD : Tone.ALARM,
         verdict,
         System.currentTimeMillis(),

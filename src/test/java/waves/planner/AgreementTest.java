@@ -3,10 +3,12 @@ package waves.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.planner.AgreementBench.Trial;
 
@@ -22,6 +24,14 @@ class AgreementTest {
   }
 
   /** It took 13% longer when a longer move took the port from a busy one that had nearly ended. */
+  @Test
+  @KnownBug("night-starves-a-window-that-the-plan-kept")
+  void theNightKeepsThePlansWordInHallsWithTightWindows() {
+    for (long seed : List.of(830, 808, 230, 534, 285, 31, 820)) {
+      assertThat(Trial.of(seed).disagreements()).isEmpty();
+    }
+  }
+
   @Test
   void aBusyMoveKeepsItsSlowPortWhileItCatchesUp() {
     Trial trial = Trial.of(119);

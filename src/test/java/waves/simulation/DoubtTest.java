@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
@@ -360,6 +361,13 @@ class DoubtTest {
     boot("a1");
     drill.pass(21);
     assertThat(vm().reason()).contains("a1 runs a guest of that name");
+  }
+
+  @Test
+  @KnownBug("status-names-wrong-host")
+  void aGuestOfADeadHostIsListedWhereItWasBooted() {
+    aGuestOfASilentHostThatRunsElsewhereIsSaidToDoSo();
+    assertThat(vm().host()).isEqualTo("a1");
   }
 
   private String destinationFailsInMidCopy() {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -277,6 +278,15 @@ final class SeedingTest {
     unprepared.ask(cancel);
     assertThat(transfers(unprepared.pass(3)).all()).isEmpty();
     assertThat(images(unprepared, Event.ImageState.DELETED)).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("renewing-indexes-deletes-the-seeds")
+  void theStepsThatRenewIndexesKeepTheSeeds() {
+    Drill drill = preparing(hall(1)).pass(60);
+    drill.ask(Command.newBuilder().setSetPreparing(false));
+    drill.pass(10).simulation.prepare(2, _ -> {});
+    assertThat(images(drill, Event.ImageState.DELETED)).isEmpty();
   }
 
   @Test

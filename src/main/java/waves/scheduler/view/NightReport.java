@@ -111,7 +111,7 @@ public final class NightReport {
         heading,
         Figures.costs(vms, wireBytes),
         List.of(),
-        List.of(),
+        StatusNotices.of(drain),
         List.of(),
         List.of(),
         List.of(),
@@ -125,7 +125,7 @@ public final class NightReport {
 
   private Report.Drain line(DrainStatus drain) {
     Tone calm =
-        drain.late()
+        drain.late() || drain.reason() != null
             ? Tone.WARNING
             : drain.state() == DrainStatus.State.DONE ? Tone.GOOD : Tone.PLAIN;
     return new Report.Drain(
@@ -134,9 +134,19 @@ public final class NightReport {
         drain.needsAttention() ? Tone.WARNING : calm,
         drain.moved(),
         drain.left(),
-        sinceOrNull(drain.left() == 0 ? drain.lastSwitchoverEpochMs() : drain.forecastEpochMs()),
+        sinceOrNull(finishEpochMs(drain)),
         sinceOrNull(drain.deadlineEpochMs()),
         drain.hostWords() + (drain.reason() == null ? "" : ". " + drain.reason()));
+  }
+
+  /** A drain with no VM left may still have been given up, or wait for a host to be empty. */
+  private static @Nullable Long finishEpochMs(DrainStatus drain) {
+    if (drain.left() > 0) {
+      return drain.forecastEpochMs();
+    }
+    boolean over =
+        drain.state() == DrainStatus.State.DONE || drain.state() == DrainStatus.State.ENDED;
+    return over && drain.reason() == null ? drain.lastSwitchoverEpochMs() : null;
   }
 
   /** Those of these VMs, with what needs attention first. */

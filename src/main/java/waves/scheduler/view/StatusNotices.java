@@ -6,10 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Obstacle;
 import waves.report.Notice;
 import waves.report.Report.Tone;
+import waves.scheduler.api.DiskStatus;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
@@ -27,6 +30,8 @@ final class StatusNotices {
     attention.guests(status);
     status.warnings().forEach(text -> attention.warn("held up", "", text, null));
     attention.programs(status);
+    status.drains().forEach(drain -> attention.notices.addAll(of(drain)));
+    attention.seeds(status.disks());
     attention.coldMoves(vms);
     attention.vms(
         vms.stream().filter(vm -> vm.coldMove() == null).toList(), VmStatus.State.BLOCKED);
@@ -40,6 +45,44 @@ final class StatusNotices {
     attention.queues(status);
     attention.notices.sort(Comparator.comparing(Notice::tone).reversed());
     return attention.notices;
+  }
+
+  /**
+   * Why a drain is held up or has left work undone, and why its hosts are not empty though no VM is
+   * left to move.
+   */
+  static List<Notice> of(DrainStatus drain) {
+    List<Notice> notices = new ArrayList<>();
+    if (drain.needsAttention() || drain.reason() != null) {
+      notices.add(
+          Notice.warning(
+              "drain",
+              drain.name(),
+              Reason.sentence(
+                  "It is "
+                      + drain.stateWords()
+                      + (drain.reason() == null ? "" : ": " + drain.reason()))));
+    }
+    notices.addAll(
+        Notice.about(
+            "not empty",
+            drain.hosts().stream()
+                .filter(host -> drain.left() == 0 && host.stage() == DrainStatus.Stage.EMPTYING)
+                .flatMap(host ->
+                    Stream.ofNullable(host.reason())
+                        .map(why -> new Notice.Case(host.host(), why, null)))));
+    return notices;
+  }
+
+  private void seeds(DiskStatus disks) {
+    if (disks.blocked() > 0) {
+      warn(
+          "seeds",
+          "",
+          "The disks of %,d of %,d VMs cannot be seeded as things are."
+              .formatted(disks.blocked(), disks.vms()),
+          "waves disks");
+    }
   }
 
   private void guests(Status status) {

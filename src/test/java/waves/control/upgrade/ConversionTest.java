@@ -6,9 +6,11 @@ import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import waves.KnownBug;
 import waves.control.ledger.Archive;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.RandomEntries;
@@ -115,6 +117,12 @@ class ConversionTest {
 
     assertThat(now.fleet().get("db").host().name()).isEqualTo("b1");
     assertThat(now.fleet().get("db").due()).isEqualTo(returns);
+  }
+
+  @Test
+  @KnownBug("upgrade-revives-cancelled-return")
+  void aVmThatALongCancelNamedLastStaysCancelled() throws IOException {
+    anExcludedVmReturnsUnlessFormat2CancelledIt("vms: 'web' ".repeat(100) + "vms: 'db'", false);
   }
 
   private static waves.control.ledger.Ledger restore(Snapshot converted) {
