@@ -259,9 +259,14 @@ final class DiskReceiver implements Inflow {
     copy.server.writer.write(position - copy.base, piece);
   }
 
+  /** What copies may still take of a file system. It is negative once they have taken too much. */
+  static long usableBytes(FileStore fileSystem) throws IOException {
+    return fileSystem.getUsableSpace()
+        - (long) Math.min(MOST_SPARE_BYTES, SPARE_SHARE * fileSystem.getTotalSpace());
+  }
+
   static void requireSpace(FileStore fileSystem, String label) throws IOException {
-    if (fileSystem.getUsableSpace()
-        < Math.min(MOST_SPARE_BYTES, SPARE_SHARE * fileSystem.getTotalSpace())) {
+    if (usableBytes(fileSystem) < 0) {
       throw new IOException("there is no space left for " + label);
     }
   }

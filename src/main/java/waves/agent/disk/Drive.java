@@ -151,7 +151,14 @@ record Drive(GuestDisk disk, String top, String node, @Nullable String backing) 
     for (JsonNode image = device.at("/inserted/image");
         image.isObject();
         image = image.path("backing-image")) {
-      bytes += image.path("actual-size").asLong(sizeBytes);
+      long fileBytes = image.path("actual-size").asLong(sizeBytes);
+      bytes +=
+          fileBytes
+              + PackedData.extraBytes(
+                  image.path("filename").asText(),
+                  image.path("format").asText(),
+                  sizeBytes,
+                  fileBytes);
     }
     long step = Math.max(1, Long.highestOneBit(bytes) / STEPS);
     return Math.ceilDiv(bytes, step) * step;

@@ -3,6 +3,10 @@ package waves.agent.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
@@ -18,6 +22,7 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.OwnSession;
 import waves.agent.qemu.Polling;
+import waves.site.Json;
 
 /**
  * A {@code qemu-nbd} that writes one copy. Its lock keeps any QEMU from running on that copy. It
@@ -91,6 +96,30 @@ final class ImageServer implements Closeable {
             Long.toString(image.sizeBytes())));
     Folders.sync(image.path());
     Folders.sync(requireNonNull(image.path().getParent()));
+  }
+
+  /** The data in an image that a guest has open, without that of its backing images. */
+  static long dataBytes(String file, String format) throws IOException {
+    ObjectNode image = Json.MAPPER.createObjectNode().put("driver", format);
+    image.putObject("file").put("driver", "file").put("filename", file);
+    if (!format.equals("raw")) {
+      image.putNull("backing");
+    }
+    Process map = start("qemu-img", "map", "--force-share", "--output=json", "json:" + image);
+    long bytes = 0;
+    try (MappingIterator<JsonNode> extents =
+        Json.MAPPER
+            .readerFor(JsonNode.class)
+            .without(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .readValues(map.getInputStream())) {
+      while (extents.hasNextValue()) {
+        JsonNode extent = extents.nextValue();
+        boolean data = extent.path("data").asBoolean() && !extent.path("zero").asBoolean();
+        bytes += data ? extent.path("length").asLong() : 0;
+      }
+      requireSuccess(map);
+    }
+    return bytes;
   }
 
   /** Has the kernel forget the image's pages that are flushed. */

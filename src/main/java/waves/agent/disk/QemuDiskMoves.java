@@ -187,7 +187,7 @@ public final class QemuDiskMoves implements DiskMoves {
             DiskFolder.newBuilder()
                 .setStore(store)
                 .setSizeBytes(fileSystem.getTotalSpace())
-                .setFreeBytes(fileSystem.getUsableSpace() / step * step))
+                .setFreeBytes(Math.max(0, DiskReceiver.usableBytes(fileSystem)) / step * step))
         .addAllSetAside(shelf.list(store, known))
         .build();
   }

@@ -70,6 +70,24 @@ final class SeedHazardsIT {
   }
 
   @Test
+  void aCompressedImageCountsByItsData() throws IOException {
+    Path plain = folder.resolve("plain");
+    Path base = folder.resolve("base");
+    Path overlay = folder.resolve("a/overlay");
+    DiskPair.run("truncate -s 64M", plain);
+    DiskPair.run("qemu-io -f raw -c", "write -P 1 0 32M", plain);
+    DiskPair.run("qemu-img convert -c -f raw -O qcow2", plain, base);
+    DiskPair.run("qemu-img create -f qcow2 -F qcow2 -b", base, overlay);
+    pair.kill();
+    pair.boot("-drive if=virtio,format=qcow2,file=" + overlay);
+
+    assertThat(pair.source.movableDisks(DiskPair.VM))
+        .filteredOn(disk -> disk.getName().equals("virtio0"))
+        .extracting(disk -> disk.getDataBytes() >> 21)
+        .containsExactly(16L);
+  }
+
+  @Test
   void aDiskThatIsBeingBackedUpIsListedAsItself() throws IOException {
     pair.qmp()
         .call(
