@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,8 +26,8 @@ public final class Multiplexer implements ReadableByteChannel {
           + 2 * DiskRecord.HEADER_BYTES;
 
   /**
-   * After a lull this long, one read gives nothing. Its reader must then send what it has gathered,
-   * since the next record may wait for the answer to the last.
+   * Once reads have waited this long in all, one gives nothing. Its reader must then send what it
+   * has gathered, since the next record may wait for the answer to the last.
    */
   private static final Duration LULL = Duration.ofMillis(50);
 
@@ -39,6 +40,7 @@ public final class Multiplexer implements ReadableByteChannel {
   private ByteBuffer filling = ByteBuffer.allocate(CAPACITY);
 
   private ByteBuffer draining = ByteBuffer.allocate(CAPACITY).flip();
+  private final Stopwatch waited = Stopwatch.createUnstarted();
   private int wantedBytes;
   private boolean ended;
   private volatile @Nullable IOException failure;
@@ -134,7 +136,11 @@ public final class Multiplexer implements ReadableByteChannel {
     while (filling.position() == 0 && !ended && failure == null) {
       if (!gaveBytes) {
         filled.awaitUninterruptibly();
-      } else if (!Uninterruptibles.awaitUninterruptibly(filled, LULL)) {
+      } else if (waited.elapsed().compareTo(LULL) < 0) {
+        var _ = Uninterruptibles.awaitUninterruptibly(filled, LULL.minus(waited.start().elapsed()));
+        waited.stop();
+      } else {
+        waited.reset();
         break;
       }
     }

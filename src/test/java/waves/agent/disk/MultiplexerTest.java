@@ -3,11 +3,13 @@ package waves.agent.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -66,5 +68,26 @@ class MultiplexerTest {
     assertThatIOException()
         .isThrownBy(() -> stream.read(ByteBuffer.allocate(8)))
         .withMessage("the disk is gone");
+  }
+
+  @Test
+  void aTrickleOfRecordsDoesNotKeepTheReaderFromSending() throws IOException {
+    var stream = new Multiplexer();
+    Workers.start(
+        "trickle",
+        () -> {
+          for (int i = 0; i < 2000; i++) {
+            stream.put(DiskRecord.IDLE);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+          }
+          stream.put(DiskRecord.END);
+        },
+        stream::fail);
+    int length;
+    do {
+      length = stream.read(ByteBuffer.allocate(4096));
+    } while (length > 0);
+    stream.close();
+    assertThat(length).isZero();
   }
 }
