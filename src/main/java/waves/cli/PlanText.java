@@ -187,9 +187,11 @@ final class PlanText {
     if (waves.isEmpty()) {
       return;
     }
+    List<String> links =
+        waves.stream().flatMap(wave -> wave.concurrency().keySet().stream()).distinct().toList();
     out.printf(
         "%nwave    starts      ends     VMs        GiB  chatter Gbps  moves at once on %s%n",
-        String.join(", ", waves.getFirst().concurrency().keySet()));
+        String.join(", ", links));
     for (WaveView wave : waves) {
       out.printf(
           "%4d %9s %9s %,7d %,10.0f %13.1f  %s%n",
@@ -199,8 +201,8 @@ final class PlanText {
           wave.moves().size(),
           wave.memoryBytes() / Units.GIB,
           wave.peakChatterBytesPerS() / Units.GBPS,
-          wave.concurrency().values().stream()
-              .map(String::valueOf)
+          links.stream()
+              .map(link -> String.valueOf(wave.concurrency().getOrDefault(link, 0)))
               .collect(Collectors.joining(", ")));
     }
   }

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -198,5 +199,19 @@ class PlanCommandTest {
     int status = Main.commandLine(args).setOut(out).setErr(out).execute(args);
     said = text.toString();
     return status;
+  }
+
+  @Test
+  void eachWavesMovesStandUnderTheirOwnLink() throws IOException {
+    write("1h", "}, {name: link-2, between: [a, c], gbps: 10", "");
+    Path yaml = site.resolve("site.yaml");
+    Files.writeString(yaml, Files.readString(yaml).replace("to: b", "to: [b, c]"));
+    Files.writeString(site.resolve("hosts.csv"), "c1,c,r,128,8,25\n", StandardOpenOption.APPEND);
+    Files.writeString(
+        site.resolve("vms.csv"),
+        "vm,host,memory_gib,vcpus,not_before\nweb,a1,16,2,\ndb,a1,16,2,600\n");
+
+    assertThat(plan()).isZero();
+    assertThat(said).containsPattern("on link-., link-.\n.* 1, 0\n.* 0, 1\n");
   }
 }
