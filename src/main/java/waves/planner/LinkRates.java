@@ -64,6 +64,11 @@ public final class LinkRates {
     } else if (others.isEmpty() && topology.hasSeparatePaths(halls)) {
       return narrowestAdded(topology.paths(halls));
     }
+    double packed = new PathPacking(this).beside(halls, others);
+    return Double.isNaN(packed) ? solveBeside(halls, others) : packed;
+  }
+
+  double solveBeside(HallPair halls, Map<HallPair, Double> others) {
     PathFlows flows = newFlows();
     others.forEach((other, bytesPerS) ->
         flows.count(flows.program().atMost(bytesPerS), flows.add(other, KEPT_WORTH), 1));
@@ -77,6 +82,10 @@ public final class LinkRates {
     pairs.removeIf(HallPair::isLocal);
     if (pairs.size() == 1) {
       return between(pairs.getFirst());
+    }
+    double packed = new PathPacking(this).together(pairs);
+    if (!Double.isNaN(packed)) {
+      return packed;
     }
     PathFlows flows = newFlows();
     pairs.forEach(halls -> flows.add(halls, 1));

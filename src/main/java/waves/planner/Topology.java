@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,10 @@ public final class Topology {
 
   private final Map<HallPair, List<Hop>> bottlenecks = new HashMap<>();
   private final Map<HallPair, Boolean> separate = new HashMap<>();
+  private final Map<HallPair, List<BitSet>> steps = new HashMap<>();
+  private final Map<Crossing, Boolean> crossings = new HashMap<>();
+
+  private record Crossing(HallPair by, HallPair of, int step) {}
 
   public Topology(Site site) {
     this.site = site;
@@ -63,6 +68,32 @@ public final class Topology {
     return separate.computeIfAbsent(
         halls,
         _ -> Arrays.stream(paths(halls)).mapToInt(path -> path.length).sum() == hops(halls).size());
+  }
+
+  /** The paths' first hops, their second, and so on, for as far as every path has one. */
+  List<BitSet> steps(HallPair halls) {
+    return steps.computeIfAbsent(halls, this::findSteps);
+  }
+
+  private List<BitSet> findSteps(HallPair halls) {
+    List<BitSet> all = new ArrayList<>();
+    int shortest = Arrays.stream(paths(halls)).mapToInt(path -> path.length).min().orElse(1);
+    for (int step = 0; step < shortest; step++) {
+      all.add(new BitSet());
+      for (int[] path : paths(halls)) {
+        all.getLast().set(path[step]);
+      }
+    }
+    return all;
+  }
+
+  /** Whether each path of the one pair has a hop among that of the other's {@link #steps}. */
+  boolean mustCross(HallPair by, HallPair of, int step) {
+    return crossings.computeIfAbsent(
+        new Crossing(by, of, step),
+        _ ->
+            Arrays.stream(paths(by))
+                .allMatch(path -> Arrays.stream(path).anyMatch(steps(of).get(step)::get)));
   }
 
   /** Whether moves between the one pair of halls can take rate from those between the other. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -56,6 +57,32 @@ class LinkRatesTest {
         assertThat(rates.timeS(shares.used())).isLessThan(1 + 1e-6);
 
         assertThat(all ? shares.balance(halls) : 0).isCloseTo(0, within(1.0));
+      }
+    }
+  }
+
+  @Test
+  void pathsThatMeetInOneCoreNeedNoLinearProgram() {
+    List<Link> links = new ArrayList<>();
+    List<GivenPath> paths = new ArrayList<>();
+    for (String hall : List.of("a", "b", "c", "d")) {
+      for (int link = 0; link < 3; link++) {
+        links.add(new Link(hall + link, hall, "core", 1, 0));
+        for (int out = 0; out < 3 && !hall.equals("a"); out++) {
+          paths.add(new GivenPath(out + hall + link, List.of("a" + out, hall + link)));
+        }
+      }
+    }
+    Site site = new Site(links, Hall.LIMITS, Evacuation.NONE, List.of(), List.of(), List.of());
+    var dice = new Random(1);
+    for (int round = 0; round < 50; round++) {
+      LinkRates rates = new Topology(site.withPaths(paths)).rates(_ -> dice.nextDouble(1e9));
+      Map<HallPair, Double> used = new LinkedHashMap<>();
+      for (String hall : List.of("b", "c", "d")) {
+        var halls = new HallPair("a", hall);
+        double best = rates.solveBeside(halls, used);
+        assertThat(new PathPacking(rates).beside(halls, used)).isCloseTo(best, within(1.0));
+        used.put(halls, dice.nextDouble() * best);
       }
     }
   }
