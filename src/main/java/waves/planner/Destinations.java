@@ -35,6 +35,7 @@ public final class Destinations {
   private final Map<String, Vm> moving = new HashMap<>();
   private final Map<String, HostCapacity> capacities = new HashMap<>();
   private final Map<String, List<HostCapacity>> halls = new HashMap<>();
+  private final Map<String, List<HostCapacity>> fastestFirst = new HashMap<>();
   private final Map<String, HostCapacity> capacityOf = new HashMap<>();
   private final Set<String> pinned = new HashSet<>();
 
@@ -242,6 +243,22 @@ public final class Destinations {
         .mapToDouble(
             host -> Math.max(0, Math.min(host.freeBytes(), host.freeVcpus() * bytesPerVcpu)))
         .sum();
+  }
+
+  /** The hall's fastest host that has room for the VM and suits it, if any does. */
+  @Nullable Host fastestFor(Vm vm, String hall) {
+    return fastestFirst
+        .computeIfAbsent(
+            hall,
+            _ ->
+                hall(hall).stream()
+                    .sorted(Comparator.comparingDouble(each -> slowness(each.host)))
+                    .toList())
+        .stream()
+        .filter(capacity -> capacity.fits(vm))
+        .map(capacity -> capacity.host)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Its open hosts. */

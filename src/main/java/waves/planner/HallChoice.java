@@ -61,8 +61,13 @@ final class HallChoice {
     Map<String, Integer> hardships = new HashMap<>();
     for (String hall : job.halls) {
       job.hall = hall;
+      job.moves.forEach(move -> move.to = book.fastestFor(move.vm, hall));
+      boolean suited = job.moves.stream().allMatch(move -> move.to != null);
+      boolean slow = suited && predictor.isTooSlowForOne(job);
+      job.moves.forEach(move -> move.to = null);
       Feasibility there = predictor.under(job, 0);
-      hardships.put(hall, there.obstacle() != null ? 2 : there.staged() ? 1 : 0);
+      hardships.put(
+          hall, !suited ? 3 : slow || there.obstacle() != null ? 2 : there.staged() ? 1 : 0);
     }
     job.narrowTo(hall -> Collections.min(hardships.values()).equals(hardships.get(hall)));
     // A host that it left, or that was published for it, settles the matter.

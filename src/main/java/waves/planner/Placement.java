@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Job.PlannedMove;
@@ -45,6 +47,7 @@ final class Placement {
   /** A busy writer wants a host with this much more than the rate at which it just converges. */
   private static final double RATE_MARGIN = 2;
 
+  private static final int MOST_REDEALS = 3;
   private static final long LEAST_TRIALS = 20_000_000;
   private static final long TRIALS_PER_VM = 4_000;
 
@@ -110,7 +113,83 @@ final class Placement {
    * @return for the other jobs, the VM that found none
    */
   static Map<Job, Vm> place(Backlog backlog, Destinations book, List<Job> byEnd) {
-    return inSomeHall(byEnd, (hall, jobs) -> place(backlog, book, hall, jobs));
+    BiFunction<String, List<Job>, Map<Job, Vm>> inHall =
+        (hall, jobs) -> place(backlog, book, hall, jobs);
+    Map<Job, Vm> homeless = inSomeHall(byEnd, inHall);
+    return otherHallsMayHelp(book, byEnd, homeless.keySet())
+        ? homelessFirst(book, byEnd, homeless, inHall)
+        : homeless;
+  }
+
+  private static boolean otherHallsMayHelp(Destinations book, List<Job> all, Set<Job> homeless) {
+    return !homeless.isEmpty()
+        && homeless.stream().mapToDouble(Job::sizeBytes).min().orElseThrow()
+            < all.stream()
+                .filter(job -> job.halls.size() > 1)
+                .flatMap(job -> job.halls.stream())
+                .distinct()
+                .mapToDouble(hall -> book.freeBytes(hall, Double.MAX_VALUE))
+                .sum();
+  }
+
+  /**
+   * Others may have taken the only hall that suits a job. So the jobs that were left out choose
+   * first, and then again those that this leaves out. That stands only if no VM loses by it.
+   */
+  private static Map<Job, Vm> homelessFirst(
+      Destinations book,
+      List<Job> all,
+      Map<Job, Vm> homeless,
+      BiFunction<String, List<Job>, Map<Job, Vm>> inHall) {
+    Map<Job, Vm> best = homeless;
+    Runnable restoreBest = takeBack(book, all);
+    Map<Job, Integer> ranks = new HashMap<>();
+    Map<Job, Vm> left = homeless;
+    for (int round = 1; round <= MOST_REDEALS && !best.isEmpty(); round++) {
+      for (Job job : left.keySet()) {
+        ranks.put(job, -round);
+      }
+      Map<Job, Vm> now = new LinkedHashMap<>();
+      all.stream()
+          .collect(
+              groupingBy(
+                  job -> ranks.getOrDefault(job, isPlain(job) ? 1 : 0), TreeMap::new, toList()))
+          .values()
+          .forEach(jobs -> now.putAll(inSomeHall(jobs, inHall)));
+      Runnable restore = takeBack(book, all);
+      if (now.size() < best.size() && homeless.keySet().containsAll(now.keySet())) {
+        best = now;
+        restoreBest = restore;
+      } else if (now.keySet().equals(left.keySet())) {
+        break;
+      }
+      left = now;
+    }
+    restoreBest.run();
+    return best;
+  }
+
+  private static boolean isPlain(Job job) {
+    return job.halls.size() > 1
+        && job.vms().stream()
+            .allMatch(vm -> vm.rules().needs().isEmpty() && vm.rules().dedicated().isEmpty());
+  }
+
+  /** Takes away the hosts that the jobs have been given, and returns what gives them back. */
+  private static Runnable takeBack(Destinations book, List<Job> jobs) {
+    Map<Job, String> halls = Maps.toMap(jobs, job -> job.hall);
+    Map<Vm, HostCapacity> planned = new LinkedHashMap<>();
+    for (Job job : jobs) {
+      for (PlannedMove move : job.moves) {
+        if (!book.isPinned(move.vm) && book.drop(move.vm) instanceof HostCapacity capacity) {
+          planned.put(move.vm, capacity);
+        }
+      }
+    }
+    return () -> {
+      halls.forEach((job, hall) -> job.hall = hall);
+      planned.forEach(book::plan);
+    };
   }
 
   /** The same, where the jobs that can cross keep their earlier hosts as far as those have room. */
@@ -158,14 +237,14 @@ final class Placement {
     if (homeless.isEmpty() || !first.allotted) {
       return homeless;
     }
-    Map<Vm, HostCapacity> before = first.withdrawAll(jobs);
+    Runnable restore = takeBack(book, jobs);
     var second = new Placement(backlog, book, hall, jobs);
     Map<Job, Vm> others = second.fill(jobs, false);
     if (vms(others) < vms(homeless)) {
       return others;
     }
-    second.withdrawAll(jobs);
-    before.forEach(book::plan);
+    var _ = takeBack(book, jobs);
+    restore.run();
     return homeless;
   }
 
@@ -421,20 +500,6 @@ final class Placement {
 
   private List<PlannedMove> unbooked(Job job) {
     return job.moves.stream().filter(move -> book.hostOf(move.vm.name()) == null).toList();
-  }
-
-  /** Returns where the VMs were to go. */
-  private Map<Vm, HostCapacity> withdrawAll(List<Job> jobs) {
-    Map<Vm, HostCapacity> planned = new LinkedHashMap<>();
-    for (Job job : jobs) {
-      for (PlannedMove move : waiting(job)) {
-        HostCapacity capacity = book.drop(move.vm);
-        if (capacity != null) {
-          planned.put(move.vm, capacity);
-        }
-      }
-    }
-    return planned;
   }
 
   private void withdraw(Job job) {

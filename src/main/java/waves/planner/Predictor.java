@@ -2,8 +2,12 @@ package waves.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import waves.planner.Job.PlannedMove;
 import waves.planner.JointConvergence.Member;
+import waves.site.Shell;
+import waves.site.Units;
 import waves.site.Vm;
 
 /**
@@ -66,7 +70,8 @@ final class Predictor {
     List<Member> expected = new ArrayList<>(job.moves.size());
     List<Copy> copies = new ArrayList<>(job.moves.size());
     for (PlannedMove move : job.moves) {
-      Writes writes = rates.expected(move.vm, move.ports.raw().top(room).bytesPerS());
+      Writes writes =
+          withDisks(move.vm, rates.expected(move.vm, move.ports.raw().top(room).bytesPerS()));
       Compression compression = backlog.compression(move.vm);
 
       expected.add(new Member(move.vm, writes, compression, move.from, move.to));
@@ -136,6 +141,9 @@ final class Predictor {
   Feasibility under(Job job, double chatterBytesPerS) {
     takeUp(job);
     List<Member> known = known(job);
+    if (ofDisks(known) instanceof Obstacle obstacle) {
+      return new Feasibility(false, false, obstacle);
+    }
     double taken = links.takenBy(job.pair(), chatterBytesPerS);
     return Feasibility.of(
         known,
@@ -147,6 +155,37 @@ final class Predictor {
         () ->
             links.takenBy(job.pair(), chatterBytesPerS + traffic.mostWithin(job.name, known.size()))
                 - taken);
+  }
+
+  /** Why a member's disks would never catch up. A throttle slows vCPUs, and is no sure cure. */
+  private @Nullable Obstacle ofDisks(List<Member> members) {
+    for (Member member : members) {
+      double needed = diskWireBytesPerS(member.vm());
+      double top = Math.min(member.topBytesPerS(costs.limits()), room.bytesPerS());
+      if (needed > top) {
+        return new Obstacle(
+            "%s writes too fast: its disks need %.0f MB/s, and its way can carry %.0f; give it a faster path, or leave it out and move it cold"
+                .formatted(member.vm().name(), needed / Units.MB, top / Units.MB),
+            Shell.command("waves exclude", member.vm().name()));
+      }
+    }
+    return null;
+  }
+
+  /** The least rate on the wire at which its disks catch up. */
+  private double diskWireBytesPerS(Vm vm) {
+    return backlog.disks().get(vm.name()) instanceof DiskMove move
+        ? costs.encoding().wire(new MemoryRate(move.packed() * diskBytesPerS(vm))).bytesPerS()
+            / PreCopy.MOST_LOAD
+        : 0;
+  }
+
+  /** Whether some member could not converge on the host that it has now, even by itself. */
+  boolean isTooSlowForOne(Job job) {
+    takeUp(job);
+    return known(job).stream()
+        .anyMatch(member ->
+            ofDisks(List.of(member)) != null || !costs.judge(List.of(member), room).converges());
   }
 
   /** How long its moves would take then. */
@@ -165,9 +204,22 @@ final class Predictor {
   private List<Member> known(Job job) {
     return job.moves.stream()
         .map(move ->
-            new Member(
-                move.vm, rates.known(move.vm), backlog.compression(move.vm), move.from, move.to))
+            new Member(move.vm, known(move.vm), backlog.compression(move.vm), move.from, move.to))
         .toList();
+  }
+
+  private Writes known(Vm vm) {
+    return withDisks(vm, rates.known(vm));
+  }
+
+  private Writes withDisks(Vm vm, Writes memory) {
+    return memory.withDisks(diskBytesPerS(vm), vm.disks().bytes());
+  }
+
+  private double diskBytesPerS(Vm vm) {
+    return backlog.disks().containsKey(vm.name())
+        ? Objects.requireNonNullElse(vm.disks().writeBytesPerS(), 0.0)
+        : 0;
   }
 
   private void judge(Job job) {
@@ -182,6 +234,12 @@ final class Predictor {
       String doubt = "by a guess in vms.csv, which a survey would check, ";
       job.obstacle = new Obstacle(doubt + job.obstacle.reason(), job.obstacle.fix());
     }
+    if (job.obstacle != null
+        && job.cause() == Blocked.Cause.WRITES_TOO_FAST
+        && job.moves.stream().anyMatch(move -> diskBytesPerS(move.vm) > 0)) {
+      job.obstacle =
+          new Obstacle("counting disk_write_mb_s, " + job.obstacle.reason(), job.obstacle.fix());
+    }
   }
 
   /** Settles whether round one is compressed, and what follows from that. */
@@ -191,9 +249,10 @@ final class Predictor {
     move.writesBytesPerS = later.packed() * copy.writes().bytesPerS();
     move.writes = copy.writes();
     double windowS = PauseBudget.copyS(move.vm.maxDowntimeS());
-    move.leastBytesPerS = costs.on(later).leastRate(rates.known(move.vm), windowS).bytesPerS();
+    move.leastBytesPerS = costs.on(later).leastRate(known(move.vm), windowS).bytesPerS();
     Writes slowest = rates.known(move.vm).throttled(move.vm.maxThrottle());
-    move.neededBytesPerS = costs.on(later).leastRate(slowest, windowS).bytesPerS();
+    move.neededBytesPerS =
+        costs.on(later).leastRate(slowest, windowS).bytesPerS() + diskWireBytesPerS(move.vm);
   }
 
   /** Sets a move's bytes, from what it resends on the wire. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import waves.site.HallPair;
@@ -55,18 +56,25 @@ public record SeedForecast(
     var tally = new Tally(backlog);
     Map<Job, Double> boundS = new LinkedHashMap<>();
     Map<Job, Double> wireBytesUpTo = new HashMap<>();
+    Map<Job, Double> portsS = new HashMap<>();
     for (Job job : order) {
       double longestS =
           job.obstacle != null
               ? 0
               : job.moves.stream().mapToDouble(move -> tally.add(job, move)).max().orElse(0);
+      portsS.put(job, job.obstacle != null ? 0 : tally.addMemory(job));
       if (longestS > 0) {
         boundS.put(job, longestS);
         wireBytesUpTo.put(job, tally.wireBytes);
       }
     }
     double linksS = links.usable().timeS(tally.byHalls);
-    double timeS = night.timeS() + linksS;
+    Comparator<Forecast.Bound> longestFirst = Comparator.comparingDouble(bound -> -bound.timeS());
+    Optional<Forecast.Bound> port =
+        tally.memoryBytes.keySet().stream()
+            .flatMap(one -> tally.shared(one).stream())
+            .min(longestFirst);
+    double timeS = Math.max(night.timeS() + linksS, port.map(Forecast.Bound::timeS).orElse(0.0));
     Set<String> drains = boundS.keySet().stream().map(job -> job.drain).collect(Collectors.toSet());
     Multiset<Integer> clusters = HashMultiset.create(Lists.transform(order, job -> job.cluster));
     for (Job job : Double.isFinite(timeS) ? order : List.<Job>of()) {
@@ -82,15 +90,19 @@ public record SeedForecast(
           Math.max(
               boundS.getOrDefault(job, 0.0) - job.startS,
               linksS * share - Math.max(0, job.releaseS()));
+      if (Double.isInfinite(job.closesS)) {
+        delayS = Math.max(delayS, portsS.getOrDefault(job, 0.0) - job.endS);
+      }
       job.startS += Math.max(0, delayS);
       job.dueS += Math.max(0, delayS);
       job.endS += Math.max(0, delayS);
       timeS = Math.max(timeS, job.endS);
     }
-    Comparator<Forecast.Bound> longestFirst = Comparator.comparingDouble(bound -> -bound.timeS());
     List<Forecast.Bound> own =
         new ArrayList<>(tally.loads.values().stream().min(longestFirst).stream().toList());
     List<Forecast.Bound> all = new ArrayList<>(own);
+    port.filter(shared -> shared.timeS() > all.getFirst().timeS())
+        .ifPresent(shared -> all.set(0, shared));
     own.add(new Forecast.Bound(Forecast.Kind.LINKS, "", tally.wireBytes, linksS));
     own.sort(longestFirst);
     night
@@ -108,10 +120,14 @@ public record SeedForecast(
     return night.with(new SeedForecast(tally.bytes, tally.wireBytes, linksS, own), timeS, all);
   }
 
+  /** A host's port or a rack's uplink, which disks and memory share. */
+  private record Port(String name, double bytesPerS) {}
+
   /** The work of the links and of each host, store and disk, as the moves are added. */
   private static final class Tally {
     final Map<HallPair, Double> byHalls = new HashMap<>();
     final Map<String, Forecast.Bound> loads = new HashMap<>();
+    final Map<Port, Double> memoryBytes = new LinkedHashMap<>();
     double bytes;
     double wireBytes;
     private final Backlog backlog;
@@ -141,19 +157,10 @@ public record SeedForecast(
       byHalls.merge(halls, onWire, Double::sum);
       double longestS =
           load("the disks of " + move.vm.name(), ownBytes, site.limits().streamBytesPerS());
-      for (Host host : move.to == null ? List.of(move.from) : List.of(move.from, move.to)) {
-        longestS =
-            Math.max(
-                longestS, load("the port of " + host.name(), onWire, host.migrationBytesPerS()));
-        if (move.to == null || !move.to.rackKey().equals(move.from.rackKey())) {
-          longestS =
-              Math.max(
-                  longestS,
-                  load(
-                      "the uplink of " + host.rackKey(),
-                      onWire,
-                      site.limits().rackBudgetBytesPerS()));
-        }
+      for (Port port : ports(move)) {
+        longestS = Math.max(longestS, load(port.name, onWire, port.bytesPerS));
+      }
+      for (Host host : hosts(move)) {
         if (move.vm.disks().localBytes() > 0) {
           longestS =
               Math.max(
@@ -168,6 +175,44 @@ public record SeedForecast(
         }
       }
       return longestS;
+    }
+
+    /** Returns how long the busiest of the job's ports that carry disks has to work so far. */
+    double addMemory(Job job) {
+      double longestS = 0;
+      for (Job.PlannedMove move : job.moves) {
+        for (Port port : ports(move)) {
+          memoryBytes.merge(port, move.leftShare * move.bytes, Double::sum);
+          longestS = Math.max(longestS, shared(port).map(Forecast.Bound::timeS).orElse(0.0));
+        }
+      }
+      return longestS;
+    }
+
+    /** The disks and the memory that cross the port, if any disks do. */
+    Optional<Forecast.Bound> shared(Port port) {
+      return Optional.ofNullable(loads.get(port.name))
+          .map(disks -> disks.bytes() + memoryBytes.getOrDefault(port, 0.0))
+          .map(
+              sum -> new Forecast.Bound(Forecast.Kind.DISKS, port.name, sum, sum / port.bytesPerS));
+    }
+
+    private List<Port> ports(Job.PlannedMove move) {
+      List<Port> ports = new ArrayList<>();
+      for (Host host : hosts(move)) {
+        ports.add(new Port("the port of " + host.name(), host.migrationBytesPerS()));
+        if (move.to == null || !move.to.rackKey().equals(move.from.rackKey())) {
+          ports.add(
+              new Port(
+                  "the uplink of " + host.rackKey(),
+                  backlog.site().limits().rackBudgetBytesPerS()));
+        }
+      }
+      return ports;
+    }
+
+    private static List<Host> hosts(Job.PlannedMove move) {
+      return move.to == null ? List.of(move.from) : List.of(move.from, move.to);
     }
 
     private double load(String name, double moreBytes, double bytesPerS) {

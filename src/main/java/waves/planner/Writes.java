@@ -33,6 +33,14 @@ public record Writes(double hotBytesPerS, double hotBytes, double tailBytesPerS,
         .map(rate -> new Writes(rate, hotBytes == null ? vm.memoryBytes() : hotBytes));
   }
 
+  /** With writes all over disks of that size, on which an attempt must converge too. */
+  Writes withDisks(double diskBytesPerS, long diskBytes) {
+    return diskBytesPerS == 0
+        ? this
+        : new Writes(
+            hotBytesPerS, hotBytes, tailBytesPerS + diskBytesPerS, tailBytes + (double) diskBytes);
+  }
+
   /** All its writes. */
   public double bytesPerS() {
     return hotBytesPerS + tailBytesPerS;

@@ -59,6 +59,8 @@ final class Stream {
   /** The part of its rate that the disk may have, in bytes of the disk. */
   private double diskBytesPerS;
 
+  private double diskShare;
+
   private Hypervisor.@Nullable State lastState;
   private double leasedUntilClockS = Double.NEGATIVE_INFINITY;
   private double memoryBytesPerS;
@@ -457,7 +459,8 @@ final class Stream {
       recordReads();
     }
     memoryBytesPerS = payloadBytesPerS / compressor.packed();
-    diskBytesPerS = diskShare() * payloadBytesPerS / diskPacked();
+    diskShare = diskShare();
+    diskBytesPerS = diskShare * payloadBytesPerS / diskPacked();
     use = useNow();
     boolean pathClear = halls.network.passes(source.node, destination.node);
     for (SimulatedLane lane : lanes) {
@@ -465,12 +468,14 @@ final class Stream {
     }
   }
 
-  /** A stopped guest's disk goes first. */
+  /** A stopped guest's disk goes first. Memory that has caught up keeps only twice its writes. */
   private double diskShare() {
     if (disk == null || phase != Phase.COPYING) {
       return 0;
+    } else if (copy != null && !copy.stopped()) {
+      return 1 - (1 - DISK_SHARE) * Math.min(1, 2 * copy.use((1 - DISK_SHARE) * memoryBytesPerS));
     }
-    return copy == null ? 1 : !copy.stopped() ? DISK_SHARE : disk.remainingBytes() < 1 ? 0 : 1;
+    return copy != null && disk.remainingBytes() < 1 ? 0 : 1;
   }
 
   private double diskPacked() {
@@ -478,7 +483,7 @@ final class Stream {
   }
 
   private double useNow() {
-    double byDisk = disk == null ? 0 : diskShare() * disk.use(diskBytesPerS);
+    double byDisk = disk == null ? 0 : diskShare * disk.use(diskBytesPerS);
     return copy == null ? byDisk : byDisk + (1 - byDisk) * copy.use((1 - byDisk) * memoryBytesPerS);
   }
 
@@ -496,7 +501,7 @@ final class Stream {
     }
     halls.images.reached(
         attempt.getDisks(), disk.isSeeded() ? Event.ImageState.SEEDED : Event.ImageState.PARTIAL);
-    return Math.max(0, 1 - diskShare() * bytes / (diskBytesPerS * spanS));
+    return Math.max(0, 1 - diskShare * bytes / (diskBytesPerS * spanS));
   }
 
   private double nextChangeS() {

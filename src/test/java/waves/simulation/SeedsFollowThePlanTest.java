@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.Summary;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
@@ -22,6 +23,7 @@ import waves.control.proto.SetBudget;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.planner.Assessment;
+import waves.planner.Blocked;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
@@ -158,13 +160,23 @@ final class SeedsFollowThePlanTest {
 
   @Test
   void aSeedLeavesAHostThatRefusesItsGuest() {
-    Site site = site(1, vm -> withDisk(vm, 1), host("b0", 512, 25), host("b1", 8, 25));
+    Site site = site(1, vm -> withDisk(vm, 20), host("b0", 512, 25), host("b1", 8, 25));
     var refusal = new Defects.Defect(Defects.Kind.NO_START, "b0");
     Drill drill =
-        new Drill(World.asGuessed(site).withDefects(new Defects(Map.of(refusal, 1e9)))).evacuate();
+        saying(
+                World.asGuessed(site).withDefects(new Defects(Map.of(refusal, 1e9))),
+                (host, message) -> {
+                  if (host.equals("b0") && message.hasReport()) {
+                    message
+                        .getReportBuilder()
+                        .getAttemptsBuilderList()
+                        .forEach(one -> one.setRefusedGuest(true));
+                  }
+                })
+            .evacuate();
 
     assertThat(seeds(drill.pass(5))).containsExactly("b0");
-    assertThat(drill.pass(70).runs("vm0")).containsExactly("a0", "b1");
+    assertThat(drill.pass(120).runs("vm0")).containsExactly("a0", "b1");
   }
 
   @Test
@@ -247,6 +259,66 @@ final class SeedsFollowThePlanTest {
     assertThat(drill.evacuate().pass(90).runs("vm0"))
         .hasSize(2)
         .doesNotContain(first.getDestination());
+  }
+
+  private static Site writingToDisk(double megabytesPerS, double throttle) {
+    var disks = new VmDisks("", 1L << 30, megabytesPerS * Units.MB);
+    return site(
+        1,
+        vm ->
+            vm.withMemory(1L << 30)
+                .withGuesses(Units.MB, null)
+                .withDisks(disks)
+                .withLimits(0.3, throttle),
+        host("b0", 64, 0.7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.99})
+  void aGuestThatWritesItsDiskTooFastDoesNotFit(double throttle) {
+    Site site = writingToDisk(150, throttle);
+    assertThat(new Drill(World.asGuessed(site)).survey(site).blocked())
+        .extracting(Blocked::cause)
+        .containsExactly(Blocked.Cause.WRITES_TOO_FAST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 40, 60, 70, 80})
+  void oneThatWritesItMoreSlowlyMovesInItsPlansTime(int megabytesPerS) {
+    assertEndsAsPlanned(writingToDisk(megabytesPerS, 0.99));
+  }
+
+  @Test
+  void disksAndMemoryShareAPortInThePlan() {
+    assertEndsAsPlanned(
+        site(
+            12,
+            vm -> withDisk(vm, 1).withMemory(1L << 30).withGuesses(Units.MB, null),
+            host("b0", 64, 1)));
+  }
+
+  private static void assertEndsAsPlanned(Site site) {
+    var drill = new Drill(World.asGuessed(site));
+    Assessment plan = drill.survey(site);
+    Summary night = drill.evacuate().finish();
+    assertThat(night.blocked()).isEmpty();
+    assertThat(night.timeS()).isBetween(plan.timeS() / 2, plan.timeS() + plan.doubtS());
+  }
+
+  @Test
+  void plainVmsLeaveTheOnlyHostsThatSuitOthers() {
+    List<String> ssd = List.of("ssd");
+    Site site =
+        site(
+            13,
+            vm ->
+                vm.name().matches("vm1.")
+                    ? vm.withRules(vm.rules().withPlacement(ssd, false, ""))
+                    : vm,
+            host("b0", 64, 25),
+            host("b1", 4, 25).withLabels(ssd),
+            host("c0", 8, 25).withLabels(ssd));
+    assertThat(left(World.asGuessed(site))).isEmpty();
   }
 
   static IntStream draws() {
