@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -134,9 +136,11 @@ class RegionNightsTest {
     assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("chatter");
   }
 
-  @Test
-  void aDrainFindsTheOneFastHostThoughManyHaveMoreRoom() {
-    Site site = Drill.hall(1, vm -> vm.withLimits(0.3, 0).withGuesses(300 * Units.MB, null)).site();
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.99})
+  void aDrainFindsTheOneFastHostThoughManyHaveMoreRoom(double throttle) {
+    Site site =
+        Drill.hall(1, vm -> vm.withLimits(0.3, throttle).withGuesses(300 * Units.MB, null)).site();
     List<Host> hosts = new ArrayList<>(site.hosts());
     IntStream.range(0, 20)
         .forEach(i -> hosts.add(new Host("slow" + i, "a", "slow", 128L << 30, 16, Units.GBPS)));

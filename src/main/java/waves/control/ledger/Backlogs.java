@@ -3,11 +3,13 @@ package waves.control.ledger;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import waves.planner.Backlog;
 import waves.planner.Controls;
 import waves.planner.DiskMove;
 import waves.planner.Goal;
+import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -30,6 +33,9 @@ import waves.site.Vm;
 public final class Backlogs {
   /** A few VMs may choose among this many hosts of each hall, and one more for every two VMs. */
   private static final int LEAST_HOSTS = 16;
+
+  private static final Comparator<Map.Entry<Host, Long>> BY_SPEED =
+      Comparator.comparingDouble(free -> free.getKey().migrationBytesPerS());
 
   private Backlogs() {}
 
@@ -46,7 +52,7 @@ public final class Backlogs {
 
   /**
    * The work of these VMs and their groups, in a site of their own hosts, those of their spread
-   * groups, and the roomiest that are usable.
+   * groups, and the roomiest and the fastest that are usable.
    */
   public static Supplier<Backlog> near(
       Ledger ledger, List<String> names, Predicate<String> usable, long epochMs) {
@@ -76,19 +82,30 @@ public final class Backlogs {
         .flatMap(group -> fleet.index().spreadMembers.get(group).stream())
         .forEach(mate -> hosts.add(fleet.get(mate).host().name()));
     Controls controls = ledger.controls();
+    long largestBytes = movers.stream().mapToLong(vm -> vm.vm().memoryBytes()).max().orElse(0);
     for (String hall : halls) {
-      fleet.files().hostsOf(hall).stream()
-          .filter(host ->
-              controls.takesVms(host.name())
-                  && usable.test(host.name())
-                  && !fleet.drains().closes(host))
-          .map(host ->
-              Map.entry(
-                  host.name(),
-                  controls.emptiedLater().contains(host.name()) ? 0 : fleet.freeBytes(host)))
-          .collect(
-              Comparators.greatest(LEAST_HOSTS + movers.size() / 2, Map.Entry.comparingByValue()))
-          .forEach(roomy -> hosts.add(roomy.getKey()));
+      List<Map.Entry<Host, Long>> open =
+          fleet.files().hostsOf(hall).stream()
+              .filter(host ->
+                  controls.takesVms(host.name())
+                      && usable.test(host.name())
+                      && !fleet.drains().closes(host))
+              .map(host ->
+                  Map.entry(
+                      host,
+                      controls.emptiedLater().contains(host.name()) ? 0 : fleet.freeBytes(host)))
+              .toList();
+      List<Map.Entry<Host, Long>> roomiest =
+          open.stream()
+              .collect(
+                  Comparators.greatest(
+                      LEAST_HOSTS + movers.size() / 2, Map.Entry.comparingByValue()));
+      List<Map.Entry<Host, Long>> fastest =
+          open.stream()
+              .filter(free -> free.getValue() >= largestBytes)
+              .collect(
+                  Comparators.greatest(LEAST_HOSTS, BY_SPEED.thenComparing(Map.Entry::getValue)));
+      Iterables.concat(roomiest, fastest).forEach(free -> hosts.add(free.getKey().name()));
     }
     hosts.removeIf(host -> fleet.findHost(host) == null);
     return of(
