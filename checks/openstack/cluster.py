@@ -72,8 +72,8 @@ class Cluster:
             self.on(host, '/lab/service', 'start', 'agent')
         self.survey()
 
-    def survey(self):
-        domains = {each['OS-EXT-SRV-ATTR:instance_name'] for each in self.cloud('servers')}
+    def survey(self, domains=None):
+        domains = domains or {each['OS-EXT-SRV-ATTR:instance_name'] for each in self.cloud('servers')}
 
         def knows_all():
             self.waves('survey', SITE, '--for', '2s', allowed=range(4))
