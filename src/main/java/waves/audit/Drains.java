@@ -36,9 +36,10 @@ record Drains(Night night) {
                 guest.pauses.stream()
                     .noneMatch(move ->
                         move.moved()
-                            && night.hall(move.to()).equals(night.hall(to))
                             && back.atS() < move.stopS()
-                            && move.resumeS() < fromS))
+                            && move.resumeS() < fromS
+                            && (night.hall(move.to()).equals(night.hall(to))
+                                || !mayBeADrains(guest, move))))
             .filter(back ->
                 night.requests.stream()
                     .noneMatch(cancel ->
@@ -61,10 +62,13 @@ record Drains(Night night) {
   private boolean mayHaveLeft(GuestHistory guest, String hall, double byS) {
     return guest.pauses.stream()
         .filter(move -> move.moved() && move.stopS() <= byS && night.hall(move.from()).equals(hall))
-        .anyMatch(move ->
-            mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
-                .findAny()
-                .isPresent());
+        .anyMatch(move -> mayBeADrains(guest, move));
+  }
+
+  private boolean mayBeADrains(GuestHistory guest, GuestHistory.Pause move) {
+    return mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
+        .findAny()
+        .isPresent();
   }
 
   /** Whether any may have had the host of the VM or of a mate. */

@@ -1,5 +1,6 @@
 package waves.audit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -124,6 +125,57 @@ class DrainsAuditTest {
     breaks("durable", "one switched over", night);
     holds(night.ask(44, Action.MOVE_BACK, 0, "one"));
     breaks("durable", "one switched over", night.ask(47, Action.CANCEL, 0, "one"));
+  }
+
+  /** Adds a move of a guest that has already made so many. */
+  private static History again(
+      History night, String vm, int made, String from, String to, double atS) {
+    return night
+        .add(new Event.Receiving(atS - 2, vm, to))
+        .add(new Event.Stopped(atS, vm, from, made, 7))
+        .add(new Event.Running(atS + 0.1, vm, to, made + 1, 7))
+        .add(new Event.Destroyed(atS + 0.2, vm, from));
+  }
+
+  private static List<String> unasked(History night) {
+    return requireNonNull(night.judge().findings().get("durable")).stream()
+        .filter(one -> one.contains("one switched over"))
+        .toList();
+  }
+
+  /** A second drain takes the guest on from b3 to hall c. */
+  private static History drainedTwice() {
+    return again(
+        drained().ask(50, Action.DRAIN, 0, "next", "b3").ask(50, Action.DRAIN_TO, 0, "next", "c"),
+        "one",
+        1,
+        "b3",
+        "c1",
+        60);
+  }
+
+  @Test
+  void aMoveBackWaitsOnlyForADrainsMove() {
+    History night =
+        again(drainedTwice(), "one", 2, "c1", "b2", 70).ask(44, Action.MOVE_BACK, 0, "one");
+    assertThat(night.failures()).doesNotContainEntry("durable", Verdict.BROKEN);
+
+    night.without(event -> event instanceof Event.Request asked && asked.names().contains("next"));
+    assertThat(unasked(night)).hasSize(2);
+  }
+
+  @Test
+  void aMoveBackThatIsMetExcusesNoMoveToAnEarlierHall() {
+    History night =
+        drainedTwice()
+            .ask(62, Action.DRAIN, 0, "last", "c1")
+            .ask(62, Action.DRAIN_TO, 0, "last", "a");
+    again(night, "one", 2, "c1", "a1", 70)
+        .ask(72, Action.END_DRAIN, 0, "last")
+        .ask(73, Action.MOVE_BACK, 0, "one");
+    again(again(night, "one", 3, "a1", "c1", 80), "one", 4, "c1", "b2", 90);
+
+    assertThat(unasked(night)).hasSize(1);
   }
 
   @Test
