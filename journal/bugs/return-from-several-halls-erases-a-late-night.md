@@ -8,4 +8,5 @@ Found by a model-run test of the manual. The report of a late night said "Done" 
 
 **Test.** `NextEvacuationTest.aReturnFromSeveralHallsHasItsOwnRecordAndDeadline`.
 
-**Cost.** An `evacuate` is refused until that return is over or cancelled, as with one hall.
+**A first try** refused an `evacuate` until that return was over, as with one hall. A pending trial move was then enough to refuse the next night,
+so an `evacuate` now closes the return where it stands.

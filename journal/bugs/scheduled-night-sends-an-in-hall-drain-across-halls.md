@@ -4,7 +4,7 @@ Found by a model-run test of the core. A rolling drain within the hall began to 
 
 **Cause.** A drain with no `--to` followed the evacuation from its acknowledgement on.
 
-**Fix.** If such a drain is open when the night is scheduled, the hall stays open to drains until the start.
+**Fix.** If such a drain is open when the night is scheduled, the hall stays open to drains until the start, or until none is left.
 
 **Test.** `DrainReachTest.aDrainStaysInItsHallUntilALaterNightStarts`.
 

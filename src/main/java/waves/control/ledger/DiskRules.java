@@ -33,6 +33,7 @@ import waves.site.VmDisks;
  * @param evacuated the stores that stand in what the evacuation empties
  * @param drained the same for each drain of hosts, by its id
  * @param down by store, the name of a request that takes it down. No disk goes to such a store
+ * @param keptIdle by store, a host beside it that is kept empty. Nor does any go to these
  */
 public record DiskRules(
     Evacuation evacuation,
@@ -40,7 +41,8 @@ public record DiskRules(
     Map<String, Store> stores,
     Set<String> evacuated,
     SetMultimap<Long, String> drained,
-    Map<String, String> down) {
+    Map<String, String> down,
+    Map<String, String> keptIdle) {
 
   static DiskRules of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
@@ -66,13 +68,22 @@ public record DiskRules(
         drained.get(drain.getId()).forEach(store -> down.put(store, drain.getAsked().getName()));
       }
     }
+    Map<String, String> keptIdle = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      fleet.drains().keptEmpty().stream()
+          .filter(name ->
+              fleet.findHost(name) instanceof Host host && store.standsIn(host.hall(), host.rack()))
+          .findFirst()
+          .ifPresent(host -> keptIdle.put(store.name(), host));
+    }
     return new DiskRules(
         fleet.site().evacuation(),
         ledger.transfers().isPreparing(),
         Maps.uniqueIndex(fleet.site().stores(), Store::name),
         evacuated,
         drained,
-        down);
+        down,
+        keptIdle);
   }
 
   /**
@@ -88,7 +99,9 @@ public record DiskRules(
         || drain.getWithRackList().stream()
             .anyMatch(name ->
                 files.findHost(name) instanceof Host host
-                    && store.standsIn(host.hall(), host.rack()));
+                    && host.hall().equals(store.hall())
+                    && store.racks().contains(host.rack())
+                    && drain.getOutList().contains(name));
   }
 
   /** Where the VM is due, or else where a preparation expects it to be. */
@@ -193,6 +206,11 @@ public record DiskRules(
           "its disks must go to store %s, which drain %s takes down. End that once the store is to keep its power, or change the moves_to of %s in site.yaml"
               .formatted(store.movesTo(), drain, store.name()),
           Shell.option("waves drain --end", drain));
+    } else if (keptIdle.get(store.movesTo()) instanceof String host) {
+      return new Obstacle(
+          "its disks must go to store %s, whose rack was evacuated and may have lost its power. Open each host of that rack once it is to keep it"
+              .formatted(store.movesTo()),
+          Shell.command("waves cordon --undo", host));
     }
     return DiskMove.stranded(store, leaving);
   }

@@ -149,7 +149,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         throw new Refusal("the site has no path there from " + hall);
       } else if (fleet.site().hosts().stream()
           .filter(host -> halls.contains(host.hall()) && !out.contains(host.name()))
-          .allMatch(host -> fleet.drains().emptying(host) != 0)) {
+          .allMatch(fleet.drains()::isEvacuating)) {
         throw new Refusal(
             "every host of %s is to be empty; name another hall with --to, take a few hosts at a time with --at-once, or end another of `waves drains`"
                 .formatted(String.join(" and ", halls)));

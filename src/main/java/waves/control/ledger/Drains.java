@@ -95,7 +95,12 @@ final class Drains {
    * and the racks' states all go by this.
    */
   boolean closes(Host host) {
-    return (!openUntilStart && emptying(host) != 0) || keptEmpty.contains(host.name());
+    return isEvacuating(host) || keptEmpty.contains(host.name());
+  }
+
+  /** Whether it is closed even to a drain that is asked for now. */
+  boolean isEvacuating(Host host) {
+    return !openUntilStart && emptying(host) != 0;
   }
 
   /** The hosts of these halls that it {@link #closes}. */

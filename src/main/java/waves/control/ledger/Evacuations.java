@@ -28,7 +28,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
           ? moveAllBack(request)
           : goBack(request);
     }
-    boolean turns = ledger.fleet().returnsUnswapped();
+    boolean turns = ledger.fleet().returnsUnswapped() && isAtRest();
     Intake files =
         intake == null && turns ? new Intake(ledger.fleet().files().inventory()) : intake;
     InventoryChange stock =
@@ -46,6 +46,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
       requireStartsAbout(start);
     }
     String note = stock == null ? "" : stock.apply(hosts);
+    if (ledger.fleet().returnsUnswapped()) {
+      interruptReturn();
+    }
     Scope.Builder empties = Scope.newBuilder().setHall(next.fromHall());
     if (request.getHostsCount() + request.getRacksCount() == 0) {
       empties.setWholeHall(true);
@@ -82,6 +85,39 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         && !ledger.emptying().getWholeHall()) {
       fleet.keepEmptied();
       fleet.drains().setOpenUntilStart(true);
+    }
+  }
+
+  /** Whether no move of this return is due or open, and no VM has left the hall again during it. */
+  private boolean isAtRest() {
+    Fleet fleet = ledger.fleet();
+    return fleet.vmsLeft() == 0
+        && OffHosts.underWay(ledger).isEmpty()
+        && fleet.groups().open().isEmpty()
+        && fleet.all().stream()
+            .noneMatch(vm ->
+                vm.journey().getSwitchedEpochMs() != 0
+                    && !fleet.files().isBeingEmptied(vm.host().name()));
+  }
+
+  /**
+   * Closes a return from several halls. The VMs keep their journeys, which open moves and the next
+   * return need.
+   */
+  private void interruptReturn() {
+    Fleet fleet = ledger.fleet();
+    ledger.archive().close(ledger, epochMs);
+    ledger.history().clearUsage();
+    ledger.endStaging();
+    ledger.setClock(ledger.clock().forOtherHalls(epochMs));
+    for (VmState vm : returning()) {
+      if (vm.journey().getSwitchedEpochMs() == 0
+          && !fleet.files().isBeingEmptied(vm.host().name())) {
+        fleet.changeJourney(
+            vm.name(),
+            journey -> journey.setHome(vm.assignment().getOriginalHost()).setOwedHome(true));
+      }
+      fleet.assign(vm.name(), Assignment.Builder::clearOriginalHost);
     }
   }
 

@@ -432,7 +432,7 @@ public final class Fleet {
   /** Says whether that may have changed a goal. */
   boolean setBeforeStart(boolean isBefore) {
     boolean before = isBefore && !hostDrains.out().isEmpty();
-    boolean closes = !isBefore && drains.isOpenUntilStart();
+    boolean closes = drains.isOpenUntilStart() && (!isBefore || hostDrains.filling(files) == null);
     if (closes) {
       drains.setOpenUntilStart(false);
       followScopes();

@@ -118,6 +118,10 @@ public final class HostDrains {
     return runs.isEmpty() ? byOutHost.keySet() : Sets.union(byOutHost.keySet(), runs.keySet());
   }
 
+  boolean isHeldByProgramAlone(String host) {
+    return runs.containsKey(host) && !byOutHost.containsKey(host);
+  }
+
   @Nullable ProgramRun runOn(String host) {
     return runs.get(host);
   }

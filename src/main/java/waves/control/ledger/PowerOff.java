@@ -75,12 +75,21 @@ public record PowerOff(
   public record Verdict(State state, @Nullable String reason) {}
 
   public static PowerOff of(Ledger ledger, boolean closed) {
+    Fleet fleet = ledger.fleet();
+    // A host that only a program holds takes guests when that ends, with no further command.
+    Set<String> drained =
+        Set.copyOf(
+            Sets.filter(
+                ledger.controls().emptied(),
+                host ->
+                    !fleet.files().isBeingEmptied(host)
+                        || !fleet.hostDrains().isHeldByProgramAlone(host)));
     return new PowerOff(
         ledger.fleet().site().evacuation().from(),
         Set.copyOf(Sets.union(settling(ledger.attempts().all()), ledger.bookings().hosts())),
         Inbound.of(ledger),
         ledger.controls().cordoned(),
-        ledger.controls().emptied(),
+        drained,
         closed);
   }
 

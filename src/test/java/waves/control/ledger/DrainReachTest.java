@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.control.ledger.HostDrainsTest.INTO_TWO;
 import static waves.control.ledger.HostDrainsTest.SITE;
@@ -20,6 +21,7 @@ import waves.control.proto.Outcome;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Store;
+import waves.site.VmDisks;
 
 /** What a drain empties, takes down and may fill, whatever cancels and files follow it. */
 class DrainReachTest {
@@ -159,5 +161,64 @@ class DrainReachTest {
     log.restart("c1");
     assertThat(log.outcome(attempt)).isEqualTo(Outcome.ABORTED);
     assertThat(log.boundFor("db1")).containsExactly("b");
+  }
+
+  @Test
+  void aNightThatWasScheduledBesideADrainRefusesNoLaterOne() {
+    log.give(
+        "drain { hosts: 'a1' }", "evacuate { start_epoch_ms: 100000 }", "drain { hosts: 'a2' }");
+    assertThat(log.boundFor("spare")).containsExactly("a");
+
+    log.give(
+        "steer_drain { name: 'a1' end: true }",
+        "steer_drain { name: 'a2' end: true }",
+        "drain { hosts: 'a2' }");
+    assertThat(log.boundFor("spare")).containsExactly("b");
+  }
+
+  @Test
+  void aDrainOfRacksTakesDownOnlyTheStoresOfThoseWhoseTurnHasCome() {
+    log =
+        surveyed(
+            RACKS.withStores(
+                List.of(
+                    new Store("first", "a", List.of("rack-a"), 0, ""),
+                    new Store("later", "a", List.of("last"), 0, ""),
+                    new Store("everywhere", "a", List.of(), 0, ""))));
+    log.give("drain { racks: ['rack-a', 'last'] at_once: 2 }");
+
+    assertThat(log.ledger.diskRules().drained().values()).containsExactly("first");
+  }
+
+  @Test
+  void noDiskGoesToTheStoreOfARackThatIsKeptEmpty() {
+    log =
+        surveyed(
+            with(RACKS, LedgerFixture.row("lone").withDisks(new VmDisks("old", GIB, null)))
+                .withStores(
+                    List.of(
+                        new Store("old", "a", List.of("rack-a"), 0, "new"),
+                        new Store("new", "a", List.of("last"), 0, ""))));
+    log.give(
+        "evacuate { racks: 'last' }",
+        "drain { racks: 'rack-a' to_halls: 'b' }",
+        "cancel { everything: true }",
+        "steer_drain { name: 'rack-a' resume: true }");
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNotNull();
+
+    log.give("cordon { host: 'a3' }");
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNull();
+  }
+
+  @Test
+  void aHostThatOnlyAProgramHoldsIsReservedForTheDrainThatMayThenFillIt() {
+    log.give(
+        "drain { hosts: 'a3' }",
+        "steer_drain { name: 'a3' program_starts { host: 'a3' id: 'run' } }",
+        "drain { hosts: 'a1' }");
+    assertThat(objection()).isNull();
+
+    log.give("steer_drain { name: 'a3' end: true }");
+    assertThat(objection()).contains("drain a1");
   }
 }

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.control.ledger.HostDrainsTest.INTO_TWO;
 import static waves.control.ledger.HostDrainsTest.SITE;
@@ -11,6 +12,8 @@ import static waves.control.ledger.LedgerFixture.with;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Command;
 import waves.site.Evacuation;
 
@@ -53,7 +56,6 @@ class NextEvacuationTest {
     Ledger night = Archive.open(log.ledger.archive().records().getFirst());
     assertThat(night.clock().deadlineEpochMs()).isEqualTo(600_000);
     assertThat(night.fleet().get("lone").journey().getSwitchedTo()).isEqualTo("b1");
-    assertRefused(log.send("evacuate {}"), "still to move");
 
     log.cross("lone", "a1", false);
     night();
@@ -80,5 +82,24 @@ class NextEvacuationTest {
     log.list("a2", row("db2"), row("spare"));
 
     log.cross("db2", "b2", false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEvacuateEndsAReturnFromSeveralHallsAndKeepsEveryHome(boolean afterATrial) {
+    log = surveyed(INTO_TWO);
+    night();
+    log.give("evacuate { back: true }");
+    if (afterATrial) {
+      log.cross("lone", "a1", false);
+      log.move("lone", false);
+      log.cross("lone", "c1", false);
+    }
+    log.give("evacuate {}");
+    assertThat(log.ledger.fleet().isReturning()).isFalse();
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
+
+    log.give("evacuate { back: true }");
+    assertThat(requireNonNull(log.get("lone").goal()).home()).isEqualTo("a1");
   }
 }

@@ -1,0 +1,10 @@
+# An open drain put a disk in a safe rack
+
+Found by a model-run test of the fixes for safe racks. After `cancel --all` and `drain --resume`, a disk went to the store of a
+rack that the evacuation had emptied.
+
+**Cause.** That rack's hosts were kept empty, but its store was closed only while the evacuation lasted.
+
+**Fix.** No disk goes to a store beside a host that is kept empty.
+
+**Test.** `DrainReachTest.noDiskGoesToTheStoreOfARackThatIsKeptEmpty`.
