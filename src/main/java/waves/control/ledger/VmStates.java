@@ -280,13 +280,12 @@ final class VmStates {
     Assignment assignment = vm.assignment();
     boolean outward = vm.askedHall().equals(files.toHall());
     boolean seenSplit = !fleet.isFormat4() && group.isSplit() && group.seenHalls().size() > 1;
-    if (outward && paused && !group.mustGoOn() && !seenSplit) {
+    // A return from several halls leads into the hall that was emptied.
+    boolean returns = assignment.hasOriginalHost() && outward == (files.toHalls().size() == 1);
+    if ((outward || returns) && paused && !group.mustGoOn() && !seenSplit) {
       return null;
     }
-    String home =
-        outward == (files.toHalls().size() == 1) && assignment.hasOriginalHost()
-            ? assignment.getOriginalHost()
-            : vm.home();
+    String home = returns ? assignment.getOriginalHost() : vm.home();
     var goal = new Goal(halls, home, drain.getPriority(), null, Goal.EVACUATION);
     return outward && assignment.hasPublished()
         ? goal.like(assignment.getPublished().getHost(), assignment.getPublished().getSwitchS())

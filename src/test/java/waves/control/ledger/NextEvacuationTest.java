@@ -102,4 +102,15 @@ class NextEvacuationTest {
     log.give("evacuate { back: true }");
     assertThat(requireNonNull(log.get("lone").goal()).home()).isEqualTo("a1");
   }
+
+  @Test
+  void itsPauseHoldsAReturnFromSeveralHalls() {
+    log = surveyed(INTO_TWO);
+    night();
+    log.give("evacuate { back: true }", "steer_drain { name: 'evacuation' pause: 'why' }");
+    assertThat(log.boundFor("lone")).isEmpty();
+
+    log.give("steer_drain { name: 'evacuation' resume: true }");
+    log.cross("lone", "a1", false);
+  }
 }
