@@ -21,7 +21,7 @@ import waves.site.Vm;
 /**
  * Judges the images of guests' disks. A guest leaves its local disk only for a copy that was whole
  * and flushed after it stopped. No image that a guest has run on is deleted without a command, nor
- * the one that it runs on. No copy overdraws a host's space.
+ * the one that it runs on. No copy overdraws a host's space, and none on a drained store is used.
  */
 final class DisksCheck {
   private final Night night;
@@ -56,6 +56,11 @@ final class DisksCheck {
       if (copy.isPresent()) {
         usedSince.put(copy.get().atS(), copy.get().transfer());
         diskHost = move.to();
+        if (isDrained(copy.get().store(), move)) {
+          findings.breach(
+              "at %.3f s the disk of %s moved to %s, which a drain had taken down",
+              night.since(move.resumeS()), vm, copy.get().store());
+        }
       } else if (guest.vm().disks().localBytes() > 0 && move.from().equals(diskHost)) {
         findings.lack(
             "at %.3f s %s ran on %s without a whole copy of its disk",
@@ -78,6 +83,15 @@ final class DisksCheck {
             night.since(image.atS()), image.host(), vm);
       }
     }
+  }
+
+  private boolean isDrained(String name, Pause move) {
+    return night.site.stores().stream()
+        .filter(store -> store.name().equals(name))
+        .anyMatch(store ->
+            night.drains.stream()
+                .anyMatch(drain ->
+                    drain.surelyTakesDown(store, night.site, move.stopS(), move.resumeS())));
   }
 
   private boolean wasAskedToDelete(Event.Image image) {

@@ -1,5 +1,9 @@
 package waves.audit;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -16,6 +20,9 @@ import waves.audit.evidence.Event.DrainShown;
 import waves.audit.evidence.Event.DrainsRead;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Request;
+import waves.site.Host;
+import waves.site.Site;
+import waves.site.Store;
 
 /**
  * One drain of hosts, as its clients know it. A command takes effect between its sending and its
@@ -186,6 +193,29 @@ final class DrainHistory {
             .filter(read -> files.atS() < read.sentS() && read.atS() < byS)
             .anyMatch(
                 read -> in(read) instanceof DrainShown shown && shown.waiting().contains(host));
+  }
+
+  /** Whether it was asked to have out at once a whole rack in which the store stands. */
+  boolean mayTakeDown(Store store, Site site) {
+    return later.stream()
+            .anyMatch(one ->
+                one.action() == Action.DRAIN_WHOLE
+                    && (one.value() == 1 || !store.racks().isEmpty())
+                    && one.sentS() == asked.sentS()
+                    && isNamedIn(one))
+        && site.hosts().stream()
+            .filter(host -> store.standsIn(host.hall(), host.rack()))
+            .collect(groupingBy(Host::rack, mapping(Host::name, toList())))
+            .values()
+            .stream()
+            .anyMatch(rack -> rack.size() <= atOnce && hosts.containsAll(rack));
+  }
+
+  /** Whether it surely had all its hosts out then, and the store went down with them. */
+  boolean surelyTakesDown(Store store, Site site, double fromS, double toS) {
+    return mayTakeDown(store, site)
+        && atOnce >= hosts.size()
+        && hosts.stream().allMatch(host -> surelyHasOut(host, fromS, toS));
   }
 
   /** The earliest that the host can have been given back. */

@@ -17,7 +17,6 @@ import waves.audit.evidence.Event.ImageState;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.PathRates;
-import waves.site.Store;
 import waves.site.Vm;
 import waves.world.Defects;
 import waves.world.GuestLoad;
@@ -186,31 +185,27 @@ final class Hindsight {
    */
   private boolean isStranded(Vm vm) {
     return night.site.stores().stream()
+        .filter(store -> store.name().equals(vm.store()))
         .anyMatch(store ->
-            store.name().equals(vm.store())
-                && (store.movesTo().isEmpty()
+            store.hall().equals(night.hall(vm.host()))
+                ? store.movesTo().isEmpty()
                     || isDrainedAtTheEnd(store.movesTo())
-                    || (isDrainedAtTheEnd(store.name()) && isEvacuated(store.movesTo())))
-                && store.hall().equals(night.hall(vm.host())));
+                    || (isDrainedAtTheEnd(store.name()) && isEvacuated(store.movesTo()))
+                : isEvacuated(store.name()) && isDrainedAtTheEnd(store.movesTo()));
   }
 
   /**
    * Whether a drain that is still open has all of a rack out at once, in which the store stands.
    */
   private boolean isDrainedAtTheEnd(String name) {
-    ListMultimap<String, String> racks = ArrayListMultimap.create();
-    for (Store store : night.site.stores()) {
-      night.site.hosts().stream()
-          .filter(host -> store.name().equals(name) && store.standsIn(host.hall(), host.rack()))
-          .forEach(host -> racks.put(host.rack(), host.name()));
-    }
     return night.drains.stream()
         .filter(drain ->
             drain.hosts.stream()
                 .anyMatch(host -> drain.mayHold(host, night.endS - NOTICE_S, night.endS)))
         .anyMatch(drain ->
-            racks.asMap().values().stream()
-                .anyMatch(rack -> rack.size() <= drain.atOnce && drain.hosts.containsAll(rack)));
+            night.site.stores().stream()
+                .anyMatch(
+                    store -> store.name().equals(name) && drain.mayTakeDown(store, night.site)));
   }
 
   private boolean isEvacuated(String name) {

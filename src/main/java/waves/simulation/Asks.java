@@ -97,6 +97,9 @@ public final class Asks {
     List<String> hosts = Stream.concat(asked.getHostsList().stream(), more).distinct().toList();
     List<Ask> asks = new ArrayList<>();
     asks.add(new Ask(Action.DRAIN, after(name, hosts), asked.getAtOnce()));
+    if (asked.getHostsCount() == 0 && !site.stores().isEmpty()) {
+      asks.add(new Ask(Action.DRAIN_WHOLE, List.of(name), wholeHall ? 1 : 0));
+    }
     if (asked.getToHallsCount() > 0) {
       asks.add(new Ask(Action.DRAIN_TO, after(name, asked.getToHallsList()), 0));
     }

@@ -9,6 +9,7 @@ import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Standing;
 import waves.site.Moment;
+import waves.site.Store;
 import waves.site.VmRules;
 
 /**
@@ -229,6 +230,42 @@ class DrainsAuditTest {
     holds(entered(true, true));
     breaks("durable", "a drain had its destination out", entered(true, false));
     breaks("durable", "a drain had its destination out", entered(false, true));
+  }
+
+  @Test
+  void noDiskGoesToAStoreThatADrainHasTakenDown() {
+    breaks("one-host", "a drain had taken down", copied(storeDrained()));
+    holds(copied(storeDrained().ask(5, Action.END_DRAIN, 0, "patch")));
+    holds(copied(hostDrained()));
+  }
+
+  @Test
+  void suchAStoreExcusesABlockOnlyUntilItsDrainEnds() {
+    holds(storeDrained().read(700, "solo", "a1", Standing.BLOCKED));
+    for (History night :
+        List.of(hostDrained(), storeDrained().ask(5, Action.END_DRAIN, 0, "patch"))) {
+      breaks("progress", "could have moved", night.read(700, "solo", "a1", Standing.BLOCKED));
+    }
+  }
+
+  private static History hostDrained() {
+    return new History()
+        .move("web", "a1", "b1", 20, 0.05)
+        .move("db", "a2", "b1", 20, 0.05)
+        .drain(4, "", "", "b2")
+        .stores(
+            new Store("old", "a", List.of(), 0, "new"), new Store("new", "b", List.of("b2"), 0, ""))
+        .ask(3, Action.DRAIN, 0, "patch", "b2");
+  }
+
+  private static History storeDrained() {
+    return hostDrained().ask(3, Action.DRAIN_WHOLE, 0, "patch");
+  }
+
+  private static History copied(History night) {
+    return night
+        .move("solo", "a1", "b1", 10, 0.05)
+        .add(new Event.Image(10.01, "solo", "b1", "new", 1, Event.ImageState.FLUSHED));
   }
 
   private static History entered(boolean unlisted, boolean ended) {

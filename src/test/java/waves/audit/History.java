@@ -20,7 +20,9 @@ import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Site;
+import waves.site.Store;
 import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.site.VmRules;
 import waves.world.World;
 
@@ -36,6 +38,7 @@ final class History {
   private double soloWrites;
   private boolean threeHalls;
   private List<String> spread = List.of();
+  private List<Store> stores = List.of();
   private List<Flow> traffic = List.of();
 
   History() {
@@ -101,6 +104,12 @@ final class History {
 
   History spread(String... vms) {
     spread = List.of(vms);
+    return this;
+  }
+
+  /** Puts solo's disk on the first of these. */
+  History stores(Store... all) {
+    stores = List.of(all);
     return this;
   }
 
@@ -180,7 +189,9 @@ final class History {
       record.add(new Event.Closed(0, "witness", events.size()));
     }
     return Audit.judge(
-        new Night(World.asGuessed(withThirdHall(withTraffic(site()))), List.of(record)));
+        new Night(
+            World.asGuessed(withThirdHall(withTraffic(site())).withStores(stores)),
+            List.of(record)));
   }
 
   /** The verdicts other than held. */
@@ -215,7 +226,11 @@ final class History {
         new Evacuation("a", "b", 3600.0, null),
         List.of(host("a1"), host("a2"), host("b1"), host("b2")),
         List.of(
-            vm("solo", "a1", "", soloWrites),
+            vm("solo", "a1", "", soloWrites)
+                .withDisks(
+                    stores.isEmpty()
+                        ? VmDisks.UNSTATED
+                        : new VmDisks(stores.getFirst().name(), 1 << 20, null)),
             vm("web", "a1", "shop", 0),
             vm("db", "a2", "shop", 0)),
         List.of());

@@ -328,6 +328,11 @@ public sealed interface Event {
     DRAIN,
     /** It comes with {@link #DRAIN}, whose guests are to go to the halls after the first name. */
     DRAIN_TO,
+    /**
+     * It comes with {@link #DRAIN}, which named only racks, or with the value 1 a whole hall, and
+     * so their stores too.
+     */
+    DRAIN_WHOLE,
     /** End the named drain, which gives all its hosts back. */
     END_DRAIN,
     PAUSE_DRAIN,

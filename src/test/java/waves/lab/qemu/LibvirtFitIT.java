@@ -359,6 +359,22 @@ final class LibvirtFitIT {
   }
 
   @Test
+  void aDiskOfTheNextBootCountsAsOpen() throws IOException {
+    Path later = image("later");
+    boot("pending", DEVICES, DEVICES);
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      String live = libvirt.xml(libvirt.find("pending").orElseThrow(), 0);
+      var stored = libvirt.define(live.replace(DEVICES, DISK.formatted("raw", later, "")));
+      try {
+        assertThat(source.capability(Storage.class).orElseThrow().opened("pending").disks())
+            .containsExactly(Disk.file(later.toString(), false));
+      } finally {
+        libvirt.undefine(stored);
+      }
+    }
+  }
+
+  @Test
   void aDomainThatIsShutOffIsNamed() throws IOException {
     try (Libvirt libvirt = hosts.daemon("a").connect()) {
       var _ = libvirt.define(xml("off"));
