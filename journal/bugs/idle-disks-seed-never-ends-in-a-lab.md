@@ -2,10 +2,12 @@
 
 **Found by** a model-run test of histories.
 
-**Cause.** A stream's reader sent what it had gathered only after a lull of 50 ms. The stand-in puts a few bytes every 20 ms, so its last data stayed at the source.
+**Cause.** Both ends of a stream gather bytes into batches, and passed a short batch on only after a lull. The stand-in sends a few bytes every 20 ms,
+so no lull came, and its last data stayed in the destination's buffer.
 
-**Fix.** `Multiplexer` adds up the waits, so no trickle can hold data back.
+**Fix.** The destination passes on what it has every quarter of a second. The source's `Multiplexer` adds up its waits.
+That was the first guess, and the lab still hung with it alone.
 
-**Test.** `MultiplexerTest.aTrickleOfRecordsDoesNotKeepTheReaderFromSending`.
+**Tests.** `CompressedStreamTest.aTrickleThatFillsNoBatchIsDelivered`, `MultiplexerTest.aTrickleOfRecordsDoesNotKeepTheReaderFromSending`.
 
-**Cost.** A slow disk's stream sends a short frame for each 50 ms of waiting.
+**Cost.** Four short writes a second for each lane.

@@ -29,6 +29,9 @@ final class IncomingLane implements Pump.Client {
   /** A source with a lease pings, and a lowered budget must hold after 3 s. */
   private static final double SILENT_S = 2.5;
 
+  /** Bytes wait for their batch about this long, since a trickle leaves no time for a ping. */
+  private static final double MOST_BATCH_S = 0.25;
+
   /** More would delay the answer to a long frame, which is decrypted as it arrives. */
   private static final int MOST_UNREAD_BYTES = 1 << 20;
 
@@ -46,6 +49,7 @@ final class IncomingLane implements Pump.Client {
   private long offset;
   private long frameEnd;
   private long urgentUpTo;
+  private double pushedAtS;
   private double frameAtS = Double.NEGATIVE_INFINITY;
   private double heardAtS;
   private boolean heard = true;
@@ -68,6 +72,7 @@ final class IncomingLane implements Pump.Client {
       Runnable onClose) {
     this.timed = timed;
     this.acceptedAtS = acceptedAtS;
+    pushedAtS = acceptedAtS;
     this.stream = stream;
     this.channel = channel;
     this.onClose = onClose;
@@ -117,6 +122,10 @@ final class IncomingLane implements Pump.Client {
     }
     requireHeard(seat);
     sleepThroughFrame();
+    if (heardAtS - pushedAtS > MOST_BATCH_S) {
+      pushedAtS = heardAtS;
+      urgentUpTo = Math.max(urgentUpTo, offset);
+    }
     long taken = stream.reassembly.push(urgentUpTo);
     boolean free = !channel.hasUnsent() || flush();
     // A source with a lease pings. With no frame, news waits, since it would go under no lease.

@@ -4,6 +4,7 @@ import static java.lang.Double.POSITIVE_INFINITY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
@@ -160,6 +161,19 @@ class CompressedStreamTest implements OutgoingStream.Listener {
       disks.put(DiskRecord.CHECKPOINT, ByteBuffer.allocate(8));
       send(disks, 100_000_000, destination);
       await(() -> destination.keptBytes() > 8);
+    }
+  }
+
+  @Test
+  void aTrickleThatFillsNoBatchIsDelivered() throws IOException {
+    try (var disks = new Multiplexer()) {
+      send(disks, 100_000_000, destination);
+      outgoing.compress(false);
+      for (int i = 0; i < 2000 && destination.keptBytes() < 500; i++) {
+        disks.put(DiskRecord.IDLE);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+      }
+      assertThat(destination.keptBytes()).isGreaterThanOrEqualTo(500);
     }
   }
 
