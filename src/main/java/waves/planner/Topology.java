@@ -2,6 +2,7 @@ package waves.planner;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.function.ToDoubleFunction;
 import waves.site.HallPair;
 import waves.site.Hop;
 import waves.site.Link;
+import waves.site.LinkPath;
 import waves.site.Site;
 
 /**
@@ -26,6 +28,7 @@ import waves.site.Site;
  */
 public final class Topology {
   private final Site site;
+  private final ListMultimap<HallPair, LinkPath> byEnds;
   private final List<Hop> hops = new ArrayList<>();
   private final Map<Hop, Integer> numbers = new HashMap<>();
   private final Map<HallPair, int[][]> paths = new HashMap<>();
@@ -40,6 +43,7 @@ public final class Topology {
 
   public Topology(Site site) {
     this.site = site;
+    byEnds = site.pathsByEnds();
     for (Link link : site.links()) {
       hops.add(new Hop(link, link.hallA()));
       hops.add(new Hop(link, link.hallB()));
@@ -133,9 +137,10 @@ public final class Topology {
     return paths.computeIfAbsent(
         halls,
         _ ->
-            site.paths(halls.from(), halls.to()).stream()
-                .map(path -> path.hops().stream().mapToInt(this::number).toArray())
-                .toArray(int[][]::new));
+            (halls.isLocal() ? List.of(LinkPath.within(halls.from())) : byEnds.get(halls))
+                .stream()
+                    .map(path -> path.hops().stream().mapToInt(this::number).toArray())
+                    .toArray(int[][]::new));
   }
 
   int number(Hop hop) {

@@ -1,5 +1,7 @@
 package waves.site;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,10 +13,11 @@ import java.util.Optional;
 public record GivenPath(String name, List<String> links) {
   /** Empty if it names a link that is not among these, or its links do not form a line. */
   Optional<LinkPath> over(List<Link> all) {
-    List<Link> found =
-        links.stream()
-            .flatMap(one -> all.stream().filter(link -> link.name().equals(one)))
-            .toList();
+    return over(Multimaps.index(all, Link::name));
+  }
+
+  Optional<LinkPath> over(ListMultimap<String, Link> byName) {
+    List<Link> found = links.stream().flatMap(one -> byName.get(one).stream()).toList();
     return found.isEmpty() || found.size() != links.size()
         ? Optional.empty()
         : LinkPath.along(name, found);

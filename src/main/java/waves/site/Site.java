@@ -1,5 +1,7 @@
 package waves.site;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,6 +62,13 @@ public record Site(
         .toList();
   }
 
+  /** The {@link #paths(String, String)} between every two different places at once. */
+  public ListMultimap<HallPair, LinkPath> pathsByEnds() {
+    return Multimaps.index(
+        linksAndPaths().flatMap(path -> Stream.of(path, path.reversed())).iterator(),
+        LinkPath::halls);
+  }
+
   /** Each path between two halls, in one of its directions. */
   public List<LinkPath> allPaths() {
     Set<String> halls = halls();
@@ -79,9 +88,10 @@ public record Site(
   }
 
   private Stream<LinkPath> linksAndPaths() {
+    var byName = Multimaps.index(paths.isEmpty() ? List.<Link>of() : links, Link::name);
     return Stream.concat(
         links.stream().map(LinkPath::of),
-        paths.stream().flatMap(path -> path.over(links).stream()));
+        paths.stream().flatMap(path -> path.over(byName).stream()));
   }
 
   /**
