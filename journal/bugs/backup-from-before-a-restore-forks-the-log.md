@@ -16,7 +16,12 @@ entry until it has judged the leader's latest cold start.
 | Empty every unproved disk | Each reboot would cost a copy of the log, and a margin of safety. |
 | Set such a folder aside unasked | The cluster cannot know that the restore was the right one, and two such disks would leave the third as the only truth. |
 
-**Tests.** In `IdentityIT`, `aDiskWithEntriesThatARestoreUndidIsRefusedEvenWithItsMark` and `aBackupFromBeforeARebootOfEveryMachineIsRepaired`.
+**The first fix was wrong,** as a model-run test of it showed. It knew a compared disk only by its present generation. A disk can
+go on without hearing of a cold start: under an earlier release, or because the one scheduler that recorded it died. After a reboot
+such a disk stopped. With five schedulers that stopped the sound three, and following the advice lost an acknowledged command. A disk now
+keeps the last generation in which it took part, and one that has done so since it was compared is sound.
+
+**Tests.** `ColdStartsTest`. In `IdentityIT`, `aDiskWithEntriesThatARestoreUndidIsRefusedEvenWithItsMark` and `aBackupFromBeforeARebootOfEveryMachineIsRepaired`.
 
 **Cost.** A scheduler that was down while the others were all vouched for stops too, if it had entries that they lacked. So does a backup
 that is 16 cold starts old. A restore that an earlier release made left no record.

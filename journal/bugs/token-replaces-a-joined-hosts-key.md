@@ -12,7 +12,8 @@ frees it.
 - `waves join` offers both the key that it has and a new one. So a repeat keeps the key, and a join after a revocation never
   certifies the one that may have leaked.
 - It stores the new key before it asks, since the answer may be lost.
-- An upgraded log knows which hosts have joined, but not their keys. They take no token until their agents next start.
+- An upgraded log knows which hosts have joined, but not their keys. Until its agent next starts, such a host
+  proves its key by the certificate that it has. The first fix refused it, which a model-run test of that change found.
 
 | also considered | why not |
 | --- | --- |

@@ -185,15 +185,15 @@ final class JoinCommand implements Callable<Integer> {
     Path offered = folder.path().resolve("joining.key");
     boolean offeredBefore = Files.exists(offered);
     KeyPair made = Keys.kept(offered);
-    KeyPair held = Keys.certifiedIn(file).orElse(made);
+    String key = Base64.getEncoder().encodeToString(made.getPublic().getEncoded());
+    Keys.Held held = Keys.certifiedIn(file).orElse(null);
+    var request =
+        new JoinToken.JoinRequest(signed, name, key, held == null ? null : held.certificates());
     try (var client = new ApiClient(cluster, tls, ClusterOptions.patience(timeout))) {
-      String certificates =
-          client
-              .join(new JoinToken.JoinRequest(signed, name, base64(made), base64(held)))
-              .certificates();
-      KeyPair certified = Keys.certified(certificates).equals(made.getPublic()) ? made : held;
+      String certificates = client.join(request).certificates();
+      boolean isNew = Keys.certified(certificates).equals(made.getPublic());
       folder.writeCluster(token.cluster(), token.authority());
-      Keys.write(file, certificates, certified.getPrivate());
+      Keys.write(file, certificates, isNew || held == null ? made.getPrivate() : held.key());
     } catch (ApiClient.Refused e) {
       if (!offeredBefore) {
         Files.delete(offered);
@@ -205,10 +205,6 @@ final class JoinCommand implements Callable<Integer> {
     Files.delete(offered);
     folder.set(Role.AGENT, settings);
     return agent;
-  }
-
-  private static String base64(KeyPair pair) {
-    return Base64.getEncoder().encodeToString(pair.getPublic().getEncoded());
   }
 
   /** The variables that change: those that were given, and defaults for those that are missing. */

@@ -166,6 +166,18 @@ public final class Credentials {
     return new IdentityTrust(authority, accepted, this::revoked);
   }
 
+  /** Whether these certificates, as PEM, would let their holder in as this owner. */
+  public boolean admits(Identity owner, String certificates, Revocations shutOut) {
+    try {
+      var chain = Pem.certificates(certificates).toArray(X509Certificate[]::new);
+      new IdentityTrust(authority, owner::equals, () -> shutOut).checkClientTrusted(chain, "EC");
+      shutOut.check(chain);
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
   private void checkOwn(List<X509Certificate> chain) throws GeneralSecurityException {
     if (!Identity.of(chain.getFirst()).equals(identity)) {
       throw new GeneralSecurityException("it belongs to " + Identity.of(chain.getFirst()));

@@ -1,5 +1,6 @@
 package waves.net;
 
+import java.security.cert.X509Certificate;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -56,14 +57,21 @@ public final class Keys {
     }
   }
 
-  /** The key in a file of {@link #write}, even if its certificate has ended. */
-  public static Optional<KeyPair> certifiedIn(Path file) throws IOException {
+  /** What {@link #write} was given. */
+  public record Held(String certificates, PrivateKey key) {}
+
+  /** Reads such a file, even if its certificates have ended. */
+  public static Optional<Held> certifiedIn(Path file) throws IOException {
     if (!Files.exists(file)) {
       return Optional.empty();
     }
     try {
       String pem = Files.readString(file, StandardCharsets.ISO_8859_1);
-      return Optional.of(new KeyPair(certified(pem), Pem.key(pem)));
+      var certificates = new StringBuilder();
+      for (X509Certificate each : Pem.certificates(pem)) {
+        certificates.append(Pem.ofCertificate(each.getEncoded()));
+      }
+      return Optional.of(new Held(certificates.toString(), Pem.key(pem)));
     } catch (GeneralSecurityException _) {
       return Optional.empty();
     }

@@ -100,6 +100,17 @@ class AgentAuthorityTest {
   }
 
   @Test
+  void heldCertificatesProveAKeyOnlyForTheirOwnHostAndUntilItIsRevoked() throws IOException {
+    String held = authority.certify("a-1", pair.getPublic(), now.toEpochMilli(), now);
+
+    assertThat(peer.admits(AGENT, held, Revocations.NONE)).isTrue();
+    assertThat(peer.admits(Identity.agent("a-2"), held, Revocations.NONE)).isFalse();
+    assertThat(peer.admits(AGENT, "", Revocations.NONE)).isFalse();
+    assertThat(peer.admits(AGENT, held, new Revocations(Map.of("agent:a-1", Long.MAX_VALUE))))
+        .isFalse();
+  }
+
+  @Test
   void aRenewalIsStoredAndStaysCoveredByARevocation() throws Exception {
     Instant joined = now.minus(Duration.ofDays(300));
     Credentials agent = joinedAt(joined);

@@ -31,11 +31,11 @@ public record JoinToken(
    * What a host sends.
    *
    * @param publicKey the key that it has made, as Base64 of its X.509 encoding
-   * @param heldKey the one with which it joined before. That is certified in the new one's place,
+   * @param heldCertificates those that it has already, as PEM. Their key is certified in the new one's place,
    *     unless the host has been revoked since.
    */
   public record JoinRequest(
-      String token, String host, String publicKey, @Nullable String heldKey) {}
+      String token, String host, String publicKey, @Nullable String heldCertificates) {}
 
   /** The host's certificate and its signer's, as PEM. */
   public record Joined(String certificates) {}

@@ -52,7 +52,7 @@ final class Joining {
         throw new BadInput("A host's name has 1 to " + SiteCheck.MOST_NAME_CHARS + " characters.");
       }
       PublicKey made = key(body, "public_key");
-      PublicKey held = body.hasNonNull("held_key") ? key(body, "held_key") : made;
+      String held = body.path("held_certificates").asText("");
       AgentAuthority signer = readySigner();
       long admittedMs = Math.min(leave.token().issuedEpochMs(), now.toEpochMilli());
       backend.revocations().check(leave.maker());
@@ -68,21 +68,25 @@ final class Joining {
     }
   }
 
-  /** Whichever of the two is the host's key in the log, which takes the new one if it has none. */
-  private PublicKey logged(String host, PublicKey made, PublicKey held, long admittedMs)
+  /** The new key or the held one, whichever is the host's in the log. That takes the new one if it has none. */
+  private PublicKey logged(String host, PublicKey made, String held, long admittedMs)
       throws GeneralSecurityException {
     HostKey.Builder offer = HostKey.newBuilder().setHost(host).setAdmittedEpochMs(admittedMs);
     ByteString digest =
         Waits.await(backend.offerKey(offer.setKeySha256(Keys.digest(made)).build()), Waits.COMMIT)
             .orElseThrow(Refusal.NotLeader::new);
-    return Stream.of(made, held)
-        .filter(key -> Keys.digest(key).equals(digest))
-        .findFirst()
-        .orElseThrow(() ->
-            new GeneralSecurityException(
-                "%s has joined with another key. If it has lost that one, run `%s` and invite it again"
-                    .formatted(
-                        host, Shell.command("waves revoke", Identity.agent(host).toString()))));
+    Identity agent = Identity.agent(host);
+    PublicKey old = held.isEmpty() ? made : Keys.certified(held);
+    if (Keys.digest(made).equals(digest)) {
+      return made;
+    } else if (digest.isEmpty()
+        ? own.admits(agent, held, backend.revocations())
+        : Keys.digest(old).equals(digest)) {
+      return old;
+    }
+    throw new GeneralSecurityException(
+        "%s has joined with another key. If it has lost that one, run `%s` and invite it again"
+            .formatted(host, Shell.command("waves revoke", agent.toString())));
   }
 
   private AgentAuthority readySigner() {

@@ -52,7 +52,8 @@ final class ColdStarts {
       return false;
     }
     List<ColdStart> all = heard.getColdStartsList();
-    if (all.getLast().getGenerationsOrDefault(self, -1) == Lineages.generation(own, self)) {
+    long compared = all.getLast().getGenerationsOrDefault(self, last(heard));
+    if (compared == Lineages.generation(own, self) || compared <= own.getTookPart()) {
       return false;
     }
     long wentOnFrom =

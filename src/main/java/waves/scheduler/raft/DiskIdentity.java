@@ -51,7 +51,13 @@ final class DiskIdentity {
         blank || Lineages.isMissing(lineage)
             ? Lineage.newBuilder().addFounders(RANDOM.nextLong()).build()
             : lineage;
-    change(_ -> kept.toBuilder().putGenerations(self, generation).build());
+    long tookPart = kept.getTookPart() != 0 ? kept.getTookPart() : Lineages.generation(kept, self);
+    change(_ -> kept.toBuilder().putGenerations(self, generation).setTookPart(tookPart).build());
+  }
+
+  /** Call once the restart rule has let this generation in. */
+  void takesPart() throws IOException {
+    change(own -> own.toBuilder().setTookPart(Lineages.generation(own, self)).build());
   }
 
   /** For a disk with no entries, whose cluster has none left either. */

@@ -191,16 +191,19 @@ final class Guard {
         boolean waited = rule.waiting();
         rule.advance(own);
         if (waited && !rule.waiting()) {
-          rule.coldStart(own).ifPresent(this::record);
+          recordStart(own);
         }
         mark();
       }
     }
   }
 
-  private void record(ColdStart start) {
+  private void recordStart(Report own) {
     try {
-      identity.record(start);
+      identity.takesPart();
+      if (rule.coldStart(own).orElse(null) instanceof ColdStart start) {
+        identity.record(start);
+      }
     } catch (IOException e) {
       shut();
       onFailure.accept(e);
