@@ -32,8 +32,23 @@ record LocalRun(String id, Process process) {
   /** Whether that run was this machine's, and nothing of it is left. */
   static boolean hasEnded(Path locks, String id) throws IOException {
     Path lock = lock(locks, id);
+    return Files.exists(lock) && isFree(lock);
+  }
+
+  /** Whether a run from before an upgrade holds the lock that its release named for the drain. */
+  static boolean isUnloggedOneAtWork(Path locks, long askedEpochMs, String drain, String host)
+      throws IOException {
+    Path lock = locks.resolveSibling(askedEpochMs + "-" + fileName(drain)).resolve(fileName(host));
+    return Files.exists(lock) && !isFree(lock);
+  }
+
+  private static boolean isFree(Path lock) throws IOException {
     var probe = new ProcessBuilder("flock", "--shared", "--nonblock", lock.toString(), "true");
-    return Files.exists(lock) && probe.start().onExit().join().exitValue() == 0;
+    return probe.start().onExit().join().exitValue() == 0;
+  }
+
+  private static String fileName(String name) {
+    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
   }
 
   /** Call it once the cluster has no such run. */
@@ -43,7 +58,7 @@ record LocalRun(String id, Process process) {
 
   /** A file for any name. */
   static Path lock(Path locks, String name) {
-    return locks.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".lock");
+    return locks.resolve(fileName(name) + ".lock");
   }
 
   void go() throws IOException {

@@ -44,7 +44,7 @@ final class WhenEmpty implements AutoCloseable {
   private final Map<String, LocalRun> started = new TreeMap<>();
 
   private final Set<String> awaited = new HashSet<>();
-  private boolean failed;
+  private final Set<String> failed = new HashSet<>();
 
   WhenEmpty(
       ClusterOptions cluster,
@@ -89,7 +89,7 @@ final class WhenEmpty implements AutoCloseable {
   }
 
   boolean hasFailed() {
-    return failed;
+    return !failed.isEmpty();
   }
 
   /** Frees the hosts whose programs ran on this machine and have ended. Returns the rest. */
@@ -136,10 +136,12 @@ final class WhenEmpty implements AutoCloseable {
       }
     }
     Set<String> kept = freeEnded(cluster, client, all);
+    // The operator has dealt with a host that is back, and its failure pauses nothing.
+    boolean halted = !drain.hostsAt(Stage.BACK).containsAll(failed);
     for (DrainedHost host : drain.hosts()) {
       String name = host.host();
       if (host.stage() == Stage.EMPTY
-          && !failed
+          && !halted
           && !own.contains(name)
           && (!paused || host.programFailed())) {
         // A host that is kept is asked for once, so that the refusal says by whom.
@@ -154,7 +156,11 @@ final class WhenEmpty implements AutoCloseable {
     return DrainCommand.frame(drain, (paused || ended) && !busy);
   }
 
+  /** Says whether a program is now at work there. */
   private boolean start(String host) throws IOException {
+    if (LocalRun.isUnloggedOneAtWork(locks(), first.askedEpochMs(), first.name(), host)) {
+      return true;
+    }
     LocalRun run = LocalRun.prepare(locks(), program, host);
     try {
       var asked = ProgramRun.newBuilder().setHost(host).setId(run.id()).setRunner(runner());
@@ -175,10 +181,9 @@ final class WhenEmpty implements AutoCloseable {
   /** Tells the ledger how a program ended. Says whether that is done. */
   private boolean report(DrainStatus drain, String host, int status) throws IOException {
     if (status != 0) {
-      failed = true;
-      steer(
-          SteerDrain.newBuilder()
-              .setProgramFailed(ProgramFailed.newBuilder().setHost(host).setStatus(status)));
+      failed.add(host);
+      var failure = ProgramFailed.newBuilder().setHost(host).setStatus(status);
+      steer(SteerDrain.newBuilder().setProgramFailed(failure));
       return true;
     }
     // A host that the program has rebooted is still out until its agent answers.

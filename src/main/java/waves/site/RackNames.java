@@ -45,7 +45,7 @@ final class RackNames {
 
   private static Optional<String> like(String name, Set<String> known) {
     return known.stream()
-        .filter(rack -> letters(rack).equals(letters(name)))
+        .filter(rack -> letters(rack).startsWith(letters(name)) && !name.isEmpty())
         .findFirst()
         .or(() -> Problems.resembling(name, known));
   }

@@ -1,5 +1,6 @@
 package waves.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -19,6 +21,22 @@ class LocalRunTest {
   private static final String WORK = "(touch working; while [ -e working ]; do sleep 0.05; done)";
 
   @TempDir Path folder;
+
+  @Test
+  void aRunThatTheLastReleaseStartedIsSeenByItsLock() throws IOException {
+    Path locks = folder.resolve("programs");
+    Path ofDrain = folder.resolve("7-" + UUID.nameUUIDFromBytes("patch".getBytes(UTF_8)));
+    Path lock =
+        Files.createDirectory(ofDrain).resolve(UUID.nameUUIDFromBytes("h-1".getBytes(UTF_8)) + "");
+    Process old = new ProcessBuilder("flock", lock.toString(), "sh", "-c", "echo; cat").start();
+    assertThat(old.getInputStream().read()).isEqualTo('\n');
+    assertThat(LocalRun.isUnloggedOneAtWork(locks, 7, "patch", "h-1")).isTrue();
+
+    old.getOutputStream().close();
+    old.onExit().join();
+
+    assertThat(LocalRun.isUnloggedOneAtWork(locks, 7, "patch", "h-1")).isFalse();
+  }
 
   @Test
   void aRunLastsUntilAllThatItStartedHasEndedIfItWasCutShort() throws Exception {

@@ -134,6 +134,21 @@ class DrainIT {
     finish(start("audit", out()), 0);
   }
 
+  @Test
+  void aProgramThatFailsOnAHostThatWasSkippedDoesNotHoldUpTheRest() throws Exception {
+    steer("evacuate", out().resolve("site"), "--start", "+1h");
+    Process rolling =
+        command("drain", "--host", "b2,b1", "--at-once", 1, "--when-empty", patchProgram());
+    await().atMost(PATIENCE).until(() -> calls().equals(List.of("begin b2")));
+    steer("drain", "--skip", "b2");
+
+    Files.writeString(scratch.resolve("patched-b1"), "");
+
+    assertThat(rolling.waitFor(PATIENCE)).as("the command ends").isTrue();
+    finish(rolling, 1);
+    assertThat(calls()).containsExactly("begin b2", "begin b1", "end b1");
+  }
+
   /** It waits for the test on b1, and fails on b2 until the test lets it succeed. */
   private Path patchProgram() throws IOException {
     Path program =

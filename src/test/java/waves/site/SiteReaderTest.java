@@ -279,7 +279,16 @@ class SiteReaderTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"rack-1 rack-9", "rack-9;Rack-1", "hall-a/rack-1", "rack1", "rack_01", "rakc-1"})
+      strings = {
+        "rack-1 rack-9",
+        "rack-9;Rack-1",
+        "hall-a/rack-1",
+        "rack1",
+        "r1",
+        "1",
+        "rack_01",
+        "rakc-1"
+      })
   void aStoresRackThatIsASlipForAHostsIsRefused(String typed) throws IOException {
     edit("site.yaml", "evacuate:", STORES.replace("rack-1", typed) + "evacuate:");
 

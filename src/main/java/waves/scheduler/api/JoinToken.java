@@ -31,8 +31,8 @@ public record JoinToken(
    * What a host sends.
    *
    * @param publicKey the key that it has made, as Base64 of its X.509 encoding
-   * @param heldCertificates those that it has already, as PEM. Their key is certified in the new one's place,
-   *     unless the host has been revoked since.
+   * @param heldCertificates those that it has already, as PEM. Their key is certified in the new
+   *     one's place, unless the host has been revoked since.
    */
   public record JoinRequest(
       String token, String host, String publicKey, @Nullable String heldCertificates) {}

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Optional;
-import java.util.stream.Stream;
 import waves.control.proto.HostKey;
 import waves.net.AgentAuthority;
 import waves.net.Credentials;
@@ -68,7 +67,10 @@ final class Joining {
     }
   }
 
-  /** The new key or the held one, whichever is the host's in the log. That takes the new one if it has none. */
+  /**
+   * The new key or the held one, whichever is the host's in the log. That takes the new one if it
+   * has none.
+   */
   private PublicKey logged(String host, PublicKey made, String held, long admittedMs)
       throws GeneralSecurityException {
     HostKey.Builder offer = HostKey.newBuilder().setHost(host).setAdmittedEpochMs(admittedMs);
