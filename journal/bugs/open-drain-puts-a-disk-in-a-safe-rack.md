@@ -7,4 +7,7 @@ rack that the evacuation had emptied.
 
 **Fix.** No disk goes to a store beside a host that is kept empty.
 
+**A fault of the fix.** A host that the files lacked when the halls turned stayed kept empty, and its store blocked the next night (simulated disks 50,
+98 and 146). Any files now open the hosts of their target halls.
+
 **Test.** `DrainReachTest.noDiskGoesToTheStoreOfARackThatIsKeptEmpty`.

@@ -90,9 +90,7 @@ final class InventoryChange {
       }
       fleet.groups().review(group, epochMs);
     }
-    if (next.toHalls().contains(change.old().fromHall())) {
-      fleet.reopen(host -> host.hall().equals(change.old().fromHall()));
-    }
+    fleet.reopen(host -> next.toHalls().contains(host.hall()));
     fleet.followScopes();
     hosts.takeIn(newcomers);
     before.forEach((name, old) -> told.ofFiles(old.orElse(null), fleet.find(name)));

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
+import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Store;
@@ -220,5 +221,15 @@ class DrainReachTest {
 
     log.give("steer_drain { name: 'a3' end: true }");
     assertThat(objection()).contains("drain a1");
+  }
+
+  @Test
+  void aTargetHallKeepsNoHostEmptyThoughFilesLackedItWhenTheHallsTurned() {
+    Site turned = RACKS.withEvacuation(new Evacuation("b", "a", 3600.0, null));
+    log.give("evacuate { racks: 'last' }");
+    assertAccepted(log.survey(without(turned, "a3")));
+    assertAccepted(log.survey(turned));
+
+    assertThat(log.ledger.fleet().drains().keptEmpty()).isEmpty();
   }
 }
