@@ -3,6 +3,7 @@ package waves.agent.disk;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import waves.agent.qemu.QemuCommands;
 
 /**
@@ -11,6 +12,12 @@ import waves.agent.qemu.QemuCommands;
  * that some request is stalled.
  */
 final class DiskQueues {
+  /**
+   * The devices whose queues QEMU serves itself. A vhost device has the same virtio name, and QEMU
+   * stops its queue for good in order to describe it.
+   */
+  private static final Set<String> TYPES = Set.of("virtio-blk-device", "virtio-scsi-device");
+
   private DiskQueues() {}
 
   /**
@@ -19,8 +26,9 @@ final class DiskQueues {
   static void awaitFlow(QemuCommands qmp, Workers.Task pause) throws IOException {
     try {
       for (JsonNode device : qmp.call("x-query-virtio")) {
-        if (device.path("name").asText().matches("virtio-(blk|scsi)")) {
-          String path = device.path("path").asText();
+        String path = device.path("path").asText();
+        if (TYPES.contains(
+            qmp.call("qom-get", Map.of("path", path, "property", "type")).asText())) {
           int queues =
               qmp.call("x-query-virtio-status", Map.of("path", path)).path("num-vqs").asInt();
           for (int i = 0; i < queues; i++) {

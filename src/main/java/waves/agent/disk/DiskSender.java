@@ -284,12 +284,13 @@ final class DiskSender implements Outflow {
           skip(at, base + extent.offset());
           at = base + extent.end();
         }
-        disk.read(
-            checks ? differing(disk, base, step) : step,
-            (offset, piece) -> {
-              index.add(offset, piece);
-              put(base + offset, piece);
-            });
+        disk.data()
+            .read(
+                checks ? differing(disk, base, step) : step,
+                (offset, piece) -> {
+                  index.add(offset, piece);
+                  put(base + offset, piece);
+                });
         long dataBytes = step.stream().mapToLong(Extent::length).sum();
         meter.passed(dataBytes);
         advance(base, at, dataBytes);
@@ -325,18 +326,19 @@ final class DiskSender implements Outflow {
     private List<Extent> differing(Exports.Served disk, long base, List<Extent> step)
         throws IOException {
       List<Extent> hashed = new ArrayList<>();
-      disk.read(
-          step,
-          (offset, piece) -> {
-            pace(piece.remaining());
-            index.add(offset, piece);
-            hashed.add(new Extent(offset, piece.remaining()));
-            stream.put(
-                DiskRecord.HASH,
-                number(base + offset),
-                number(piece.remaining()),
-                ByteBuffer.wrap(DiskRecord.hash(piece)));
-          });
+      disk.data()
+          .read(
+              step,
+              (offset, piece) -> {
+                pace(piece.remaining());
+                index.add(offset, piece);
+                hashed.add(new Extent(offset, piece.remaining()));
+                stream.put(
+                    DiskRecord.HASH,
+                    number(base + offset),
+                    number(piece.remaining()),
+                    ByteBuffer.wrap(DiskRecord.hash(piece)));
+              });
       stream.put(DiskRecord.BATCH);
       batches++;
       await(() -> requireNonNull(state).getBatches() == batches);

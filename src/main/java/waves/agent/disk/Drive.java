@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.QemuCommands;
@@ -21,11 +20,9 @@ import waves.control.proto.Transfer;
  *
  * @param top the block node that the device is on
  * @param node the image's own node, beneath any filters
- * @param backing the node of its backing image, if what it has must be read there. A {@code -drive}
- *     may copy all that is read through it into its own image, and QEMU does not tell whether it
- *     does
+ * @param hasDataFile whether it is a qcow2 image that keeps its data in another file
  */
-record Drive(GuestDisk disk, String top, String node, @Nullable String backing) {
+record Drive(GuestDisk disk, String top, String node, boolean hasDataFile) {
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
   /**
@@ -71,9 +68,7 @@ record Drive(GuestDisk disk, String top, String node, @Nullable String backing) 
               folders,
               store);
         }
-        boolean isDrive = !device.path("device").asText().isEmpty();
-        drives.add(
-            new Drive(disk.build(), top, node, isDrive ? graph.child(node, "backing") : null));
+        drives.add(new Drive(disk.build(), top, node, graph.child(node, "data-file") != null));
       }
     }
     return drives;

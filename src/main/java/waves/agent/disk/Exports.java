@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import waves.agent.disk.Nbd.Extent;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.Polling;
@@ -89,45 +88,12 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    * A disk that is being served.
    *
    * @param marks tells which blocks to send, and may be the same connection
-   * @param layers set if a backing image is read apart
    */
-  record Served(Nbd data, Nbd marks, @Nullable Layers layers) implements Closeable {
-    void read(List<Extent> extents, Nbd.Reader reader) throws IOException {
-      if (layers == null) {
-        data.read(extents, reader);
-        return;
-      }
-      for (Extent extent : extents) {
-        layers.read(extent, reader);
-      }
-    }
-
+  record Served(Nbd data, Nbd marks) implements Closeable {
     @Override
     public void close() {
       data.disconnect();
       marks.disconnect();
-      if (layers != null) {
-        layers.top.disconnect();
-        layers.backing.disconnect();
-      }
-    }
-  }
-
-  /**
-   * An image and its backing chain. What the guest writes after a look at the first is sent again.
-   */
-  record Layers(Nbd top, Nbd backing) {
-    void read(Extent extent, Nbd.Reader reader) throws IOException {
-      for (long at = extent.offset(); at < extent.end(); ) {
-        Nbd.Status stretch = top.status(at, extent.end());
-        for (Extent own : stretch.marked()) {
-          backing.read(List.of(new Extent(at, own.offset() - at)), reader);
-          top.read(List.of(own), reader);
-          at = own.end();
-        }
-        backing.read(List.of(new Extent(at, stretch.end() - at)), reader);
-        at = stretch.end();
-      }
     }
   }
 
@@ -142,17 +108,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     String name = PREFIX + index;
     if (round == Checkpoint.ALL) {
       Nbd disk = connect(name, drive.node(), drive, round);
-      if (!(drive.backing() instanceof String backing)) {
-        return new Served(disk, disk, null);
-      }
-      try {
-        Nbd beneath = connect(name + "-backing", backing, drive, round);
-        var top = new Nbd(socket, name, Nbd.OWN_BLOCKS, drive.disk().getPath());
-        return new Served(disk, disk, new Layers(top, beneath));
-      } catch (IOException e) {
-        disk.close();
-        throw e;
-      }
+      return new Served(disk, disk);
     }
     String empty = DiskLatches.BITMAP_HOLDER + index;
     qmp.call(
@@ -162,7 +118,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.node(), empty);
     Nbd marks = connect(name + "-marks", empty, drive, round);
     try {
-      return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks, null);
+      return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks);
     } catch (IOException e) {
       marks.close();
       throw e;
@@ -176,7 +132,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   void requireSoundTables(Drive drive, long from, long to) throws IOException {
     String path = drive.disk().getPath();
     String twin = DiskLatches.BITMAP_HOLDER + "tables";
-    if (!drive.disk().getFormat().equals("qcow2") || !openAgain(path, twin)) {
+    if (!drive.disk().getFormat().equals("qcow2") || !openAgain(drive, twin)) {
       return;
     }
     Nbd tables = connect(PREFIX + "tables", twin, drive, Checkpoint.ALL);
@@ -199,11 +155,16 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   }
 
   /** A QEMU that has given up its privileges may be unable to. */
-  private boolean openAgain(String path, String node) throws IOException {
+  private boolean openAgain(Drive drive, String node) throws IOException {
+    String path = drive.disk().getPath();
     Map<String, @Nullable Object> options =
         new HashMap<>(Map.of("driver", "qcow2", "node-name", node, "read-only", true));
     options.put("file", Map.of("driver", "file", "filename", path, "locking", "off"));
     options.put("backing", null);
+    if (drive.hasDataFile()) {
+      // The guest has locked the real one, which holds no tables.
+      options.put("data-file", Map.of("driver", "null-co", "size", drive.sizeBytes()));
+    }
     try {
       qmp.call("blockdev-add", options);
       return true;
@@ -218,7 +179,6 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   private Nbd connect(String name, String node, Drive drive, long round) throws IOException {
     Map<String, Object> options =
         new HashMap<>(Map.of("type", "nbd", "id", name, "name", name, "node-name", node));
-    options.put("allocation-depth", true);
     if (readsInactive) {
       options.put("allow-inactive", true);
     }

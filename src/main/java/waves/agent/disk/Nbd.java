@@ -41,9 +41,6 @@ final class Nbd implements Closeable {
 
   static final String ALLOCATION = "base:allocation";
 
-  /** The context that marks what the top image of a chain has itself. */
-  static final String OWN_BLOCKS = "qemu:allocation-depth";
-
   private static final int ASKED_BYTES = 2 * PIECE_BYTES;
   private static final int MOST_READS = 12;
   private static final int MOST_WRITES = 64;
@@ -113,7 +110,7 @@ final class Nbd implements Closeable {
   /**
    * Connects.
    *
-   * @param context {@link #ALLOCATION}, {@link #OWN_BLOCKS}, or that of a dirty bitmap
+   * @param context {@link #ALLOCATION}, or that of a dirty bitmap
    * @param label names the disk in errors
    */
   Nbd(Path path, String export, String context, String label) throws IOException {
@@ -185,7 +182,7 @@ final class Nbd implements Closeable {
     while (extents.hasRemaining() && at < to) {
       long length = Math.min(Integer.toUnsignedLong(extents.getInt()), to - at);
       int state = extents.getInt();
-      if (ofAllocation ? (state & STATE_ZERO) == 0 : state == STATE_MARKED) {
+      if (ofAllocation ? (state & STATE_ZERO) == 0 : (state & STATE_MARKED) != 0) {
         marked.add(new Extent(at, length));
       }
       at += length;

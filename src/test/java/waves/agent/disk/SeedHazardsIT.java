@@ -25,6 +25,7 @@ import waves.agent.qemu.Polling;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
+import waves.control.proto.TransferReport.Stage;
 
 /** A seed harms no guest whose disks are unusual, and waits for no storage in silence. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -53,20 +54,81 @@ final class SeedHazardsIT {
   }
 
   @Test
+  @KnownBug(value = "seed-of-a-copy-on-read-disk-fills-its-source", failsWith = "the source's size")
   void aDriveThatCopiesOnReadIsNotFilledWithItsBackingImage() throws IOException {
+    Path overlay = overlay();
+    bootWithDrive(overlay + ",copy-on-read=on");
+    pair.copy(2);
+    DiskPair.run("qemu-img compare -U", overlay, folder.resolve("b/overlay"));
+    assertThat(Files.size(overlay)).as("the source's size").isLessThan(1 << 20);
+  }
+
+  @Test
+  void aBriefSnapshotInTheFirstPassDoesNotBringOutTheBackingImage() throws IOException {
+    Path overlay = overlay();
+    DiskPair.run("qemu-io -c", "write -P 3 0 32M", overlay);
+    bootWithDrive(overlay + ",node-name=image");
+    var sender = (DiskSender) pair.source.send(pair.transfer, DiskMoves.NO_ATTEMPT);
+    try (sender;
+        var receiver =
+            pair.destination.receive(
+                pair.transfer, DiskMoves.NO_ATTEMPT, sender.offer(), sender::heard)) {
+      relay(sender, receiver, 1 << 20);
+      pair.qmp()
+          .call(
+              "blockdev-snapshot-sync",
+              Map.of("device", "virtio0", "snapshot-file", folder + "/a/snapshot"));
+      relay(sender, receiver, 16 << 20);
+      pair.qmp().call("block-commit", Map.of("device", "virtio0", "base-node", "image"));
+      await().forever().until(() -> pair.qmp().call("query-block-jobs").at("/0/ready").asBoolean());
+      pair.qmp().call("block-job-complete", Map.of("device", "virtio0"));
+      await().forever().until(() -> pair.qmp().call("query-block-jobs").isEmpty());
+      relay(sender, receiver, Long.MAX_VALUE);
+    }
+    pair.copy(2);
+    DiskPair.run("qemu-img compare -U", overlay, folder.resolve("b/overlay"));
+  }
+
+  /** Passes on so much of a seed, unless that is complete or has failed before. */
+  private static void relay(DiskSender sender, DiskMoves.Inflow receiver, long mostBytes) {
+    var bytes = ByteBuffer.allocate(Nbd.PIECE_BYTES);
+    try {
+      for (long left = mostBytes;
+          left > 0
+              && sender.backlog().stage() != Stage.SEEDED
+              && sender.read(bytes.clear()) >= 0; ) {
+        left -= receiver.write(bytes.flip());
+      }
+    } catch (IOException noticed) {
+      // On a slow machine the sender sees the snapshot, which is right too.
+    }
+  }
+
+  @Test
+  void anImageWithADataFileArrivesWhole() throws IOException {
+    Path image = folder.resolve("a/tables");
+    DiskPair.run("qemu-img create -f qcow2 -o", "data_file=" + folder + "/a/data", image, "8M");
+    DiskPair.run("qemu-io -c", "write -P 2 1M 4k", image);
+    bootWithDrive(image.toString());
+    pair.copy(2);
+    DiskPair.run("qemu-img compare -U", image, folder.resolve("b/tables"));
+  }
+
+  private Path overlay() throws IOException {
     Path base = folder.resolve("base");
     Path overlay = folder.resolve("a/overlay");
-    DiskPair.run("truncate -s 8M", base);
+    DiskPair.run("truncate -s 32M", base);
     DiskPair.run("qemu-io -f raw -c", "write -P 1 0 8M", base);
-    DiskPair.run("qemu-img create -f qcow2 -F raw -b", base, overlay, "9M");
+    DiskPair.run("qemu-img create -f qcow2 -F raw -b", base, overlay, "33M");
     DiskPair.run("qemu-io -c", "write -P 2 1M 4k", "-c", "write -z 3M 64k", overlay);
+    return overlay;
+  }
+
+  private void bootWithDrive(String file) throws IOException {
     pair.kill();
-    pair.boot("-drive if=virtio,copy-on-read=on,format=qcow2,file=" + overlay);
+    pair.boot("-drive if=virtio,format=qcow2,file=" + file);
     pair.transfer =
         pair.transfer.toBuilder().addDisks(DiskCopy.newBuilder().setName("virtio0")).build();
-    pair.copy(2);
-    assertThat(Files.size(overlay)).isLessThan(1 << 20);
-    DiskPair.run("qemu-img compare -U", overlay, folder.resolve("b/overlay"));
   }
 
   @Test
@@ -78,8 +140,7 @@ final class SeedHazardsIT {
     DiskPair.run("qemu-io -f raw -c", "write -P 1 0 32M", plain);
     DiskPair.run("qemu-img convert -c -f raw -O qcow2", plain, base);
     DiskPair.run("qemu-img create -f qcow2 -F qcow2 -b", base, overlay);
-    pair.kill();
-    pair.boot("-drive if=virtio,format=qcow2,file=" + overlay);
+    bootWithDrive(overlay.toString());
 
     assertThat(pair.source.movableDisks(DiskPair.VM))
         .filteredOn(disk -> disk.getName().equals("virtio0"))
