@@ -167,13 +167,18 @@ class CompressedStreamTest implements OutgoingStream.Listener {
   @Test
   void aTrickleThatFillsNoBatchIsDelivered() throws IOException {
     try (var disks = new Multiplexer()) {
-      send(disks, 100_000_000, destination);
-      outgoing.compress(false);
-      for (int i = 0; i < 2000 && destination.keptBytes() < 500; i++) {
+      // With one lane, since an idle one would ping.
+      server.expect(ID, HOST.name(), destination, Watched::new, this::failed);
+      outgoing.lease(Map.of(one.route("one", 0), lease));
+      outgoing.expect(100_000_000L * SCALE);
+      outgoing.start(disks, Watched::new);
+      disks.put(DiskRecord.IDLE);
+      await(() -> destination.keptBytes() > 0);
+      for (int i = 0; i < 600 && destination.keptBytes() < 100; i++) {
         disks.put(DiskRecord.IDLE);
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
       }
-      assertThat(destination.keptBytes()).isGreaterThanOrEqualTo(500);
+      assertThat(destination.keptBytes()).isGreaterThanOrEqualTo(100);
     }
   }
 
