@@ -50,10 +50,12 @@ public record Forecast(
             seeding);
   }
 
-  /** The night with these disks, which then takes so long. */
-  Forecast with(SeedForecast disks, double longerS, List<Bound> others) {
+  /** The night with these disks, which then takes so long, or perhaps {@code idleS} more. */
+  Forecast with(SeedForecast disks, double longerS, double idleS, List<Bound> others) {
     double moreDoubtS =
-        Double.isFinite(longerS) ? Rehearsal.flowDoubtS(longerS) - Rehearsal.flowDoubtS(timeS) : 0;
+        Double.isFinite(longerS)
+            ? Rehearsal.flowDoubtS(longerS) - Rehearsal.flowDoubtS(timeS) + idleS
+            : 0;
     return new Forecast(
         longerS,
         floorS,

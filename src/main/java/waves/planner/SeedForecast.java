@@ -103,6 +103,13 @@ public record SeedForecast(
     List<Forecast.Bound> all = new ArrayList<>(own);
     port.filter(shared -> shared.timeS() > all.getFirst().timeS())
         .ifPresent(shared -> all.set(0, shared));
+    // Seeds get what moves leave, so the slowest disk may idle for as long as those fill its way.
+    double movesS =
+        night.bounds().stream()
+            .filter(bound -> bound.kind() != Forecast.Kind.WINDOW)
+            .mapToDouble(Forecast.Bound::timeS)
+            .reduce(0, Math::max);
+    double idleS = own.isEmpty() ? 0 : Math.max(0, own.getFirst().timeS() + movesS - timeS);
     own.add(new Forecast.Bound(Forecast.Kind.LINKS, "", tally.wireBytes, linksS));
     own.sort(longestFirst);
     night
@@ -117,7 +124,8 @@ public record SeedForecast(
                         bound.timeS() + linksS)
                     : bound));
     all.sort(longestFirst);
-    return night.with(new SeedForecast(tally.bytes, tally.wireBytes, linksS, own), timeS, all);
+    return night.with(
+        new SeedForecast(tally.bytes, tally.wireBytes, linksS, own), timeS, idleS, all);
   }
 
   /** A host's port or a rack's uplink, which disks and memory share. */

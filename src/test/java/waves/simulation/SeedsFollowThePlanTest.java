@@ -30,6 +30,7 @@ import waves.site.Host;
 import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
+import waves.site.Store;
 import waves.site.Units;
 import waves.site.Vm;
 import waves.site.VmDisks;
@@ -295,6 +296,23 @@ final class SeedsFollowThePlanTest {
             12,
             vm -> withDisk(vm, 1).withMemory(1L << 30).withGuesses(Units.MB, null),
             host("b0", 64, 1)));
+  }
+
+  @Test
+  void aSlowStoreThatIdlesBehindMovesIsWithinThePlansDoubt() {
+    Site site =
+        site(
+            7,
+            vm ->
+                vm.name().equals("vm0")
+                    ? withDisk(vm, 10).withStore("old")
+                    : vm.withMemory(32L << 30),
+            host("b0", 512, 100));
+    assertEndsAsPlanned(
+        site.withStores(
+            List.of(
+                new Store("old", "a", List.of(), 100 * Units.MB, "new"),
+                new Store("new", "b", List.of(), 0, ""))));
   }
 
   private static void assertEndsAsPlanned(Site site) {
