@@ -3,10 +3,10 @@
 **Problem.** Nova may hold an order for any time: in a queue, in an image's download, or in a cast that nobody awaits. The leader took 70 s
 of silence for an order's death, two hosts for a migration's identity, and its last list of servers for all that Nova would do.
 
-| question | chosen | also considered, and not built |
+| question | chosen | also considered |
 | --- | --- | --- |
 | Which booking is a request for? | Its request id ends with the booking's number, and the driver compares them | Logging the migration's UUID. A leader can die between its request and that entry |
-| Who ends a migration at its source? | The driver. The leader sends no abort, and mends nothing until the record has ended | A longer patience, which only moves the limit |
+| Who ends a migration at its source? | The driver, or the leader's abort of its own record. The leader mends nothing until the record has ended | A longer patience, which only moves the limit. The driver alone was tried, and [failed](bugs/cancel-leaves-server-migrating-while-agent-is-down.md) |
 | Whose is a record, for mending? | The one that followed this leader's request. After a failover, one by the same user between the same hosts, made since 70 s before the booking | An event that the driver adds to the server's actions. A request that dies with its conductor would have none |
 | When may a rollback destroy? | Each end reads the records first. The destination holds a lock from then on, which every arrival also takes | Refusing while a domain exists. A copy that is just being dropped would then leave its folder behind |
 | What is bound for a host? | Its allocations in Placement, read again when its provider's generation changes | `/os-migrations`, which lacks builds |
@@ -14,7 +14,7 @@ of silence for an order's death, two hosts for a migration's identity, and its l
 | What stops a later claim? | A second reason on the disabled service, which the driver obeys. Placement is read after it is set | Refusing from the drain's start, which fails a server that was pinned to the host and could still have moved. A fixed wait: Nova keeps its spare hosts for as long as a build takes to fail |
 
 **What remains.** Where people share the schedulers' user, a new leader may mend after their migration between the same two hosts, once that has ended or
-has been with a conductor for 70 s. A host that somebody else has disabled keeps their reason, and so has no guard.
+has been with a conductor for 70 s, and may abort one that began during its booking. A host that somebody else has disabled keeps their reason, and so has no guard.
 
 **Cost.** While any host is vacant, the leader lists services and providers every 2 s. An empty host is known 2 to 4 s later, and not at all while the
 cloud is unread. Each arrival reads its service's row. The driver wraps eleven methods of Nova, where it wrapped one. A stalled rollback holds up its guest's

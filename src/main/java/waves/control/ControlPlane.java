@@ -61,8 +61,8 @@ public interface ControlPlane {
   Standing ask(Booking booking, boolean inherited) throws IOException;
 
   /**
-   * Clears up after a move that the source's driver gives up. It may never have been asked for, and
-   * its guest may be gone or have been moved by others.
+   * Has the control plane give the move up. It may never have been asked for, and its guest may be
+   * gone or have been moved by others.
    *
    * @param inherited as for {@link #ask}
    * @return done once nothing of the move is left in the control plane

@@ -28,8 +28,7 @@ import waves.site.Problems;
 /**
  * Has Nova begin, give up and record the moves that are booked. Every call looks before it acts.
  *
- * <p>A migration that has reached its source is the driver's to end, since only the driver can tell
- * who asked for it, and whether anything is still at work on it.
+ * <p>Nothing is mended while a source has the migration, since no wait proves that one dead.
  */
 public final class Nova implements Cloud {
   /** Nova clears up for a moment after it has called a migration over. */
@@ -99,7 +98,7 @@ public final class Nova implements Cloud {
     }
     var move = new Move(booking, inherited);
     return move.server() instanceof Server server
-        ? move.settle(server)
+        ? move.withdraw(server)
         : move.clearUpAfterDeletion();
   }
 
@@ -301,6 +300,22 @@ public final class Nova implements Cloud {
           .filter(action -> action.path("action").asText().equals("live-migration"))
           .findFirst()
           .orElse(MissingNode.getInstance());
+    }
+
+    /**
+     * The driver hears of a withdrawal only while its agent runs. A record from before the booking
+     * may be that of somebody who shares this user, and is left to the driver.
+     */
+    Standing withdraw(Server server) throws IOException {
+      boolean sinceBooked = newest.created().getEpochSecond() >= booking.getBookedEpochMs() / 1000;
+      if (server.isMigrating()
+          && hasOpenRecord()
+          && newest.isAtSource()
+          && (isAnswer() || (isOwn(newest) && sinceBooked))
+          && seen.takeTurnToAbort()) {
+        cloud.delete(NOVA, path + "/migrations/" + newest.id());
+      }
+      return settle(server);
     }
 
     Standing record(Server server) throws IOException {

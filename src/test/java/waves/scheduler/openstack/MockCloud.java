@@ -223,6 +223,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
       case "GET " -> json("{'version':{'version':'2.100'}}");
       case "GET servers/*" -> id.equals("detail") ? page(query) : show(id);
       case "POST servers/*/action" -> act(id, body);
+      case "DELETE servers/*/migrations/*" -> Map.of();
       case "GET servers/*/os-instance-actions" ->
           json("{'instanceActions':[{'action':'%s','request_id':'r','user_id':'u'}]}", lastAction);
       case "GET servers/*/os-instance-actions/*" ->

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
 import waves.control.proto.Booking;
@@ -62,6 +63,14 @@ class NovaTest {
     return migration;
   }
 
+  private ObjectNode askAndConduct(String status, boolean newLeader) throws IOException {
+    nova.ask(booking, inherited);
+    if (newLeader) {
+      failOver();
+    }
+    return conduct(status, "b");
+  }
+
   /** Repeats the call for so long, while the source reports every ten seconds. */
   private Standing during(int timeS, ControlPlane.Call call) throws IOException {
     for (int passed = 0; passed < timeS; passed += 10) {
@@ -104,10 +113,10 @@ class NovaTest {
         .contains("REQUEST_MARK = '%s'".formatted(id.substring(0, 18)));
   }
 
-  @Test
-  void aServerThatIsShelvedInItsMoveKeepsNothingAtTheDestination() throws IOException {
-    failOver();
-    conduct("cancelled", "b");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatIsShelvedInItsMoveKeepsNothingAtTheDestination(boolean newLeader) throws IOException {
+    askAndConduct("cancelled", newLeader);
     mock.task("s", null);
     mock.place("s", "");
     mock.allocations.remove("s");
@@ -159,6 +168,30 @@ class NovaTest {
     assertThat(mock.writes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortsOnceAndMendsWhatTheRollbackLeaves(boolean newLeader) throws IOException {
+    ObjectNode migration = askAndConduct("running", newLeader);
+    mock.requests.clear();
+    nova.withdraw(booking, inherited);
+    assertThat(nova.withdraw(booking, inherited).kind()).isEqualTo(Standing.Kind.PENDING);
+    assertThat(mock.writes()).containsExactly("DELETE /v2.1/servers/s/migrations/1");
+    migration.put("status", "error");
+    mock.task("s", null);
+
+    assertThat(during(20, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertAtRestOn("a");
+  }
+
+  @Test
+  void aNewLeaderAbortsNoMigrationThatIsOlderThanItsBooking() throws IOException {
+    conduct("preparing", "b").put("created_at", mock.now().minusSeconds(2).toString());
+    failOver();
+
+    assertThat(during(100, plane -> plane.withdraw(booking, inherited))).isNotEqualTo(Standing.DONE);
+    assertThat(mock.writes()).isEmpty();
+  }
+
   @Test
   void keepsTheErrorOfAnothersMigration() throws IOException {
     ObjectNode migration = conduct("running", "b");
@@ -175,15 +208,13 @@ class NovaTest {
   @CsvSource({"queued,false", "preparing,false", "running,false", "queued,true", "preparing,true"})
   void mendsNothingUntilTheSourceHasEndedItsMigration(String status, boolean newLeader)
       throws IOException {
-    nova.ask(booking, inherited);
-    ObjectNode migration = conduct(status, "b");
-    if (newLeader) {
-      failOver();
-    }
+    ObjectNode migration = askAndConduct(status, newLeader);
     assertThat(during(100, plane -> plane.ask(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(during(100, plane -> plane.withdraw(booking, inherited)).kind())
         .isEqualTo(Standing.Kind.PENDING);
-    assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
+    assertThat(mock.writes())
+        .containsOnly("POST /v2.1/servers/s/action", "DELETE /v2.1/servers/s/migrations/1")
+        .containsOnlyOnce("POST /v2.1/servers/s/action");
     migration.put("status", "error");
     mock.task("s", null);
 
@@ -208,10 +239,10 @@ class NovaTest {
     assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
   }
 
-  @Test
-  void mendsALandingThatTheDestinationMissed() throws IOException {
-    failOver();
-    conduct("error", "b");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mendsALandingThatTheDestinationMissed(boolean newLeader) throws IOException {
+    askAndConduct("error", newLeader);
     mock.place("s", "b").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
     mock.task("s", null);
 
@@ -236,10 +267,10 @@ class NovaTest {
     assertThat(nova.warnings()).isEmpty();
   }
 
-  @Test
-  void keepsAnErrorThatATenantsActionCaused() throws IOException {
-    failOver();
-    conduct("error", "b");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnErrorThatATenantsActionCaused(boolean newLeader) throws IOException {
+    askAndConduct("error", newLeader);
     mock.change("s").put("status", "ERROR").put("OS-EXT-STS:vm_state", "error");
     mock.task("s", null);
     mock.lastAction = "reboot";
