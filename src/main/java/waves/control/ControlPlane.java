@@ -46,7 +46,8 @@ public interface ControlPlane {
         }
 
         @Override
-        public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed) {
+        public Map<String, Standing> keepEmpty(
+            Set<String> hosts, Set<String> closed, Set<String> off) {
           return Map.of();
         }
       };
@@ -84,10 +85,12 @@ public interface ControlPlane {
    * Finds which of these hosts have no guest and get none, and bars those against late orders.
    *
    * @param closed as it has just been given to {@link #closeHosts}
+   * @param off those that were declared off, whose guests the control plane may still think alive
    * @return by host, done if that holds, pending if a guest runs there or may come, and nothing if
    *     it has yet to find out. Each reason names its host.
    */
-  Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed) throws IOException;
+  Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed, Set<String> off)
+      throws IOException;
 
   /**
    * How things stand after a call.

@@ -246,7 +246,8 @@ final class SimulatedControlPlane implements ControlPlane {
 
   /** It puts a guest on a host only by a booked move. */
   @Override
-  public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> keptClosed) {
+  public Map<String, Standing> keepEmpty(
+      Set<String> hosts, Set<String> keptClosed, Set<String> off) {
     Map<String, Standing> found = new HashMap<>();
     hosts.forEach(host -> found.put(host, Standing.DONE));
     latestByVm.values().stream()

@@ -69,6 +69,10 @@ final class ClosedHosts {
     calledAtS = nowS;
     confirmed = null;
     mayBeClosed = ImmutableSet.copyOf(Sets.union(mayBeClosed, emptied));
+    Set<String> off =
+        vacant.stream()
+            .filter(host -> ledger.agent(host).getOff())
+            .collect(ImmutableSet.toImmutableSet());
     // The call fills it, and it is read only once the call's answer has been handed over.
     Map<String, Standing> said = new HashMap<>();
     calls.make(
@@ -76,7 +80,7 @@ final class ClosedHosts {
         plane -> {
           Standing standing = plane.closeHosts(hosts);
           if (!vacant.isEmpty()) {
-            said.putAll(plane.keepEmpty(vacant, hosts));
+            said.putAll(plane.keepEmpty(vacant, hosts, off));
           }
           return standing;
         },

@@ -75,9 +75,12 @@ record Migration(
     return AT_SOURCE.contains(status);
   }
 
-  /** A cold migration reads its source's disks, and its revert boots the guest there again. */
+  /**
+   * A cold migration reads its source's disks, and its revert boots the guest there again. Nova
+   * calls it reverted before that.
+   */
   boolean needsItsSource() {
-    return !live && !Set.of("confirmed", "reverted", "error", "failed").contains(status);
+    return !live && !Set.of("confirmed", "error", "failed").contains(status);
   }
 
   boolean isOpen() {

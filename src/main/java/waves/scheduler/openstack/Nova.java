@@ -117,8 +117,9 @@ public final class Nova implements Cloud {
   }
 
   @Override
-  public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed) throws IOException {
-    return vacancies.keep(hosts, closed);
+  public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed, Set<String> off)
+      throws IOException {
+    return vacancies.keep(hosts, closed, off);
   }
 
   /** One call about one booking. */

@@ -44,6 +44,7 @@ final class Vacancies {
   private final ComputeServices services;
   private final CloudInventory inventory;
   private final Map<String, Look> looks = new HashMap<>();
+  private Set<String> off = Set.of();
   private long count;
 
   Vacancies(CloudClient cloud, Ticker ticker, ComputeServices services, CloudInventory inventory) {
@@ -54,13 +55,15 @@ final class Vacancies {
   }
 
   /** As {@link waves.control.ControlPlane#keepEmpty}. */
-  synchronized Map<String, Standing> keep(Set<String> hosts, Set<String> closed)
+  synchronized Map<String, Standing> keep(Set<String> hosts, Set<String> closed, Set<String> nowOff)
       throws IOException {
     Map<String, Compute> computes = services.recent();
     Map<String, Long> generations = Hypervisors.generations(cloud);
     Stopwatch spent = Stopwatch.createStarted(ticker);
     Map<String, Standing> found = new HashMap<>();
     looks.keySet().retainAll(hosts);
+    looks.keySet().removeIf(host -> off.contains(host) && !nowOff.contains(host));
+    off = nowOff;
     for (String host :
         hosts.stream().sorted(Comparator.comparingLong(one -> last(one).number())).toList()) {
       if (!(computes.get(host) instanceof Compute compute)) {
@@ -154,7 +157,7 @@ final class Vacancies {
                 .formatted(id, server.task().isEmpty() ? server.status() : server.task(), host));
       } else if (server.host().equals(host)
           && server.running()
-          && compute.up()
+          && (compute.up() || !off.contains(host))
           && !server.vmState().equals("error")) {
         return Standing.pending("Nova has server %s running on %s".formatted(id, host));
       }
@@ -163,7 +166,8 @@ final class Vacancies {
       for (Migration migration : Migration.from(cloud, host)) {
         if (others.contains(migration.uuid()) && migration.needsItsSource()) {
           return Standing.pending(
-              "Nova's migration %d needs %s until it is confirmed".formatted(migration.id(), host));
+              "Nova's migration %d needs %s while it holds room there in Placement"
+                  .formatted(migration.id(), host));
         }
       }
     }

@@ -115,7 +115,8 @@ class NovaTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aServerThatIsShelvedInItsMoveKeepsNothingAtTheDestination(boolean newLeader) throws IOException {
+  void aServerThatIsShelvedInItsMoveKeepsNothingAtTheDestination(boolean newLeader)
+      throws IOException {
     askAndConduct("cancelled", newLeader);
     mock.task("s", null);
     mock.place("s", "");
@@ -188,7 +189,8 @@ class NovaTest {
     conduct("preparing", "b").put("created_at", mock.now().minusSeconds(2).toString());
     failOver();
 
-    assertThat(during(100, plane -> plane.withdraw(booking, inherited))).isNotEqualTo(Standing.DONE);
+    assertThat(during(100, plane -> plane.withdraw(booking, inherited)))
+        .isNotEqualTo(Standing.DONE);
     assertThat(mock.writes()).isEmpty();
   }
 

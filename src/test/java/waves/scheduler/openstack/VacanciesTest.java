@@ -17,6 +17,7 @@ import waves.control.ControlPlane.Standing;
 class VacanciesTest {
   @AutoClose final MockCloud mock = new MockCloud();
   private final Nova nova;
+  private Set<String> off = Set.of();
 
   VacanciesTest(@TempDir Path folder) throws IOException {
     nova = new Nova(mock.client(folder), mock);
@@ -27,7 +28,7 @@ class VacanciesTest {
   /** What is said of that host while a is drained. */
   private Standing of(String host) throws IOException {
     assertThat(nova.closeHosts(Set.of("a"))).isEqualTo(Standing.DONE);
-    return requireNonNull(nova.keepEmpty(Set.of(host), Set.of("a")).get(host));
+    return requireNonNull(nova.keepEmpty(Set.of(host), Set.of("a"), off).get(host));
   }
 
   @Test
@@ -69,14 +70,27 @@ class VacanciesTest {
   }
 
   @Test
-  void roomThatIsHeldForNothingDoesNotCountButAnUnconfirmedResizeDoes() throws IOException {
+  void aServerThatNovaWouldBootAgainCountsUnlessItsHostIsOff() throws IOException {
+    mock.boot("crashed", "a");
+    mock.service("a").put("state", "down");
+    off = Set.of("a");
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    off = Set.of();
+
+    assertThat(of("a").why()).contains("server crashed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"finished", "reverted"})
+  void roomThatIsHeldForNothingDoesNotCountButAnUnconfirmedResizeDoes(String status)
+      throws IOException {
     mock.allocations.put("leaked", "a");
     assertThat(of("a")).isEqualTo(Standing.DONE);
     mock.allocations.put("m", "a");
     mock.migrations.add(
         MockCloud.json(
-            "{'id':7,'uuid':'m','migration_type':'resize','status':'finished','created_at':'%s'}",
-            mock.now()));
+            "{'id':7,'uuid':'m','migration_type':'resize','status':'%s','created_at':'%s'}",
+            status, mock.now()));
 
     assertThat(of("a").why()).contains("migration 7");
   }
