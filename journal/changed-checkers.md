@@ -23,3 +23,11 @@ Both are faults of the check, and neither was given an excuse.
 | --- | --- |
 | disks 1000415 | A blocked group is tried 79 s before the night is given up, and its attempts count as left over. 81643b0b allows for 60 s, and the seed fails on that commit too. |
 | drains 2000095 | A rack was drained while the files lacked one of its two hosts, and the drain ended before that host came back. The audit takes the rack's hosts from the true site, so it holds that host to be out for ever. It should take them from the files in force. |
+
+## A block for want of a store with power
+
+No disk may go to a store that a request takes down, so `Hindsight` was wrong to demand such a move. Its first replacement excused too much, as
+two model-run readings found: a VM whose own store stayed up, a rack that had been given back, and any evacuation for good. It now excuses a
+block only if both stores are being emptied at the run's end. `DisksCheck` fails a landing on a drained store.
+
+Stricter than the product: a store in a rack that stays closed after a cancelled evacuation excuses nothing, so such trials fail.

@@ -17,6 +17,7 @@ import waves.audit.evidence.Event.ImageState;
 import waves.site.Host;
 import waves.site.Limits;
 import waves.site.PathRates;
+import waves.site.Store;
 import waves.site.Vm;
 import waves.world.Defects;
 import waves.world.GuestLoad;
@@ -184,39 +185,46 @@ final class Hindsight {
    * Whether its disks are on a store that may lose power, and has none with power to move them to.
    */
   private boolean isStranded(Vm vm) {
+    Store own = store(vm.store());
+    if (own == null || !(store(own.movesTo()) instanceof Store next)) {
+      return own != null && own.hall().equals(night.hall(vm.host()));
+    }
+    return isEmptiedAtTheEnd(own) && isEmptiedAtTheEnd(next);
+  }
+
+  private @Nullable Store store(String name) {
     return night.site.stores().stream()
-        .filter(store -> store.name().equals(vm.store()))
-        .anyMatch(store ->
-            store.hall().equals(night.hall(vm.host()))
-                ? store.movesTo().isEmpty()
-                    || isDrainedAtTheEnd(store.movesTo())
-                    || (isDrainedAtTheEnd(store.name()) && isEvacuated(store.movesTo()))
-                : isEvacuated(store.name()) && isDrainedAtTheEnd(store.movesTo()));
+        .filter(one -> one.name().equals(name))
+        .findAny()
+        .orElse(null);
   }
 
-  /**
-   * Whether a drain that is still open has all of a rack out at once, in which the store stands.
-   */
-  private boolean isDrainedAtTheEnd(String name) {
-    return night.drains.stream()
-        .filter(drain ->
-            drain.hosts.stream()
-                .anyMatch(host -> drain.mayHold(host, night.endS - NOTICE_S, night.endS)))
-        .anyMatch(drain ->
-            night.site.stores().stream()
-                .anyMatch(
-                    store -> store.name().equals(name) && drain.mayTakeDown(store, night.site)));
+  private boolean isEmptiedAtTheEnd(Store store) {
+    return isEvacuatedAtTheEnd(store)
+        || night.drains.stream()
+            .anyMatch(drain ->
+                drain.surelyTakesDown(store, night.site, night.endS - NOTICE_S, night.endS));
   }
 
-  private boolean isEvacuated(String name) {
-    return night.requests.stream()
-            .anyMatch(one ->
-                (one.action() == Event.Action.EVACUATE
-                        || one.action() == Event.Action.EVACUATE_HOSTS)
-                    && one.outcome() != Event.Outcome.REFUSED)
-        && night.site.stores().stream()
-            .anyMatch(store ->
-                store.name().equals(name) && store.hall().equals(night.site.evacuation().from()));
+  private boolean isEvacuatedAtTheEnd(Store store) {
+    boolean evacuated = false;
+    for (Event.Request one : night.requests) {
+      if (one.outcome() != Event.Outcome.REFUSED) {
+        evacuated =
+            switch (one.action()) {
+              case EVACUATE -> store.hall().equals(night.site.evacuation().from());
+              case EVACUATE_HOSTS ->
+                  evacuated
+                      || one.names().stream()
+                          .map(night::host)
+                          .anyMatch(host -> store.standsIn(host.hall(), host.rack()));
+              case CANCEL -> evacuated && !one.names().isEmpty();
+              case RETURN -> false;
+              default -> evacuated;
+            };
+      }
+    }
+    return evacuated;
   }
 
   private boolean hadBadDisk(Host host, Vm vm) {
