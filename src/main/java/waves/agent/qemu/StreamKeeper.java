@@ -34,7 +34,7 @@ public final class StreamKeeper {
   public static final String FROZEN = "frozen";
 
   /** It closes every other file that it has inherited. An empty line of input dismisses it. */
-  private static final String SCRIPT =
+  static final String SCRIPT =
       """
       for file in /proc/self/fd/*; do
         n=${file##*/}
@@ -43,8 +43,8 @@ public final class StreamKeeper {
       exec >/dev/null 2>&1
       while :; do
         if read -r -t 5 beat; then [[ $beat ]] || exit
-        elif (($? > 128)); then "${@:3}" %s </dev/null 2>>"$2"
-        else exec "${@:3}" <&"$1" 2>>"$2"
+        elif (($? > 128)); then (exec 2>>"$2"; exec "${@:3}" %s </dev/null)
+        else exec 2>>"$2"; exec "${@:3}" <&"$1"; exit
         fi
       done
       """
