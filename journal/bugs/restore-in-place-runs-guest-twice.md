@@ -17,4 +17,4 @@ The highest count is read: either the true mark, which the old disk fails, or a 
 **Tests.** In `MarkFileTest`, `aBackupThatIsWrittenOverTheFolderDoesNotLowerTheMark`, and `anEarlierReleasesMarkCountsBesideThoseOfOtherReplicas`
 for the upgrade.
 
-**Cost.** One rename for each flush of the log, on a folder that is never synced.
+**Cost.** One rename for each flush of the log, on a folder that is never synced. It has not been timed.

@@ -26,8 +26,9 @@ than the leader, but only started over after 10 s, and that join aborted the mov
 | An era at every upgrade with open moves | The schedulers are upgraded first, and older agents cannot answer a doubt. |
 | Wait for the destination with no limit | After an ordinary failover, a dead destination would then keep a `READY` guest stopped until the operator spoke. |
 
-**What is left.** If the marks are overwritten in place, or come back with a machine's memory, only the agents can tell. A source
+**What is left.** A backup that is copied over the marks [is noticed](restore-in-place-runs-guest-twice.md). If they come back with a snapshot of their file system, or with a machine's memory, only the agents can tell. A source
 still resumes if its destination's agent has restarted too or is silent through the roll call, or if a command aborts the move before that agent is heard, and events up to then reuse indexes.
 Agents of f16facc3 know no eras.
 
 **Tests.** `MarkFileTest`, and in `RestoreTest` the cases of a destination that knows more, of a source that has heard the commit, and of a release's log.
+`aSourceDoesNotResumeThoughNeitherDisksNorAgentsRememberTheCommit` shows what is left, and is expected to fail.
