@@ -32,6 +32,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
 
   private final long nonce = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final Set<Connection<ToScheduler>> open = ConcurrentHashMap.newKeySet();
+  private final Set<String> revoked = ConcurrentHashMap.newKeySet();
   private final List<Guest> guests;
   private final List<Redialer> dialers;
   private volatile Members news = Members.getDefaultInstance();
@@ -67,9 +68,9 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
     return news.getAddressesMap();
   }
 
-  /** As a scheduler last told them. */
+  /** All that any scheduler has told it of, which is what a real agent goes by. */
   public Set<String> revoked() {
-    return news.getRevokedEpochMsMap().keySet();
+    return Set.copyOf(revoked);
   }
 
   /** From now on its hypervisor gives no listing. */
@@ -109,6 +110,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
       list(connection, message.getGrant());
     } else if (message.hasMembers()) {
       news = message.getMembers();
+      revoked.addAll(message.getMembers().getRevokedEpochMsMap().keySet());
     } else if (message.hasTimeOfDay()) {
       var time = message.getTimeOfDay().toBuilder().setEpochMs(System.currentTimeMillis());
       connection.send(ToScheduler.newBuilder().setTimeOfDay(time).build());
