@@ -4,15 +4,14 @@
 
 **Cause.** Any rack that held no host was taken, in silence, for one that the store has to itself.
 
-**Fix.** `RackNames` refuses a name that has a host's rack among its parts, or that has the same numbers as one and nearly the same
-letters. Any other is the store's own rack, and every command that reads the files says so.
+**Fix.** A rack of storage alone is declared in `own_racks`, and any other name that no host has is refused. The first fix refused only what
+resembled a host's rack, which let a wrong number through with a warning. `RackNames` now only offers the name that was meant.
 
-| also considered | why not |
-| --- | --- |
-| Refuse every rack that holds no host | Racks of storage alone are common, and released sites name them so. |
-| The usual distance between names | `rack-11` is one slip from `rack-1`, and is a sound name for a rack of storage. |
+A site with no `evacuate` gets a warning, since the drains of a host or a hall do not rest on the name. For it, and for an inventory that an earlier
+release logged, the leader takes such a store to stand in any rack of its hall.
 
-**What no check can see.** A wrong number is as good a name as the right one, whether or not that rack holds hosts. A store whose
-server has an agent is still found by its address.
+**What no check can see.** Another host's rack is as good a name as the right one. A store whose server has an agent is still found by its address.
 
-**Tests.** In `SiteReaderTest`, `aStoresRackThatIsASlipForAHostsIsRefused` and `aRackThatAStoreHasToItselfIsTakenAndNamed`.
+**Tests.** `SiteReaderTest.aStoresRack…`, and `ServedDisksTest.aStoreWhoseRackMatchesNothing…`.
+
+**Cost.** Released sites with a rack of storage alone must rename that key.

@@ -1,15 +1,28 @@
-# A disk's server that no agent knows leaves its rack safe
+# A disk's server that no agent knew left its rack safe
 
 **Found by** reading the code.
 
-**How it showed.** A rack is safe while it serves a disk from a machine with no agent, through a proxy on the guest's host, or at a floating
-address, and no `store` says so. So it is for 3 s after a disk is plugged in.
+**How it showed.** A rack was safe while it served a disk from a machine with no agent, through a proxy on the guest's host, or at a floating
+address, and no `store` said so.
 
-**Cause.** Only agents and `stores` say where a server stands.
+**Cause.** An address that no host claimed counted as standing nowhere, and a local server as serving nothing.
 
-**Fix.** **Open.** Calling every rack unknown while any server is unclaimed would stop each site with a filer and no `stores`, and a store
-has no address by which to claim one. Two other cases are closed: a silent host's strays are logged, and a stopped guest is watched for new
-disks.
+**Fix.** Each address must now be placed: by a listed host whose agent answers, by a store's `addresses`, or by a store that accounts for all of
+the guest's files. Until then every empty rack is unknown, as is a drain of a rack or a hall, and `survey` says so beforehand. `hall: elsewhere`
+declares a filer that is in no hall, so one line makes such a site green.
 
-**Test.** `ServedDisksTest.noRackIsSafeWhileADisksServer…`, a known bug. For the closed cases, `EmptiedHostsTest.aSilentHostsStray…` and
-`DiskServersTest`.
+| case | now |
+| --- | --- |
+| no agent | Unknown until it is declared. A Fibre Channel target counts too, by its node's name. That was tested on a made-up sysfs only. |
+| a local proxy | The agent finds the process that holds the connection, and lists every machine that it has dialled, through any chain. If it may not see the process, the disk is hidden. |
+| a floating address | A silent host no longer vouches for its addresses, and an agent lists again within 2 s of a change in them. |
+| a silent host's stray | Its storage is logged. |
+
+A note beside "safe", as for a host that is declared off, was rejected: scripts go by the state.
+
+**What no agent can see.** A host that forwards for other hosts, or exports a file that it has mounted, is taken for the server. That keeps its own
+rack occupied, and the rack behind it is known only by `stores`.
+
+**Tests.** `ServedDisksTest`, `ProxiesTest`, `BlockDevicesTest` and `EmptiedHostsTest.aSilentHostsStray…`.
+
+**Cost.** A site with a filer and no `stores` must declare it before any rack is safe. Two fields of a store in format 5. A local server needs `ss`.

@@ -24,6 +24,7 @@ import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.Storage;
+import waves.agent.storage.Machine;
 import waves.agent.storage.Volumes;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
@@ -51,6 +52,9 @@ final class Guests {
   private final WithheldAutostarts autostarts;
   private final LateEditRelay lateEdits;
   private final HealthChecks checks;
+
+  /** One that floats to another machine is news for the racks. */
+  private volatile Set<String> listedAddresses = Set.of();
 
   Guests(
       Machinery machinery,
@@ -98,7 +102,7 @@ final class Guests {
   private void compareDisks(DiskServers servers, Set<String> moving) {
     commands.aside(
         () -> {
-          if (servers.isOutdated(moving)) {
+          if (servers.isOutdated(moving) || !Machine.own().addresses().equals(listedAddresses)) {
             loop.post((core, nowS) -> core.disksChanged(nowS));
           }
           watchDisks();
@@ -110,6 +114,7 @@ final class Guests {
     Listing.Builder facts =
         Listing.newBuilder().setTellsNeeds(hypervisor.capability(Compatibility.class).isPresent());
     if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
+      listedAddresses = Machine.own().addresses();
       facts.addAllServesAt(volumes.ownAddresses()).addAllShutOff(new TreeSet<>(storage.shutOff()));
     }
     hypervisor.capability(DiskMoves.class).ifPresent(moves -> facts.mergeFrom(moves.folders()));

@@ -3,6 +3,8 @@ package waves.site;
 import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Turns MAC, IPv4 and IPv6 addresses into keys of one size, which serve only to compare them. */
@@ -30,6 +32,14 @@ public final class Addresses {
   /** For an address as people write it, or {@link #NONE} for other text. */
   public static long key(String text) {
     return key(bytes(text));
+  }
+
+  /** A storage server's address as agents write it, or nothing for other text. */
+  public static Optional<String> ofServer(String text) {
+    return text.contains("%") || !InetAddresses.isInetAddress(text)
+        ? Optional.of(text.toLowerCase(Locale.ROOT))
+            .filter(name -> name.matches(Store.FIBRE_CHANNEL + "\\p{XDigit}{16}"))
+        : Optional.of(InetAddresses.toAddrString(InetAddresses.forString(text)));
   }
 
   /** The address as a packet holds it, or no bytes for other text. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -181,20 +182,29 @@ record Settings(
     }
     List<Store> stores = new ArrayList<>();
     for (Section store :
-        top.sections("stores", List.of("name", "hall", "racks", "read_mb_s", "moves_to"))) {
+        top.sections(
+            "stores",
+            List.of("name", "hall", "racks", "own_racks", "addresses", "read_mb_s", "moves_to"))) {
+      List<String> own = textsOrNone(store, "own_racks");
       stores.add(
           new Store(
               store.text("name"),
               store.text("hall"),
-              store.has("racks") ? store.texts("racks") : List.of(),
+              Stream.concat(textsOrNone(store, "racks").stream(), own.stream()).distinct().toList(),
               store.has("read_mb_s") ? store.number("read_mb_s") * MB : 0,
-              store.has("moves_to") ? store.text("moves_to") : ""));
+              store.has("moves_to") ? store.text("moves_to") : "",
+              own,
+              textsOrNone(store, "addresses")));
       places.stores.add(store.place());
       if (store.has("read_mb_s") && stores.getLast().bytesPerS() == 0) {
         store.refuse("read_mb_s", "must be more than 0; leave it out for no limit");
       }
     }
     return List.copyOf(stores);
+  }
+
+  private static List<String> textsOrNone(Section section, String key) {
+    return section.has(key) ? section.texts(key) : List.of();
   }
 
   private static Limits limits(Section top) {
@@ -265,6 +275,12 @@ record Settings(
     Map<String, Object> entry = ordered("name", store.name(), "hall", store.hall());
     if (!store.racks().isEmpty()) {
       entry.put("racks", new ArrayList<>(store.racks()));
+    }
+    if (!store.ownRacks().isEmpty()) {
+      entry.put("own_racks", new ArrayList<>(store.ownRacks()));
+    }
+    if (!store.addresses().isEmpty()) {
+      entry.put("addresses", new ArrayList<>(store.addresses()));
     }
     if (store.bytesPerS() > 0) {
       entry.putAll(ordered("read_mb_s", store.bytesPerS() / MB));

@@ -69,7 +69,7 @@ public final class SiteCheck {
             site.links(), site.paths(), site.stores(), site.limits(), site.evacuation(), true));
     check.hosts(site.hosts());
     check.vms(site.vms(), true);
-    check.stores(site.stores(), site.vms());
+    check.stores(site.stores(), site.evacuation(), site.vms());
     check.traffic(site.traffic(), true);
   }
 
@@ -182,28 +182,32 @@ public final class SiteCheck {
   }
 
   /** A mistyped hall, rack or store would let a rack be called safe while it serves disks. */
-  void stores(List<Store> stores, List<Vm> vms) {
+  void stores(List<Store> stores, Evacuation evacuation, List<Vm> vms) {
     atMost(places.setting("stores"), "stores", stores, MOST_STORES);
+    Set<String> inNoHall = new HashSet<>();
     Set<String> names = new LinkedHashSet<>();
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
       Place place = Places.of(places.stores, "stores", i);
       unique(place, "store", store.name(), names);
       spelledOnce(place, "store", store.name(), "stores");
-      if (name(place, "hall", store.hall()) && !halls.contains(store.hall())) {
+      if (name(place, "hall", store.hall())
+          && !halls.contains(store.hall())
+          && !store.hall().equals(Store.ELSEWHERE)) {
         problems.unknown(place, "hall (no link joins it)", store.hall(), halls);
       }
-      // A store may have a rack to itself, so its racks need not be those of any host.
-      for (String rack : store.racks()) {
-        name(place, "rack", rack);
-        if (spelledOnce(place, "rack", rack, "rack in " + store.hall())
-            && !racks.has(store.hall(), rack)) {
-          racks
-              .meantBy(store.hall(), rack)
-              .ifPresent(meant -> problems.misspelt(place, "rack", rack, meant));
-        }
-      }
+      storeRacks(store, place, !evacuation.equals(Evacuation.NONE));
+      store.addresses().stream()
+          .filter(address -> Addresses.ofServer(address).isEmpty())
+          .forEach(address ->
+              problems.add(
+                  place,
+                  "address %s is neither an IP address nor fc- and 16 hex digits"
+                      .formatted(quote(address))));
       fromZero(place, "read_mb_s", store.bytesPerS() / MB, MOST);
+      if (store.hall().equals(Store.ELSEWHERE) && !halls.contains(Store.ELSEWHERE)) {
+        inNoHall.add(store.name());
+      }
     }
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
@@ -212,12 +216,41 @@ public final class SiteCheck {
         problems.add(place, "moves_to must name another store");
       } else if (!store.movesTo().isEmpty() && !names.contains(store.movesTo())) {
         problems.unknown(place, "store", store.movesTo(), names);
+      } else if (inNoHall.contains(store.movesTo())) {
+        problems.add(place, "moves_to must name a store in one of the halls");
       }
     }
     for (int i = 0; i < vms.size(); i++) {
       String store = vms.get(i).store();
       if (!store.isEmpty() && !names.contains(store)) {
         problems.unknown(Places.of(places.vms, "vms", i), "store", store, names);
+      }
+    }
+  }
+
+  /**
+   * An evacuation calls each rack safe by these names. Without one, a site may never drain a rack,
+   * and a drain that does is blocked by an unmatched name.
+   */
+  private void storeRacks(Store store, Place place, boolean evacuates) {
+    List<String> sound =
+        store.racks().stream()
+            .filter(rack ->
+                name(place, "rack", rack)
+                    && spelledOnce(place, "rack", rack, "rack in " + store.hall()))
+            .toList();
+    if (!store.racks().containsAll(store.ownRacks())) {
+      problems.add(place, "own_racks must be among racks");
+    }
+    for (String rack :
+        store
+            .unmatchedRacks(rack -> racks.has(store.hall(), rack))
+            .filter(sound::contains)
+            .toList()) {
+      if (racks.meantBy(store.hall(), rack).orElse(null) instanceof String meant) {
+        problems.misspelt(place, "rack", rack, meant);
+      } else if (evacuates) {
+        problems.add(place, UnmatchedNames.rackWords(store, rack));
       }
     }
   }

@@ -120,7 +120,7 @@ public final class SiteReader {
     vms = vms.map(SiteReader::spreadAlike);
     vms.ifPresent(all -> check.vms(all, hosts.isPresent()));
     if (settings.isPresent() && vms.isPresent()) {
-      check.stores(settings.get().stores(), vms.get());
+      check.stores(settings.get().stores(), settings.get().evacuation(), vms.get());
     }
     List<Flow> traffic = flows(folder.resolve("traffic.csv"), problems, places);
     check.traffic(traffic, false);

@@ -50,14 +50,18 @@ final class UnmatchedNames {
     var racks = new RackNames();
     hosts.forEach(racks::add);
     for (Store store : stores) {
-      for (String rack : store.racks()) {
-        if (!racks.has(store.hall(), rack)) {
-          warnings.accept(
-              "warning: store %s is taken to have rack %s to itself, since no host of %s is in it."
-                  .formatted(quote(store.name()), quote(rack), quote(store.hall())));
-        }
-      }
+      store
+          .unmatchedRacks(rack -> racks.has(store.hall(), rack))
+          .forEach(rack ->
+              warnings.accept(
+                  "warning: %s. Until then no rack of that hall can be emptied while store %s is in use."
+                      .formatted(rackWords(store, rack), quote(store.name()))));
     }
+  }
+
+  static String rackWords(Store store, String rack) {
+    return "no host of %s is in rack %s; correct it, or if it holds only storage, name it in own_racks"
+        .formatted(quote(store.hall()), quote(rack));
   }
 
   private static void noteUnlimited(List<Host> hosts, List<Vm> vms, Consumer<String> warnings) {

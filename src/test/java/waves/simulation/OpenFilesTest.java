@@ -29,7 +29,7 @@ class OpenFilesTest {
       List.of(
           new Store("old", "a", List.of("r2"), 0, "new"),
           new Store("new", "b", List.of("r2"), 0, ""),
-          new Store("apart", "a", List.of("r9"), 0, ""));
+          new Store("apart", "a", List.of("r9"), 0, "", List.of("r9"), List.of()));
 
   private List<OpenFile> files = List.of();
   private boolean oldAgents;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -18,6 +17,7 @@ import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.view.StatusReader;
 import waves.site.Site;
 import waves.site.Store;
@@ -90,11 +90,88 @@ class ServedDisksTest {
   }
 
   @Test
-  @KnownBug(value = "server-with-no-agent-leaves-rack-safe", failsWith = "racks that are safe")
   void noRackIsSafeWhileADisksServerCouldStandInAny() {
     serving = false;
     Drill drill = servedByA1().evacuate().pass(30);
     assertThat(drill.lookAtRacks().status().racks().safe()).as("racks that are safe").isEmpty();
+    assertThat(drill.look(StatusReader::measurements).get().servedAfterwards())
+        .singleElement()
+        .asString()
+        .startsWith(A1 + " serves the disks of vm0, and may stand in any rack");
+
+    place(drill, "a", "r1");
+    assertSafe(drill, "r0", "r2");
+    place(drill, Store.ELSEWHERE);
+    assertSafe(drill, "r0", "r1", "r2");
+    assertThat(drill.lookAtRacks().status().verdict().outcome()).isEqualTo(Verdict.Outcome.DONE);
+  }
+
+  private static void place(Drill drill, String hall, String... racks) {
+    var filer = new Store("filer", hall, List.of(racks), 0, "", List.of(), List.of(A1));
+    drill.ask(
+        Command.newBuilder()
+            .setSurvey(Inventories.encode(Drill.hall(2).site().withStores(List.of(filer)))));
+    drill.pass(15);
+  }
+
+  @Test
+  void anAddressMayHaveFloatedAwayFromASilentHost() {
+    servingHost = "b2";
+    Drill drill = servedByA1().evacuate().pass(30);
+    assertSafe(drill, "r0", "r1", "r2");
+
+    assertSafe(drill.fault(Fault.Action.KILL, "b2", 60).pass(20));
+    assertSafe(drill.pass(60), "r0", "r1", "r2");
+  }
+
+  @Test
+  void aServerThatCouldStandInAnyRackBlocksTheDrainOfARackButNotOfAHost() {
+    serving = false;
+
+    assertThat(drained(servedByA1(), AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
+        .containsExactly("a2");
+    assertThat(drained(servedByA1(), AskDrain.newBuilder().setHall("a").addRacks("r2")).reason())
+        .contains("may stand in any rack");
+  }
+
+  @Test
+  void aStoreWhoseRackMatchesNothingMayStandInAnyRackOfItsHall() {
+    World world = Drill.hall(2, vm -> vm.withStore("nfs"));
+    for (List<String> own : List.of(List.<String>of(), List.of("r9"))) {
+      Site site =
+          world
+              .site()
+              .withStores(List.of(new Store("nfs", "a", List.of("r9"), 0, "", own, List.of())));
+
+      DrainStatus drain =
+          drained(
+              new Drill(world.withSite(site)),
+              site,
+              AskDrain.newBuilder().setHall("a").addRacks("r2"));
+
+      assertThat(drain.hostsAt(Stage.EMPTY)).hasSameSizeAs(own);
+    }
+  }
+
+  @Test
+  void aHostThatIsDeclaredOffStillHasItsShutOffVmsNamedUnderANewLeader() {
+    Drill drill =
+        listing((host, listing) ->
+            listing.addAllShutOff(host.equals("a2") ? List.of("old") : List.of()));
+    drill.survey(Drill.hall(2).site());
+    drill
+        .fault(Fault.Action.KILL, "a2", 600)
+        .fault(Fault.Action.KILL, Fault.Kind.LEADER, 5)
+        .pass(30);
+    drill.ask(Command.newBuilder().setResolveHostOff("a2").setAnyway(true));
+
+    assertThat(after(drill, AskDrain.newBuilder().addHosts("a2")).hostWords())
+        .isEqualTo("empty: a2; shut off, and so left behind: old on a2");
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setAnyway(true)));
+    assertThat(drill.pass(30).lookAtRacks().status().racks().shutOff())
+        .containsExactly("old on a2");
+    assertThat(drill.ledger().events().after(0, 1000))
+        .anyMatch(event -> event.getRack().equals("r2") && event.getReason().contains("old on a2"));
   }
 
   private static String hostOfVm0(Drill drill) {

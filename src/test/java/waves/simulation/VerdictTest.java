@@ -193,7 +193,11 @@ class VerdictTest {
   @Test
   void aStoreInARackOfItsOwnIsADoubtWhileAGuestOfTheOtherHallUsesIt() {
     World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.on("b0").withStore("nfs") : vm);
-    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r9"), 0, "")));
+    Site site =
+        world
+            .site()
+            .withStores(
+                List.of(new Store("nfs", "a", List.of("r9"), 0, "", List.of("r9"), List.of())));
     Drill drill = new Drill(world.withSite(site)).evacuate().pass(30);
     assertInDoubt(drill, Kind.UNSAFE_RACKS, "in r9, store nfs serves the disks of vm0");
 

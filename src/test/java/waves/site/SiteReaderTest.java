@@ -298,13 +298,32 @@ class SiteReaderTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"rack-11", "filers", "s-1"})
-  void aRackThatAStoreHasToItselfIsTakenAndNamed(String rack) throws IOException {
+  void aStoresRackWithNoHostMustBeCalledItsOwn(String rack) throws IOException {
     edit("site.yaml", "evacuate:", STORES.replace("rack-1", rack) + "evacuate:");
-    List<String> notes = new ArrayList<>();
+    assertThatThrownBy(() -> SiteReader.read(folder)).hasMessageContainingAll(rack, "own_racks");
 
-    assertThat(SiteReader.read(folder, notes::add).stores().getLast().racks())
-        .containsExactly(rack);
-    assertThat(notes).singleElement().asString().contains(rack, "no host");
+    edit("site.yaml", "racks:", "own_racks:");
+    List<String> notes = new ArrayList<>();
+    Site site = SiteReader.read(folder, notes::add);
+
+    assertThat(site.stores().getLast().racks()).containsExactly(rack);
+    assertThat(notes).isEmpty();
+    SiteWriter.write(site, folder.resolve("again"));
+    assertThat(SiteReader.read(folder.resolve("again")).stores()).isEqualTo(site.stores());
+  }
+
+  @Test
+  void aStoreInNoHallIsKnownByItsAddresses() throws IOException {
+    edit(
+        "site.yaml",
+        "evacuate:",
+        "stores: [{name: filer, hall: elsewhere, addresses: [10.0.0.9, fc-500a098086a7cc55]}]\n"
+            + "evacuate:");
+    assertThat(SiteReader.read(folder).stores().getFirst().addresses()).hasSize(2);
+
+    edit("site.yaml", "10.0.0.9", "filer.example");
+    assertThatThrownBy(() -> SiteReader.read(folder))
+        .hasMessageContaining("\"filer.example\" is neither");
   }
 
   @Test

@@ -125,6 +125,9 @@ public record BlockDevices(Path root) {
         for (Path controller : children(folder)) {
           servers.addAll(nvmeAddresses(controller));
         }
+      } else if (name.startsWith("rport-")) {
+        String node = read(folder.resolve("fc_remote_ports").resolve(name), "node_name");
+        servers.add(node.replace("0x", Store.FIBRE_CHANNEL));
       } else if (name.matches("rbd\\d+")) {
         servers.addAll(new Ceph(root).monitors(""));
       } else if (name.matches("(drbd|nbd|ublkb)\\d+")) {

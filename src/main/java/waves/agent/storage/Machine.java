@@ -24,7 +24,7 @@ public record Machine(String kernel, String network, Set<String> addresses) {
     return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
   }
 
-  static Machine own() throws IOException {
+  public static Machine own() throws IOException {
     return new Machine(
         bootId(),
         Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString(),

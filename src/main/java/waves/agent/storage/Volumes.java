@@ -1,5 +1,6 @@
 package waves.agent.storage;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -163,17 +164,27 @@ public final class Volumes {
       }
     }
     Set<String> addresses = new TreeSet<>();
-    if (servers.removeIf(Store.ANYWHERE::equals)) {
-      addresses.add(Store.ANYWHERE);
-    }
-    for (String server : servers.stream().filter(each -> !each.startsWith("/")).toList()) {
-      List<InetAddress> resolved = Machine.resolve(server);
-      if (resolved.isEmpty()) {
-        throw new UnknownHostException(server);
+    for (String named : servers) {
+      for (String server :
+          !isFinal(named) && Proxies.isLocal(named)
+              ? Proxies.ofThisHost().behind(named)
+              : List.of(named)) {
+        addresses.addAll(addressesOf(server));
       }
-      resolved.stream()
-          .filter(address -> !Machine.isLocal(address))
-          .forEach(address -> addresses.add(Machine.text(address)));
+    }
+    return addresses;
+  }
+
+  /** Whether this stands among servers as it is, and is no host's name. */
+  private static boolean isFinal(String server) {
+    return server.equals(Store.ANYWHERE) || server.matches(Store.FIBRE_CHANNEL + "\\p{XDigit}{16}");
+  }
+
+  private static List<String> addressesOf(String server) throws UnknownHostException {
+    List<String> addresses =
+        isFinal(server) ? List.of(server) : Lists.transform(Machine.resolve(server), Machine::text);
+    if (addresses.isEmpty()) {
+      throw new UnknownHostException(server);
     }
     return addresses;
   }

@@ -18,7 +18,6 @@ import waves.control.ledger.SafeRacks;
 import waves.control.proto.Entry;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
-import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.planner.Dispatcher;
 import waves.planner.Impediments;
@@ -153,9 +152,9 @@ final class Announcer {
       String name = host.name();
       if (ledger.agent(name).getOff()) {
         off.add(name);
-      } else if (registry.currentListing(name) instanceof Listing listing) {
-        Census.shutOff(ledger, name, listing).forEach(vm -> shutOff.add(vm + " on " + name));
       }
+      Census.shutOff(ledger, name, registry.currentListing(name))
+          .forEach(vm -> shutOff.add(vm + " on " + name));
     }
     List<String> caveats = new ArrayList<>();
     if (!off.isEmpty()) {

@@ -1,18 +1,29 @@
 package waves.control.leader;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import waves.control.leader.StorageUsers.Kind;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.StorageCensus;
 import waves.control.ledger.VmState;
 import waves.control.proto.Listing;
 import waves.control.proto.Transfer;
+import waves.site.Addresses;
+import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Store;
 
@@ -32,6 +43,9 @@ final class DiskDependents {
   /** By host, that listing until the log is seen to have all that it says. */
   private final Map<String, Listing> unlogged = new LinkedHashMap<>();
 
+  /** The addresses of the hosts of {@link #listings}. A silent host's may have floated away. */
+  private final Multiset<String> hostAddresses = HashMultiset.create();
+
   DiskDependents(Ledger ledger) {
     this.ledger = ledger;
     users = new StorageUsers(ledger);
@@ -39,7 +53,8 @@ final class DiskDependents {
 
   void listed(String host, Listing listing) {
     if (listing.getAnswered()) {
-      listings.put(host, listing);
+      forgetAddresses(listings.put(host, listing));
+      hostAddresses.addAll(listing.getServesAtList());
       unlogged.put(host, listing);
       users.listed(host, listing);
     }
@@ -55,9 +70,15 @@ final class DiskDependents {
   }
 
   void disconnected(String host) {
-    listings.remove(host);
+    forgetAddresses(listings.remove(host));
     if (unlogged.get(host) instanceof Listing last && !StorageCensus.hasNews(ledger, host, last)) {
       compared(host, last, true);
+    }
+  }
+
+  private void forgetAddresses(@Nullable Listing old) {
+    if (old != null) {
+      old.getServesAtList().forEach(hostAddresses::remove);
     }
   }
 
@@ -70,13 +91,16 @@ final class DiskDependents {
   List<String> servedAfterwards() {
     var later = new Testimony(vm -> !takesItsDisks(vm));
     String hall = ledger.fleet().site().evacuation().from();
-    return Stream.concat(
-            ledger.fleet().racksToEmpty().values().stream()
-                .map(host -> later.servedBy(host.name())),
-            ledger.fleet().site().stores().stream()
-                .filter(store -> store.hall().equals(hall))
-                .map(later::ofStore))
-        .filter(finding -> finding.kind() == Finding.Kind.OCCUPIED)
+    Stream<Finding> served =
+        Stream.concat(
+                ledger.fleet().racksToEmpty().values().stream()
+                    .map(host -> later.servedBy(host.name())),
+                ledger.fleet().site().stores().stream()
+                    .filter(store -> store.hall().equals(hall))
+                    .map(later::ofStore))
+            .filter(finding -> finding.kind() == Finding.Kind.OCCUPIED);
+    return Stream.concat(served, hall.isEmpty() ? Stream.of() : Stream.of(later.inAnyRack(hall)))
+        .filter(finding -> !finding.isClear())
         .map(Finding::reason)
         .sorted()
         .toList();
@@ -96,11 +120,22 @@ final class DiskDependents {
         && !to.hall().equals(hall);
   }
 
+  private List<String> servesAt(String host) {
+    return listings.getOrDefault(host, Listing.getDefaultInstance()).getServesAtList();
+  }
+
+  private static Stream<String> addresses(Store store) {
+    return store.addresses().stream().flatMap(typed -> Addresses.ofServer(typed).stream());
+  }
+
   /** The findings of one moment, about the guests that count. */
   final class Testimony {
     private final Predicate<String> counts;
     private final Map<Store, Finding> ofStores = new HashMap<>();
     private final Map<Store, Finding> besideStores = new HashMap<>();
+
+    private final Map<String, Finding> inHalls = new HashMap<>();
+    private final Supplier<Finding> unplaced = Suppliers.memoize(this::unplacedServer);
 
     /** Of the guests that any machine may be serving. */
     private final Finding anywhere;
@@ -129,6 +164,56 @@ final class DiskDependents {
       return anywhere;
     }
 
+    /** Of the servers that could stand in any hall. */
+    Finding inAnyHall() {
+      return unplaced.get();
+    }
+
+    /** Of those, and of the stores that could stand in any rack of this hall. */
+    Finding inAnyRack(String hall) {
+      return inHalls.computeIfAbsent(hall, _ -> misplacedStore(hall).and(inAnyHall()));
+    }
+
+    private Finding misplacedStore(String hall) {
+      Supplier<Set<String>> racks =
+          Suppliers.memoize(
+              () -> ledger.fleet().files().hostsOf(hall).stream().map(Host::rack).collect(toSet()));
+      return ledger.fleet().site().stores().stream()
+          .filter(store -> store.hall().equals(hall))
+          .flatMap(store ->
+              store
+                  .unmatchedRacks(rack -> racks.get().contains(rack))
+                  .filter(_ -> !ofStore(store).isClear())
+                  .map(rack ->
+                      Finding.unknown(
+                          "store %s is in use, and may stand in any rack, since its rack %s has no host; correct that in site.yaml, or name it in own_racks"
+                              .formatted(store.name(), rack))))
+          .findFirst()
+          .orElse(Finding.CLEAR);
+    }
+
+    /** A host that the inventory lacks does not say where its address is. */
+    private Finding unplacedServer() {
+      Set<String> ofStores =
+          ledger.fleet().site().stores().stream()
+              .flatMap(DiskDependents::addresses)
+              .collect(toSet());
+      Multiset<String> ofOutsiders = HashMultiset.create();
+      ledger.outsiders().forEach(agent -> ofOutsiders.addAll(servesAt(agent.getHost())));
+      return users
+          .names(Kind.UNPLACED)
+          .filter(address -> !address.equals(Store.ANYWHERE) && !ofStores.contains(address))
+          .filter(address -> hostAddresses.count(address) == ofOutsiders.count(address))
+          .map(address ->
+              naming(
+                  users.of(Kind.UNPLACED, address),
+                  vms ->
+                      Finding.unknown(
+                          "%s serves the disks of %s, and may stand in any rack; start its agent, or add it to the addresses of a store in site.yaml, and survey"
+                              .formatted(address, vms))))
+          .reduce(Finding.CLEAR, Finding::and);
+    }
+
     /** Of the host alone, were the rest of its rack to keep its power. */
     Finding ofHost(String host) {
       if (!(listings.get(host) instanceof Listing own)) {
@@ -143,8 +228,7 @@ final class DiskDependents {
 
     private Finding servedBy(String host) {
       return naming(
-          listings.getOrDefault(host, Listing.getDefaultInstance()).getServesAtList().stream()
-              .flatMap(address -> users.of(Kind.SERVER, address)),
+          servesAt(host).stream().flatMap(address -> users.of(Kind.SERVER, address)),
           vms -> Finding.occupied("%s serves the disks of %s".formatted(host, vms)));
     }
 
@@ -154,10 +238,10 @@ final class DiskDependents {
     }
 
     Finding ofStore(Store store) {
-      return ofStores.computeIfAbsent(store, _ -> judge(store.name()));
+      return ofStores.computeIfAbsent(store, _ -> judge(store.name(), addresses(store)));
     }
 
-    private Finding judge(String store) {
+    private Finding judge(String store, Stream<String> addresses) {
       Stream<String> arriving =
           ledger.transfers().all().stream()
               .filter(copies -> copies.getMayHaveRun() && !copies.getEnded())
@@ -165,7 +249,10 @@ final class DiskDependents {
                   copies.getDisksList().stream().anyMatch(one -> one.getStore().equals(store)))
               .map(Transfer::getVm);
       return naming(
-              Stream.concat(users.of(Kind.STORE, store), arriving),
+              Streams.concat(
+                  users.of(Kind.STORE, store),
+                  addresses.flatMap(address -> users.of(Kind.SERVER, address)),
+                  arriving),
               vms -> Finding.occupied("store %s serves the disks of %s".formatted(store, vms)))
           .and(
               mayServe(

@@ -36,6 +36,8 @@ final class StorageUsers {
   enum Kind {
     /** On the machine at this address. */
     SERVER,
+    /** The same, where no store accounts for some file that the machine may be serving. */
+    UNPLACED,
     /** On this store. */
     STORE,
     /** Perhaps on this store, which its row names, and which none of its disks is seen to be on. */
@@ -146,6 +148,7 @@ final class StorageUsers {
         files.stream()
             .anyMatch(
                 file -> file.getStore().equals(declared) && file.getTrace() != Trace.POSSIBLE);
+    boolean unplaced = files.isEmpty() && declared.isEmpty();
     for (OpenFile file : files) {
       String store = file.getStore();
       if (!store.isEmpty()) {
@@ -158,8 +161,12 @@ final class StorageUsers {
         case HIDDEN -> uses.add(new Use(Kind.HIDDEN, store));
         case FAILED -> uses.add(new Use(Kind.FAILED, store));
         case UNTOLD, UNRECOGNIZED -> uses.add(new Use(Kind.UNTOLD, ""));
-        case LOCAL, TRACED, POSSIBLE -> {}
+        case TRACED -> unplaced |= store.isEmpty();
+        case LOCAL, POSSIBLE -> {}
       }
+    }
+    if (unplaced) {
+      servers.forEach(address -> uses.add(new Use(Kind.UNPLACED, address)));
     }
     return uses;
   }

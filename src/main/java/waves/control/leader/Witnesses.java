@@ -41,6 +41,9 @@ final class Witnesses {
   /** The hosts that are out with their whole rack. */
   private final Set<String> outByRack = new HashSet<>();
 
+  /** Those of them that are out for their rack's sake, and not only for their whole hall's. */
+  private final Set<String> outByOneRack = new HashSet<>();
+
   Witnesses(
       Ledger ledger,
       AgentRegistry registry,
@@ -62,9 +65,14 @@ final class Witnesses {
   private void note(HostDrain drain) {
     Fleet fleet = ledger.fleet();
     AskDrain asked = HostDrains.inEffect(drain);
-    outByRack.addAll(drain.getOutCount() == 0 ? List.of() : drain.getWithRackList());
+    Set<String> withRack =
+        new HashSet<>(drain.getOutCount() == 0 ? List.of() : drain.getWithRackList());
     if (asked.getAtOnce() == 0 && (asked.getRacksCount() > 0 || asked.getHostsCount() == 0)) {
-      outByRack.addAll(drain.getOutList());
+      withRack.addAll(drain.getOutList());
+    }
+    outByRack.addAll(withRack);
+    if (asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() > 0) {
+      outByOneRack.addAll(withRack);
     }
     for (Store store : fleet.site().stores()) {
       if (ledger.diskRules().drained().containsEntry(drain.getId(), store.name())) {
@@ -139,11 +147,16 @@ final class Witnesses {
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }
     }
+    if (outByRack.contains(name)) {
+      ofDrain =
+          ofDrain.and(
+              outByOneRack.contains(name) ? disks.inAnyRack(host.hall()) : disks.inAnyHall());
+    }
     return new Evidence(
         drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
         vacant ? cloud.apply(host) : Finding.CLEAR,
         inVacantRack || outByRack.contains(name) ? outsiders.apply(host) : Finding.CLEAR,
-        ofRack.and(disks.anywhere()),
+        ofRack.and(disks.anywhere()).and(disks.inAnyRack(host.hall())),
         drained ? withTakenDown(ofDrain, name) : Finding.CLEAR);
   }
 

@@ -25,6 +25,9 @@ public final class Census {
   private static final int MOST_FAILURE_CHARS = 600;
   private static final double MOST_SIZE_RATIO = 1.01;
 
+  /** So many of a host's shut-off VMs are logged, to be named once it is off. */
+  private static final int MOST_SHUT_OFF = 1000;
+
   private Census() {}
 
   /** The record that would bring the ledger into line, or null if none is needed or safe. */
@@ -43,9 +46,17 @@ public final class Census {
     if (occupied != ledger.agent(host).getOccupiedOutsider()) {
       record.setOccupiedOutsider(occupied);
     }
+    List<String> shutOff =
+        shutOff(ledger, host, listing).stream()
+            .filter(vm -> vm.length() <= SiteCheck.MOST_NAME_CHARS)
+            .limit(MOST_SHUT_OFF)
+            .toList();
+    if (!shutOff.equals(ledger.agent(host).getShutOffList())) {
+      record.getShutOffBuilder().addAllVms(shutOff);
+    }
     if (outsider) {
       StorageCensus.compareStrays(ledger, host, listing, record);
-      return record.hasOccupiedOutsider() || record.hasStrays() ? record.build() : null;
+      return record.build().equals(noNews) ? null : record.build();
     }
     Set<String> unexplained = new HashSet<>();
     for (Guest guest : listing.getGuestsList()) {
@@ -111,14 +122,20 @@ public final class Census {
     return record.getImagesCount() + record.getDisksCount() > 0 ? record.build() : null;
   }
 
-  /** The listing's shut-off VMs. A definition whose VM runs on another host is only a leftover. */
-  public static List<String> shutOff(Ledger ledger, String host, Listing listing) {
-    return listing.getShutOffList().stream()
-        .filter(vm ->
-            !(ledger.fleet().find(vm) instanceof VmState known
-                && known.present()
-                && !known.host().name().equals(host)))
-        .toList();
+  /**
+   * The host's shut-off VMs, by its listing or else by the log. A definition whose VM runs on
+   * another host is only a leftover.
+   */
+  public static List<String> shutOff(Ledger ledger, String host, @Nullable Listing listing) {
+    return (listing != null && listing.getAnswered()
+            ? listing.getShutOffList()
+            : ledger.agent(host).getShutOffList())
+        .stream()
+            .filter(vm ->
+                !(ledger.fleet().find(vm) instanceof VmState known
+                    && known.present()
+                    && !known.host().name().equals(host)))
+            .toList();
   }
 
   public static boolean holdsGuest(Listing listing) {

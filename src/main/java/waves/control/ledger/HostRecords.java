@@ -29,6 +29,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
           AgentState.newBuilder()
               .setNonce(join.getNonce())
               .setOccupiedOutsider(ledger.agent(host).getOccupiedOutsider())
+              .addAllShutOff(ledger.agent(host).getShutOffList())
               .setAssumesMtu(join.getAssumesMtu())
               .setHasResumeProgram(join.getHasResumeProgram())
               .setChecksGuests(join.getChecksGuests())
@@ -59,7 +60,8 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   void powerOff(String host, boolean anyway) {
     String reason = "the operator said that " + host + " is off";
     AgentState before = ledger.agent(host);
-    AgentState.Builder off = AgentState.newBuilder().setOff(true);
+    AgentState.Builder off =
+        AgentState.newBuilder().setOff(true).addAllShutOff(before.getShutOffList());
     if (!anyway) {
       off.putAllOffAddresses(before.getOffAddressesMap())
           .putAllOffAddresses(before.getAddressesMap())
@@ -131,6 +133,13 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     if (own && record.hasStrays()) {
       ledger.putAgent(
           ledger.agent(agent.getHost()).toBuilder().setStrays(record.getStrays()).build());
+    }
+    if (own && record.hasShutOff()) {
+      ledger.putAgent(
+          ledger.agent(agent.getHost()).toBuilder()
+              .clearShutOff()
+              .addAllShutOff(record.getShutOff().getVmsList())
+              .build());
     }
     Host host = fleet.findHost(record.getHost());
     if (host == null) {

@@ -102,7 +102,9 @@ public final class Inventories {
         .setHall(store.hall())
         .addAllRacks(store.racks())
         .setBytesPerS(store.bytesPerS())
-        .setMovesTo(store.movesTo());
+        .setMovesTo(store.movesTo())
+        .addAllOwnRacks(store.ownRacks())
+        .addAllAddresses(store.addresses());
   }
 
   private static HostSpec.Builder encode(Host host) {
@@ -228,7 +230,9 @@ public final class Inventories {
         in.getHall(),
         List.copyOf(in.getRacksList()),
         in.getBytesPerS(),
-        in.getMovesTo());
+        in.getMovesTo(),
+        List.copyOf(in.getOwnRacksList()),
+        List.copyOf(in.getAddressesList()));
   }
 
   private static Host decode(HostSpec in, Limits defaults) {

@@ -164,7 +164,7 @@ final class HostCache {
         listing,
         strays,
         found.size(),
-        listing == null ? List.of() : Census.shutOff(ledger, name, listing));
+        Census.shutOff(ledger, name, listing));
   }
 
   /** The guests that the leader is about to log as VMs of this host. */

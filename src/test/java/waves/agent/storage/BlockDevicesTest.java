@@ -67,6 +67,18 @@ final class BlockDevicesTest {
     assertThat(new BlockDevices(root).servers(Path.of("/dev/dm-1"))).containsExactly("10.0.0.5");
   }
 
+  @Test
+  void aFibreChannelTargetIsAServer() throws IOException {
+    device("pci/host1/rport-1:0-0/target1:0:0/block/sde");
+    fact(
+        root.resolve("sys/devices/pci/host1/rport-1:0-0"),
+        "fc_remote_ports/rport-1:0-0/node_name",
+        "0x500a098086a7cc55");
+
+    assertThat(new BlockDevices(root).servers(Path.of("/dev/sde")))
+        .containsExactly("fc-500a098086a7cc55");
+  }
+
   private String wwid(String name) throws IOException {
     return new BlockDevices(root).wwid(Path.of("/dev", name));
   }

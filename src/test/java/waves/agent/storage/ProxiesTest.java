@@ -1,0 +1,39 @@
+package waves.agent.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import waves.site.Store;
+
+class ProxiesTest {
+  private static final String TABLE =
+      """
+      u_str ESTAB  0 0 /run/own 11 * 12 users:(("qemu-nbd",pid=1,fd=5))
+      u_str ESTAB  0 0 /run/relay 13 * 14 users:(("nbdkit",pid=2,fd=5))
+      tcp   ESTAB  0 0 127.0.0.1:40000 127.0.0.1:10809 users:(("nbdkit",pid=2,fd=6))
+      tcp   LISTEN 0 5 0.0.0.0:10809 0.0.0.0:* users:(("haproxy",pid=3,fd=4))
+      tcp   ESTAB  0 0 127.0.0.1:10809 127.0.0.1:40000 users:(("haproxy",pid=3,fd=5))
+      tcp   ESTAB  0 0 10.0.0.1:10809 10.0.0.2:40001 users:(("haproxy",pid=3,fd=6))
+      tcp   ESTAB  0 0 10.0.0.1:40002 10.0.0.9:10809 users:(("haproxy",pid=3,fd=7))
+      tcp   ESTAB  0 0 127.0.0.1:3260 127.0.0.1:40003
+      """;
+
+  @Test
+  void aChainOfProxiesIsFollowedToItsServerAndNotToItsOtherClients() throws IOException {
+    assertThat(new Proxies(TABLE).behind("/run/relay")).containsExactly("10.0.0.9:10809");
+  }
+
+  @Test
+  void aServerThatDialsNobodyIsTheHostsOwn() throws IOException {
+    assertThat(new Proxies(TABLE).behind("/run/own")).isEmpty();
+  }
+
+  @Test
+  void whatCannotBeSeenMayLeadAnywhere() throws IOException {
+    assertThat(new Proxies(TABLE).behind("127.0.0.1:3260")).containsExactly(Store.ANYWHERE);
+    assertThat(new Proxies(TABLE).behind("127.0.0.1")).containsExactly(Store.ANYWHERE);
+    assertThatIOException().isThrownBy(() -> new Proxies(TABLE).behind("127.0.0.1:9"));
+  }
+}
