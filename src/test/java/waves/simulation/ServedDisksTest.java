@@ -42,10 +42,10 @@ class ServedDisksTest {
     assertThat(rack.state()).isEqualTo(HostStatus.State.OCCUPIED);
     assertThat(rack.reasons()).containsExactly("a1 serves the disks of vm0");
 
-    serving = false;
-    drill.lookAtRacks();
+    servingHost = "b2";
+    drill.fault(Fault.Action.KILL, "b2", 1).pass(20).lookAtRacks();
     assertSafe(drill.pass(5), "r0", "r1", "r2");
-    serving = true;
+    servingHost = "a1";
     drill.lookAtRacks();
     assertSafe(drill.pass(5), "r0", "r2");
   }
