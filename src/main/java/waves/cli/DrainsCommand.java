@@ -46,7 +46,8 @@ final class DrainsCommand extends ClientCommand {
   static String progress(DrainStatus drain) {
     String blocked = drain.blocked() > 0 ? ", %,d of them BLOCKED".formatted(drain.blocked()) : "";
     return "%s: %s; %,d moved, %,d left%s"
-        .formatted(drain.name(), drain.stateWords(), drain.moved(), drain.left(), blocked);
+            .formatted(drain.name(), drain.stateWords(), drain.moved(), drain.left(), blocked)
+        + (drain.givenUp() > 0 ? ", %,d given up".formatted(drain.givenUp()) : "");
   }
 
   static String line(DrainStatus drain) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory;
 import waves.audit.GuestHistory.Pause;
@@ -78,8 +79,25 @@ final class RunReport {
         List.of(),
         log(),
         vms,
-        List.of(),
+        hostDrains().map(RunReport::line).toList(),
         List.of());
+  }
+
+  private Stream<Summary.Drain> hostDrains() {
+    return summary.drains().stream().filter(drain -> !drain.name().equals(Summary.EVACUATION));
+  }
+
+  private static Report.Drain line(Summary.Drain drain) {
+    boolean done = drain.blocked().isEmpty();
+    return new Report.Drain(
+        drain.name(),
+        done ? "nothing left" : "blocked",
+        done ? Tone.GOOD : Tone.WARNING,
+        drain.moved(),
+        drain.blocked().size(),
+        done ? drain.doneS() : null,
+        null,
+        Notice.names(drain.blocked().stream().map(vm -> vm.vm() + ": " + vm.reason()).toList()));
   }
 
   private Heading heading(Site site, List<VmRow> vms) {
@@ -91,6 +109,17 @@ final class RunReport {
         left > 0
             ? Figures.count(left) + " left in the hall"
             : summary.late() ? "Emptied, late" : "Emptied in time";
+    int undrained = hostDrains().mapToInt(drain -> drain.blocked().size()).sum();
+    boolean evacuated =
+        hostDrains().findAny().isEmpty() || hostDrains().count() < summary.drains().size();
+    if (undrained > 0) {
+      verdict =
+          (evacuated ? verdict + "; " : "") + Figures.count(undrained) + " left on drained hosts";
+    } else if (!evacuated) {
+      verdict = "Drained";
+    }
+    int moved = evacuated ? summary.moved() : hostDrains().mapToInt(Summary.Drain::moved).sum();
+    left = evacuated ? left : undrained;
     if (!summary.allHeld()) {
       boolean broken = summary.promises().containsValue(Verdict.BROKEN);
       verdict += broken ? "; a promise broke" : "; a promise is unknown";
@@ -107,9 +136,9 @@ final class RunReport {
         null,
         summary.moved() > 0 ? summary.timeS() : null,
         null,
-        summary.deadlineS(),
-        summary.moved() + left,
-        summary.moved(),
+        evacuated ? summary.deadlineS() : null,
+        moved + left,
+        moved,
         left,
         VmRow.blockedBytes(vms),
         null);
@@ -139,6 +168,7 @@ final class RunReport {
         longestS,
         guest.throttleS(),
         whyLeft == null ? "" : whyLeft,
+        null,
         null,
         "");
   }

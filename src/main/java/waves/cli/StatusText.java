@@ -78,8 +78,9 @@ final class StatusText {
                   "No inventory yet. Run: waves survey SITE, or waves evacuate SITE";
               case IDLE ->
                   status.drains().isEmpty()
-                      ? "Idle: no VM is due to move%s. To begin, run: %s"
+                      ? "%s: no VM is due to move%s. To begin, run: %s"
                           .formatted(
+                              verdict.headline(),
                               caveats,
                               status.fromHall().isEmpty()
                                   ? "waves drain --host HOST"

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.Host;
@@ -142,5 +143,21 @@ public record Impediments(
 
   private static @Nullable Obstacle inForce(@Nullable Impediment impediment) {
     return impediment == null || impediment.onTrial ? null : impediment.obstacle;
+  }
+
+  /** Whether {@link #labelled} made this label. */
+  static boolean isRefusal(String label) {
+    return label.matches("(?s)\\[.*]'*");
+  }
+
+  /** A VM's needs for people, as in "the labels gpu arm and bridge br7". */
+  static String words(List<String> needs) {
+    List<String> labels = needs.stream().filter(label -> !isRefusal(label)).toList();
+    return Stream.concat(
+            labels.isEmpty() ? Stream.of() : Stream.of("the labels " + String.join(" ", labels)),
+            needs.stream()
+                .filter(Impediments::isRefusal)
+                .map(label -> label.substring(1, label.lastIndexOf(']'))))
+        .collect(Collectors.joining(" and "));
   }
 }

@@ -77,24 +77,32 @@ final class NoRoom {
     }
     Hosts hosts =
         byShape.computeIfAbsent(Map.entry(hall, Shape.of(misfit)), _ -> count(capacities, misfit));
-    String needs = String.join(" ", misfit.rules().needs());
-    String where = needs.isEmpty() ? hall : hall + " with the labels " + needs;
+    String needs = Impediments.words(misfit.rules().needs());
+    String among = needs.isEmpty() ? "" : ", among the hosts with " + needs;
     if (capacities.stream()
         .allMatch(free -> misfit.rules().emptiedHosts().contains(free.host.name()))) {
       return "every host of %s that takes VMs is being evacuated, or has been since this move was asked for; send it elsewhere, repeat its move back, or end its drain and ask for it again"
           .formatted(hall);
+    } else if (hosts.suitable == 0
+        && misfit.rules().needs().stream().anyMatch(Impediments::isRefusal)) {
+      return "%s needs a host with %s, and %s has none that takes VMs; mend one, or add one"
+          .formatted(who, needs, hall);
     } else if (hosts.suitable == 0) {
-      return "%s needs the labels %s, and no host that takes VMs in %s has them all; add or label one, or change its needs"
+      return "%s needs %s, and no host that takes VMs in %s has them all; add or label one, or change its needs"
           .formatted(who, needs, hall);
     }
     if (hosts.largeEnough == 0) {
-      return "%s needs %s, more than any host in %s has; add a larger host, or shrink the VM"
-          .formatted(who, size, where);
+      return "%s needs %s, more than any host in %s has%s; add a larger host, or shrink the VM"
+          .formatted(who, size, hall, among);
     }
     if (!misfit.spreadGroup().isEmpty() && spreadMembers(job, misfit) > hosts.apart) {
-      return "%s has no %s left in %s apart from spread group %s; add a %2$s, or split that group"
+      return "%s has no %s left in %s apart from spread group %s%s; add a %2$s, or split that group"
           .formatted(
-              who, misfit.rules().spreadByRack() ? "rack" : "host", where, misfit.spreadGroup());
+              who,
+              misfit.rules().spreadByRack() ? "rack" : "host",
+              hall,
+              misfit.spreadGroup(),
+              among);
     }
     if (!hosts.inTheWay.isEmpty()) {
       return "%s is kept off every host with room in %s by %s; add hosts, or loosen that rule"
@@ -104,9 +112,10 @@ final class NoRoom {
               hosts.inTheWay.stream().map(rule -> rule.words(misfit)).collect(joining(" or ")));
     }
     return job.declared
-        ? "%s has no room left for all of group %s; add hosts there, or free some"
-            .formatted(where, job.name)
-        : "%s has no room left for its %s; add hosts there, or free some".formatted(where, size);
+        ? "%s has no room left for all of group %s%s; add hosts there, or free some"
+            .formatted(hall, job.name, among)
+        : "%s has no room left for its %s%s; add hosts there, or free some"
+            .formatted(hall, size, among);
   }
 
   private boolean couldHold(Host host, Vm vm) {

@@ -129,6 +129,7 @@ public final class PlanReport {
               null,
               reason == null ? "" : reason,
               null,
+              null,
               ""));
     }
     return rows;

@@ -16,7 +16,7 @@ import waves.site.Site;
  *
  * @param vms how many it held at the start
  * @param left how many it holds now, or will at the end of a plan
- * @param emptyS when the last of them left; null while any is there
+ * @param emptyS when the last of them left, which may be before the start; null while any is there
  * @param silent its hosts that do not answer
  * @param reasons what keeps a cluster from calling it safe, or else the word that this rests on
  */
@@ -78,7 +78,7 @@ public record Rack(
       List<String> reasons) {
     List<VmRow> own = own(hosts, byHome);
     double lastS = own.stream().mapToDouble(VmRow::leftS).filter(Double::isFinite).max().orElse(0);
-    Double emptyS = state == RackState.SAFE || state == RackState.EMPTY ? Math.max(0, lastS) : null;
+    Double emptyS = state == RackState.SAFE || state == RackState.EMPTY ? lastS : null;
     return new Rack(rack, state, hosts, Math.max(own.size(), left), left, emptyS, silent, reasons);
   }
 

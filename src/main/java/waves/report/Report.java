@@ -39,7 +39,7 @@ public record Report(
       double bytesPerS,
       String note) {}
 
-  /** One open drain of hosts. */
+  /** One drain of hosts. */
   public record Drain(
       String name,
       String state,

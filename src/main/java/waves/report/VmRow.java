@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param throttleS its throttle times the time under it
  * @param reason why it has not moved, or empty
  * @param backOn its host, if that is in the hall being emptied and is not the one that it began on
+ * @param nowOn its host, if another request has moved it on
  * @param unmeasured which of its figures are unknown or only bounds, or empty
  */
 public record VmRow(
@@ -36,6 +37,7 @@ public record VmRow(
     @Nullable Double throttleS,
     String reason,
     @Nullable String backOn,
+    @Nullable String nowOn,
     String unmeasured) {
   public static final String PLANNED = "planned";
   public static final String MOVED = "moved";

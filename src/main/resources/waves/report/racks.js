@@ -43,7 +43,10 @@ function tile(rack, hall, named, clock, search) {
 
 function emptying(report, height, clock) {
   const { racks, heading } = report;
-  const timesS = racks.flatMap((rack) => rack.empty_s ?? []).sort((one, other) => one - other);
+  const timesS = racks
+    .flatMap((rack) => rack.empty_s ?? [])
+    .map((atS) => Math.max(0, atS))
+    .sort((one, other) => one - other);
   const chart = new Chart({
     label: "Empty racks, over time",
     width: widthOf("racks"),

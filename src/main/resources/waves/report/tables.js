@@ -17,7 +17,7 @@ const COPY_COLUMNS = [
 export function showCopies({ copies, heading }) {
   show(
     "copies",
-    heading.now_s != null && [
+    (heading.now_s != null || copies.length > 0) && [
       title("Copying now", "the fastest first"),
       copies.length > 0
         ? table(COPY_COLUMNS, copies, (copy) => copy.vm)

@@ -40,6 +40,7 @@ function vmColumns(clock) {
     column("Memory", "memory_bytes", "number", memory),
     column("From", "from"),
     column("To", "to"),
+    column("Now on", "now_on"),
     column("Start", "start_s", "number", clock.exact),
     column("Switchover", "switch_s", "number", clock.exact),
     column("Attempts", "attempts", "number"),
@@ -88,7 +89,7 @@ export class VmTable {
     this.#racks = report.racks.map((rack) => rack.rack);
     this.#entries = report.vms.map((vm) => {
       const rack = racks.get(vm.back_on ?? vm.from);
-      const text = [vm.vm, vm.state, vm.app, vm.group, vm.from, vm.to, rack]
+      const text = [vm.vm, vm.state, vm.app, vm.group, vm.from, vm.to, vm.now_on, rack]
         .join("\n")
         .toLowerCase();
       return { vm, rack, text, urgency: URGENCY.indexOf(standingOf(vm)) + 1 || URGENCY.length + 1 };

@@ -20,10 +20,10 @@ import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 /** A headless Chromium that reaches only this machine. Without one, the test is skipped. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private final ChromeDriver driver;
 
-  Browser() {
+  public Browser() {
     Optional<File> chromium = onPath("chromium");
     Optional<File> chromedriver = onPath("chromedriver");
     assumeTrue(chromium.isPresent() && chromedriver.isPresent(), "needs chromium and chromedriver");
@@ -52,7 +52,7 @@ final class Browser implements AutoCloseable {
             options);
   }
 
-  void open(String url) {
+  public void open(String url) {
     driver.get(url);
   }
 
@@ -60,7 +60,7 @@ final class Browser implements AutoCloseable {
     return String.valueOf(driver.getCurrentUrl());
   }
 
-  WebElement find(String selector) {
+  public WebElement find(String selector) {
     return driver.findElement(By.cssSelector(selector));
   }
 
@@ -81,7 +81,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** The text of each visible match, read in one step since the page redraws itself. */
-  List<String> texts(String selector) {
+  public List<String> texts(String selector) {
     Object texts =
         driver.executeScript(
             "return [...document.querySelectorAll(arguments[0])]"
@@ -117,7 +117,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Script errors, and whatever the page's policy refused. */
-  List<String> complaints() {
+  public List<String> complaints() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
         .map(LogEntry::getMessage)
         .filter(message -> !message.contains("Failed to load resource"))

@@ -69,6 +69,7 @@ class ReportTest {
             null,
             "",
             null,
+            null,
             "");
     assertThat(Figures.costs(List.of(row), 2L << 30))
         .contains(
@@ -173,6 +174,7 @@ class ReportTest {
                     null,
                     null,
                     "reason " + i / 10,
+                    null,
                     null,
                     ""))
             .toList();

@@ -228,9 +228,13 @@ final class ReferencesTest {
     assertThat(drill.survey(world.site()).referredShare()).isZero();
   }
 
+  static Drill withAFailedIndex() {
+    return prepared(hall(2, 0), 3).fault(Fault.Action.KILL, "a0", 400).pass(420);
+  }
+
   @Test
   void askingAgainEndsTheRestAfterAFailure() {
-    Drill drill = prepared(hall(2, 0), 3).fault(Fault.Action.KILL, "a0", 400).pass(420);
+    Drill drill = withAFailedIndex();
     assertThat(indexes(drill).failed()).isEqualTo(1);
     drill.simulation.prepare(40, _ -> {});
     assertThat(indexes(drill).indexed()).isEqualTo(2);

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.VmState;
+import waves.control.ledger.VmTable;
 import waves.control.proto.CountedLoad;
 import waves.control.proto.Entry;
 import waves.control.proto.LinkUsage;
@@ -22,6 +24,8 @@ final class UsageRecorder {
   private final Outbox outbox;
   private final Leases leases;
   private final Map<LinkAccount, Double> carriedBytes = new HashMap<>();
+  private final Map<Long, VmState> cancelled = new HashMap<>();
+  private VmTable followed = new VmTable();
   private double recordedAtS = Session.LONG_AGO;
 
   UsageRecorder(Ledger ledger, Outbox outbox, Leases leases) {
@@ -47,6 +51,7 @@ final class UsageRecorder {
             .setDrainsOnly(drainsOnly)
             .setBytesLeft((double) ledger.fleet().bytesLeft())
             .setForecastS(outlook.remainingS(Goal.EVACUATION));
+    countCancelled(usage);
     for (LinkAccount account : leases.accounts().busierWays(this::sinceBytes)) {
       LinkUsage.Builder link =
           LinkUsage.newBuilder()
@@ -70,6 +75,32 @@ final class UsageRecorder {
     leases.accounts().links().forEach(way -> carriedBytes.put(way, way.carriedBytes));
     recordedAtS = nowS;
     outbox.submit(Entry.newBuilder().setUsage(usage), Outbox.Then.NOTHING);
+  }
+
+  private void countCancelled(Usage.Builder usage) {
+    VmTable latest = ledger.fleet().copyOfAll();
+    latest.changesFrom(
+        followed,
+        (old, next) -> {
+          if (old != null) {
+            cancelled.remove(old.id());
+          }
+          if (next != null
+              && next.cancelled()
+              && next.present()
+              && !next.due()
+              && !next.excluded()) {
+            cancelled.put(next.id(), next);
+          }
+        });
+    followed = latest;
+    for (VmState vm : cancelled.values()) {
+      if (vm.host().hall().equals(ledger.fleet().site().evacuation().from())) {
+        usage
+            .setVmsCancelled(usage.getVmsCancelled() + 1)
+            .setBytesCancelled(usage.getBytesCancelled() + (double) vm.vm().memoryBytes());
+      }
+    }
   }
 
   private double sinceBytes(LinkAccount way) {

@@ -2,11 +2,13 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +29,7 @@ import waves.site.Site;
 /** Applies the commands that open and steer the drains of hosts. */
 record DrainCommands(Ledger ledger, long epochMs) {
   private static final int MOST_OPEN = 1_000;
+  private static final int MOST_LEFT = 1_000;
 
   Reply.Builder ask(AskDrain given) throws Refusal {
     AskDrain asked = completed(given);
@@ -208,6 +211,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (change.getEnd()) {
       next.setGivenUp(
           drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList(), notEmpty));
+      giveUpVms(
+          next,
+          Stream.concat(
+              residents(Iterables.concat(drain.getOutList(), drain.getWaitingList())),
+              ledger.fleet().withMatesOn(drain.getOutList()).stream()
+                  .filter(vm -> vm.drains().contains(drain.getId()))));
       put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       FailedChecks.accept(ledger, drain.getId());
@@ -221,6 +230,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       requireBack(drain, host, change.hasDone());
       DrainPauses.lift(next, DrainPause.Owner.PROGRAM, host);
       next.setGivenUp(drain.getGivenUp() + occupied(List.of(host), notEmpty));
+      giveUpVms(next, residents(List.of(host)));
       put(
           next.clearOut()
               .addAllOut(Iterables.filter(drain.getOutList(), other -> !other.equals(host)))
@@ -239,6 +249,21 @@ record DrainCommands(Ledger ledger, long epochMs) {
       fleet.request(vm.name(), row -> row.clearCancelledDrains().addAllCancelledDrains(held));
     }
     fleet.groups().followRequests(named.group());
+  }
+
+  private Stream<VmState> residents(Iterable<String> hosts) {
+    Fleet fleet = ledger.fleet();
+    return Streams.stream(hosts).flatMap(host -> fleet.residents(host).stream()).map(fleet::get);
+  }
+
+  private void giveUpVms(HostDrain.Builder drain, Stream<VmState> vms) {
+    if (!ledger.isFormat4()) {
+      Set<String> names = vms.map(VmState::name).collect(toCollection(TreeSet::new));
+      drain.setVmsGivenUp(drain.getVmsGivenUp() + names.size());
+      for (String vm : Iterables.limit(names, MOST_LEFT - drain.getLeftCount())) {
+        drain.addLeftBuilder().setVm(vm).setHost(ledger.fleet().get(vm).host().name());
+      }
+    }
   }
 
   private int occupied(List<String> hosts, Set<String> notEmpty) {

@@ -41,6 +41,9 @@ public record EventRecords(Ledger ledger, long epochMs) {
   /** An event for all that has begun and not ended. */
   private List<EventRecord> standing() {
     List<EventRecord.Builder> open = openDrains();
+    if (ledger.transfers().isPreparing()) {
+      open.add(aboutPreparation());
+    }
     for (Attempt attempt : ledger.attempts().all()) {
       boolean committed = attempt.getOutcome() == Outcome.COMMITTED;
       if (committed || attempt.getOutcome() == Outcome.UNDECIDED) {
@@ -91,6 +94,19 @@ public record EventRecords(Ledger ledger, long epochMs) {
 
   void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
     add(aboutDrain(kind, drain.getName()).setHost(host).setReason(reason));
+  }
+
+  /** Tells of a preparation that an entry has begun or ended, whichever command did that. */
+  void ofPreparation(boolean wasPreparing) {
+    if (wasPreparing != ledger.transfers().isPreparing() && !ledger.isFormat4()) {
+      add(aboutPreparation());
+    }
+  }
+
+  private EventRecord.Builder aboutPreparation() {
+    return EventRecord.newBuilder()
+        .setKind(Kind.PREPARATION)
+        .setReason(ledger.transfers().isPreparing() ? "asked for" : "ended");
   }
 
   void ofVm(Kind kind, String vm, String reason) {

@@ -159,6 +159,7 @@ public final class Ledger {
   private @Nullable Reply carryOut(Entry entry, @Nullable Intake intake, List<Attempt> changed) {
     long epochMs = entry.getEpochMs();
     long workBefore = workRevision;
+    boolean wasPreparing = transfers.isPreparing();
     var told = new EventRecords(this, epochMs);
     var presences = new Presences(this, told, epochMs);
     var moves = new MoveRecords(this, epochMs, changed, told);
@@ -196,6 +197,7 @@ public final class Ledger {
       }
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
+    told.ofPreparation(wasPreparing);
     boolean started = fleet.setBeforeStart(epochMs < settings.getStartEpochMs());
     if (fleet.groups().takeGoalsChanged() || started) {
       revise();

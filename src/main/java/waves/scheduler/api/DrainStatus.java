@@ -16,6 +16,9 @@ import waves.report.Notice;
  * @param moved its switchovers that stand
  * @param left the VMs that it has yet to move
  * @param blocked those of them that cannot move as things are
+ * @param givenUp the VMs that it had yet to move when it gave their hosts back
+ * @param endEpochMs when its last host was found empty, or it was given up. Only a drain of hosts
+ *     has one
  * @param firstMoveEpochMs when its first move was admitted
  * @param forecastEpochMs when the VMs that can move now will have. A rolling drain's waiting hosts
  *     are reckoned at the pace of those that are back
@@ -30,10 +33,12 @@ public record DrainStatus(
     int moved,
     int left,
     int blocked,
+    int givenUp,
     int priority,
     long askedEpochMs,
     @Nullable Long firstMoveEpochMs,
     @Nullable Long lastSwitchoverEpochMs,
+    @Nullable Long endEpochMs,
     @Nullable Long forecastEpochMs,
     @Nullable Long deadlineEpochMs,
     boolean late,

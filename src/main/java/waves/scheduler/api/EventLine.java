@@ -54,6 +54,7 @@ public record EventLine(
     DRAIN,
     HOST_OUT,
     HOST_BACK,
+    PREPARATION,
     /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
     RESET,
     CAUGHT_UP,

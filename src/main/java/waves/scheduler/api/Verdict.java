@@ -60,6 +60,10 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     UNSAFE_RACKS,
     /** Drains of hosts that are paused, blocked or late. */
     DRAINS,
+    /**
+     * VMs whose seed is blocked, or whose index has failed, while only a preparation is under way.
+     */
+    UNPREPARED,
     /** Never sent. A client reads as this any value of a later release. */
     @JsonEnumDefaultValue
     UNRECOGNIZED;

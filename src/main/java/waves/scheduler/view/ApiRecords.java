@@ -28,8 +28,8 @@ final class ApiRecords {
   static Night.Point point(Usage usage) {
     return new Night.Point(
         usage.getEpochMs(),
-        usage.getVmsLeft(),
-        usage.getBytesLeft(),
+        usage.getVmsLeft() + usage.getVmsCancelled(),
+        usage.getBytesLeft() + usage.getBytesCancelled(),
         Double.isFinite(usage.getForecastS()) ? usage.getForecastS() : null,
         usage.getLinksList().stream().map(ApiRecords::load).toList());
   }

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.control.proto.Scope;
+import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
@@ -55,8 +56,20 @@ final class Caveats {
   }
 
   /** {@code givenUp} of the VMs that stay were cancelled. */
-  List<Caveat> list(int givenUp, List<Status.Split> splits, List<DrainStatus> drains) {
+  List<Caveat> list(
+      int givenUp, List<Status.Split> splits, List<DrainStatus> drains, DiskStatus disks) {
     ofVms(givenUp, splits);
+    if (disks.preparingSinceEpochMs() != null
+        && (state == State.IDLE || state == State.SCHEDULED)) {
+      int failed = disks.indexes() instanceof DiskStatus.Indexes indexes ? indexes.failed() : 0;
+      add(
+          Kind.UNPREPARED,
+          disks.blocked() + failed,
+          "VM",
+          "that cannot be prepared",
+          false,
+          List.of());
+    }
     List<String> ailing =
         drains.stream().filter(DrainStatus::needsAttention).map(DrainStatus::name).toList();
     add(Kind.DRAINS, ailing.size(), "drain", "paused, blocked or late", false, ailing);

@@ -86,7 +86,8 @@ final class DrainRows {
     }
     Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
     long deadline = HostDrains.deadlineEpochMs(drain);
-    long endMs = endEpochMs(drain, left, forecast);
+    Long endMs = endEpochMs(drain, left);
+    long earliestEndMs = requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
     return new DrainStatus(
         drain.getAsked().getName(),
         state,
@@ -94,13 +95,15 @@ final class DrainRows {
         drain.getMoved(),
         left,
         stuck.size(),
+        drain.getVmsGivenUp(),
         drain.getAsked().getPriority(),
         drain.getAskedEpochMs(),
         VmRows.orNull(drain.getFirstMoveEpochMs()),
         VmRows.orNull(drain.getLastSwitchEpochMs()),
+        endMs == null ? null : VmRows.orNull(endMs),
         forecast,
         VmRows.orNull(deadline),
-        deadline != 0 && (endMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
+        deadline != 0 && (earliestEndMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
         List.copyOf(drain.getAsked().getToHallsList()),
         drain.getAsked().getAtOnce(),
         Stream.of(at(Stage.BACK, back(drain)), out, at(Stage.WAITING, drain.getWaitingList()))
@@ -137,19 +140,15 @@ final class DrainRows {
         : "it did not empty %,d of its hosts".formatted(drain.getGivenUp());
   }
 
-  /**
-   * When its last host was found empty, or it was given up. Until then, the earliest that can be.
-   */
-  private long endEpochMs(HostDrain drain, int left, @Nullable Long forecast) {
+  /** When its last host was found empty, or it was given up. */
+  private static @Nullable Long endEpochMs(HostDrain drain, int left) {
     if (drain.getEndedEpochMs() != 0 && drain.getGivenUp() > 0) {
       return drain.getEndedEpochMs();
     }
     boolean through =
         left + drain.getWaitingCount() == 0
             && Set.copyOf(drain.getEmptiedList()).containsAll(drain.getOutList());
-    return through
-        ? Math.max(drain.getLastSwitchEpochMs(), drain.getEmptiedEpochMs())
-        : requireNonNullElse(forecast, rows.epochMs());
+    return through ? Math.max(drain.getLastSwitchEpochMs(), drain.getEmptiedEpochMs()) : null;
   }
 
   private static String words(VmStatus vm) {
@@ -229,7 +228,9 @@ final class DrainRows {
                 vms.size(),
                 stuck.size(),
                 0,
+                0,
                 lastMoveEpochMs(),
+                null,
                 null,
                 null,
                 null,
@@ -297,10 +298,12 @@ final class DrainRows {
         counts.moved(),
         left,
         counts.blocked(),
+        isNight ? status.givenUp() : 0,
         0,
         isNight ? facts.settings().getAcknowledgedEpochMs() : lastMoveEpochMs(),
         VmRows.orNull(firstMs),
         VmRows.orNull(tally.lastSwitchEpochMs),
+        null,
         left > 0 ? forecast : null,
         isNight ? status.deadlineEpochMs() : null,
         isNight && status.late(),

@@ -28,7 +28,8 @@ record Judge(
     int stopped,
     int held,
     List<Caveat> caveats,
-    boolean draining) {
+    boolean draining,
+    boolean preparing) {
   private record Headline(Tone tone, String words) {}
 
   Verdict verdict() {
@@ -67,7 +68,9 @@ record Judge(
   private Headline progress() {
     return switch (state) {
       case NO_INVENTORY -> new Headline(Tone.PLAIN, "No inventory");
-      case IDLE -> unlessLate(Tone.PLAIN, draining ? "Draining" : "Idle", "Idle, late");
+      case IDLE ->
+          unlessLate(
+              Tone.PLAIN, draining ? "Draining" : preparing ? "Preparing" : "Idle", "Idle, late");
       case SCHEDULED -> unlessLate(Tone.PLAIN, "Scheduled", "Scheduled; deadline at risk");
       case PAUSED -> unlessLate(Tone.WARNING, "Paused", "Paused; deadline at risk");
       case BLOCKED -> new Headline(Tone.ALARM, "Blocked");

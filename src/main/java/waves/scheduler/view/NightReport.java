@@ -2,20 +2,26 @@ package waves.scheduler.view;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff;
 import waves.report.BurnDown;
 import waves.report.Figures;
 import waves.report.LinkUse;
+import waves.report.Notice;
 import waves.report.Rack;
 import waves.report.Rack.RackState;
 import waves.report.Report;
@@ -36,6 +42,7 @@ import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
+import waves.site.Times;
 import waves.site.Units;
 
 /** The report of a real evacuation, finished or not. */
@@ -85,42 +92,52 @@ public final class NightReport {
   }
 
   private Report reportOf(DrainStatus drain) {
-    List<VmRow> vms = night.vms().stream().map(vm -> row(vm, "")).toList();
+    List<VmRow> vms = night.drained().stream().map(vm -> row(vm, "", false)).toList();
     Report.Drain line = line(drain);
     var heading =
         new Heading(
             Source.CLUSTER,
             "drain " + drain.name(),
-            drain.toHalls().isEmpty() ? "other hosts" : String.join(", ", drain.toHalls()),
+            targets(List.of(drain)),
             line.tone(),
             Reason.sentence(line.state()),
             status.epochMs(),
             zeroEpochMs,
             drain.left() > 0 ? since(status.epochMs()) : null,
             null,
-            line.finishS(),
+            drain.reason() != null && drain.left() == 0 ? null : line.finishS(),
             null,
             line.deadlineS(),
-            drain.moved() + drain.left(),
+            due(drain),
             drain.moved(),
             drain.blocked(),
             VmRow.blockedBytes(vms),
             status.leader());
-    double wireBytes = night.vms().stream().mapToDouble(VmStatus::wireBytes).sum();
     return new Report(
         heading,
-        Figures.costs(vms, wireBytes),
+        costs(vms),
         List.of(),
         StatusNotices.of(drain),
         List.of(),
         List.of(),
         List.of(),
         List.of(),
-        copies(night.vms()),
+        copies(night.drained()),
         log(),
         vms,
         List.of(line),
-        seeds(vms));
+        seeds(night.drained()));
+  }
+
+  private static int due(DrainStatus drain) {
+    return drain.moved() + drain.left() + drain.givenUp();
+  }
+
+  private static String targets(List<DrainStatus> drains) {
+    return drains.stream()
+        .flatMap(one -> one.toHalls().isEmpty() ? Stream.of("other hosts") : one.toHalls().stream())
+        .distinct()
+        .collect(Collectors.joining(", "));
   }
 
   private Report.Drain line(DrainStatus drain) {
@@ -133,7 +150,7 @@ public final class NightReport {
         drain.stateWords(),
         drain.needsAttention() ? Tone.WARNING : calm,
         drain.moved(),
-        drain.left(),
+        drain.left() + drain.givenUp(),
         sinceOrNull(finishEpochMs(drain)),
         sinceOrNull(drain.deadlineEpochMs()),
         drain.hostWords() + (drain.reason() == null ? "" : ". " + drain.reason()));
@@ -146,14 +163,17 @@ public final class NightReport {
     }
     boolean over =
         drain.state() == DrainStatus.State.DONE || drain.state() == DrainStatus.State.ENDED;
-    return over && drain.reason() == null ? drain.lastSwitchoverEpochMs() : null;
+    if (!over) {
+      return null;
+    }
+    return drain.reason() == null && !drain.late()
+        ? drain.lastSwitchoverEpochMs()
+        : drain.endEpochMs();
   }
 
   /** Those of these VMs, with what needs attention first. */
-  private List<Report.Seed> seeds(List<VmRow> vms) {
-    Set<String> names = vms.stream().map(VmRow::vm).collect(Collectors.toSet());
-    return night.vms().stream()
-        .filter(vm -> names.contains(vm.vm()))
+  private static List<Report.Seed> seeds(List<VmStatus> vms) {
+    return vms.stream()
         .map(VmStatus::disks)
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(DiskStatus.SeedStatus::state))
@@ -185,33 +205,109 @@ public final class NightReport {
   }
 
   private Report report() {
-    List<VmRow> vms =
-        night.vms().stream().filter(this::takesPart).map(vm -> row(vm, status.fromHall())).toList();
+    Set<String> ofDrains = night.drained().stream().map(VmStatus::vm).collect(Collectors.toSet());
+    List<VmStatus> own = night.vms().stream().filter(this::takesPart).toList();
+    List<VmRow> ownRows = own.stream().map(vm -> row(vm, status.fromHall(), true)).toList();
+    Map<String, VmStatus> shown = new LinkedHashMap<>();
+    List<VmRow> rows = new ArrayList<>();
+    for (int i = 0; i < own.size(); i++) {
+      VmStatus vm = own.get(i);
+      if (isOfNight(vm) || !ofDrains.contains(vm.vm())) {
+        shown.put(vm.vm(), vm);
+        rows.add(ownRows.get(i));
+      }
+    }
+    for (VmStatus vm : night.drained()) {
+      if (shown.putIfAbsent(vm.vm(), vm) == null) {
+        rows.add(row(vm, "", true));
+      }
+    }
+    List<VmStatus> all = List.copyOf(shown.values());
     long endMs = requireNonNullElse(status.finishEpochMs(), status.epochMs());
     return new Report(
-        heading(vms),
-        figures(vms),
+        showsDrains() ? headingOfDrains(rows) : heading(ownRows),
+        figures(showsDrains() ? rows : ownRows),
         List.of(),
-        StatusNotices.of(status, night.vms()),
+        StatusNotices.of(status, night.vms(), night.drained()),
         burnDown(),
         links(),
-        racks(vms),
-        Wave.asRun(vms, since(endMs)),
-        copies(status.moving()),
+        racks(ownRows),
+        Wave.asRun(ownRows, since(endMs)),
+        copies(all),
         log(),
-        vms,
-        status.drains().stream().map(this::line).toList(),
-        seeds(vms));
+        rows,
+        Stream.concat(status.drains().stream(), night.endedDrains().reversed().stream())
+            .map(this::line)
+            .toList(),
+        seeds(all));
   }
 
-  private List<Report.Figure> figures(List<VmRow> vms) {
-    double wireBytes =
+  /** Whether the evacuation has more to say of the VM than where it is. */
+  private static boolean isOfNight(VmStatus vm) {
+    return vm.dueIn() != null
+        || vm.attempts() > 0
+        || vm.state() == VmStatus.State.GONE
+        || vm.state() == VmStatus.State.UNKNOWN;
+  }
+
+  /** With no evacuation, the heading counts the drains' VMs. */
+  private boolean showsDrains() {
+    return status.vms().due() == 0
+        && status.acknowledgedEpochMs() == null
+        && !(isPreparing() ? status.drains() : night.currentDrains()).isEmpty();
+  }
+
+  private boolean isPreparing() {
+    return status.disks().preparingSinceEpochMs() != null;
+  }
+
+  private Heading headingOfDrains(List<VmRow> vms) {
+    List<DrainStatus> drains = night.currentDrains();
+    Verdict verdict = status.verdict();
+    String names =
+        (drains.size() > 1 ? "drains " : "drain ")
+            + Notice.names(Lists.transform(drains, DrainStatus::name));
+    boolean undone = drains.stream().anyMatch(one -> one.left() == 0 && one.reason() != null);
+    List<Long> finishes =
+        drains.stream().map(NightReport::finishEpochMs).filter(Objects::nonNull).toList();
+    Report.Drain last = line(drains.getLast());
+    boolean ended = status.drains().isEmpty();
+    return new Heading(
+        Source.CLUSTER,
+        status.fromHall().isEmpty() ? names : status.fromHall(),
+        status.fromHall().isEmpty() ? targets(drains) : status.toHall(),
+        ended ? Comparators.max(verdict.tone(), last.tone()) : verdict.tone(),
+        verdict.headline()
+            + verdict.caveatWords()
+            + "; "
+            + names
+            + (drains.size() == 1 ? ": " + last.state() : ""),
+        status.epochMs(),
+        zeroEpochMs,
+        drains.stream().anyMatch(one -> one.left() > 0) ? since(status.epochMs()) : null,
+        null,
+        undone || finishes.size() < drains.size() ? null : since(Collections.max(finishes)),
+        null,
+        drains.size() == 1 ? last.deadlineS() : null,
+        drains.stream().mapToInt(NightReport::due).sum(),
+        drains.stream().mapToInt(DrainStatus::moved).sum(),
+        drains.stream().mapToInt(DrainStatus::blocked).sum(),
+        VmRow.blockedBytes(vms),
+        status.leader());
+  }
+
+  private static List<Report.Figure> costs(List<VmRow> vms) {
+    return Figures.costs(
+        vms,
         vms.stream()
             .map(VmRow::wireBytes)
             .filter(Objects::nonNull)
             .mapToDouble(Long::doubleValue)
-            .sum();
-    List<Report.Figure> figures = new ArrayList<>(Figures.costs(vms, wireBytes));
+            .sum());
+  }
+
+  private List<Report.Figure> figures(List<VmRow> vms) {
+    List<Report.Figure> figures = new ArrayList<>(costs(vms));
     double leased =
         status.links().stream().mapToDouble(Status.LinkStatus::migrationBytesPerS).sum();
     double carried = status.links().stream().mapToDouble(Status.LinkStatus::carriedBytesPerS).sum();
@@ -226,6 +322,9 @@ public final class NightReport {
     }
     if (status.disks().vms() > 0) {
       figures.add(new Report.Figure("Disks", status.disks().words()));
+    }
+    if (status.disks().forecastEpochMs() instanceof Long seededMs) {
+      figures.add(new Report.Figure("Seeded in", Times.words((seededMs - status.epochMs()) / 1e3)));
     }
     if (underWay) {
       figures.add(new Report.Figure("Chatter now", status.chatter().words()));
@@ -272,9 +371,14 @@ public final class NightReport {
     return back ? "returned" : vm.state().name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private VmRow row(VmStatus vm, String fromHall) {
+  /**
+   * {@code fromHall} is empty for a drain's row. {@code live} if it may say where the VM now is.
+   */
+  private VmRow row(VmStatus vm, String fromHall, boolean live) {
     VmStatus.Copy copy = vm.copy();
-    boolean moved = vm.switchedEpochMs() != null || !vm.host().equals(vm.home());
+    boolean moved =
+        vm.switchedEpochMs() != null || (!fromHall.isEmpty() && !vm.host().equals(vm.home()));
+    String last = moved ? requireNonNullElse(vm.switchedTo(), vm.host()) : vm.home();
     boolean arrived = VmRows.ARRIVED.text().equals(vm.reason());
     return new VmRow(
         vm.vm(),
@@ -283,9 +387,7 @@ public final class NightReport {
         vm.group(),
         vm.memoryBytes(),
         vm.home(),
-        copy != null
-            ? copy.destination()
-            : moved ? requireNonNullElse(vm.switchedTo(), vm.host()) : null,
+        copy != null ? copy.destination() : moved ? last : null,
         sinceOrNull(vm.startedEpochMs()),
         sinceOrNull(vm.switchedEpochMs()),
         vm.attempts(),
@@ -295,6 +397,7 @@ public final class NightReport {
         vm.throttleS(),
         arrived ? "" : vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix()),
         vm.hall().equals(fromHall) && !vm.host().equals(vm.home()) ? vm.host() : null,
+        live && !vm.host().equals(last) ? vm.host() : null,
         unmeasured(vm));
   }
 
@@ -324,7 +427,11 @@ public final class NightReport {
       // As in the logged points, a VM counts until its commit, though status waits for it to run.
       List<VmStatus> left =
           night.vms().stream()
-              .filter(vm -> vm.dueIn() != null && !vm.hall().equals(vm.dueIn()))
+              .filter(vm ->
+                  vm.dueIn() != null
+                      ? !vm.hall().equals(vm.dueIn())
+                      : vm.state() == VmStatus.State.CANCELLED
+                          && vm.hall().equals(status.fromHall()))
               .toList();
       long bytes = left.stream().mapToLong(VmStatus::memoryBytes).sum();
       points.add(new Remainder(Math.max(0, since(status.epochMs())), left.size(), bytes));
@@ -398,7 +505,10 @@ public final class NightReport {
                 copy.throttle()));
       }
     }
-    return copies;
+    return copies.stream()
+        .sorted(Comparator.comparingDouble(Copying::bytesPerS).reversed())
+        .limit(Status.MOST_LISTED)
+        .toList();
   }
 
   private Happening logged(Action action) {

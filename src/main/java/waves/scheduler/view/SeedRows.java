@@ -57,13 +57,18 @@ final class SeedRows {
           0,
           obstacle == null ? null : obstacle.words());
     }
+    return moved(vm, journey);
+  }
+
+  /** Null if no disk has moved on this journey. */
+  static @Nullable SeedStatus moved(VmState vm, Journey journey) {
     return journey.getDiskBytes() == 0
         ? null
         : new SeedStatus(
             vm.name(),
             SeedState.MOVED,
             journey.getLeftHost().isEmpty() ? journey.getFirstHost() : journey.getLeftHost(),
-            vm.host().name(),
+            journey.getSwitchedTo().isEmpty() ? vm.host().name() : journey.getSwitchedTo(),
             Strings.emptyToNull(vm.vm().store()),
             journey.getDiskBytes(),
             0,

@@ -1,6 +1,9 @@
 package waves.scheduler.view;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,16 +28,21 @@ final class StatusNotices {
 
   private StatusNotices() {}
 
-  static List<Notice> of(Status status, List<VmStatus> vms) {
+  /** {@code drained} are the VMs that only drains move. */
+  static List<Notice> of(Status status, List<VmStatus> vms, List<VmStatus> drained) {
+    Collection<VmStatus> all =
+        Stream.concat(vms.stream(), drained.stream())
+            .collect(toMap(VmStatus::vm, vm -> vm, (first, _) -> first, LinkedHashMap::new))
+            .values();
     var attention = new StatusNotices();
     attention.guests(status);
     status.warnings().forEach(text -> attention.warn("held up", "", text, null));
     attention.programs(status);
     status.drains().forEach(drain -> attention.notices.addAll(of(drain)));
     attention.seeds(status.disks());
-    attention.coldMoves(vms);
+    attention.coldMoves(all);
     attention.vms(
-        vms.stream().filter(vm -> vm.coldMove() == null).toList(), VmStatus.State.BLOCKED);
+        all.stream().filter(vm -> vm.coldMove() == null).toList(), VmStatus.State.BLOCKED);
     attention.vms(vms, VmStatus.State.UNKNOWN);
     attention.vms(status.gone(), VmStatus.State.GONE);
     attention.leftBehind(status, vms);
@@ -82,6 +90,14 @@ final class StatusNotices {
           "The disks of %,d of %,d VMs cannot be seeded as things are."
               .formatted(disks.blocked(), disks.vms()),
           "waves disks");
+    }
+    if (disks.indexes() instanceof DiskStatus.Indexes indexes) {
+      notices.addAll(
+          Notice.about(
+              "no index",
+              indexes.failures().stream()
+                  .map(
+                      index -> new Notice.Case(index.vm(), Reason.sentence(index.words()), null))));
     }
   }
 
@@ -145,7 +161,7 @@ final class StatusNotices {
     }
   }
 
-  private void coldMoves(List<VmStatus> vms) {
+  private void coldMoves(Collection<VmStatus> vms) {
     List<Notice.Case> cases = new ArrayList<>();
     for (VmStatus vm : vms) {
       if (vm.coldMove() instanceof VmStatus.ColdMove cold) {

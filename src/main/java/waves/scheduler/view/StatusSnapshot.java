@@ -1,13 +1,15 @@
 package waves.scheduler.view;
 
-import static java.util.Objects.requireNonNullElse;
 import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -15,7 +17,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.Evidence;
 import waves.control.leader.Finding;
-import waves.control.ledger.DrainJourneys;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
@@ -70,6 +71,8 @@ public final class StatusSnapshot {
       List<waves.control.proto.Action> actions,
       List<Usage> usage) {}
 
+  private static final int MOST_ENDED = 10;
+
   private final Facts facts;
   private final VmIndex index;
   private final Supplier<HostRows.Sheet> hosts = Suppliers.memoize(this::listHosts);
@@ -115,18 +118,6 @@ public final class StatusSnapshot {
             .orElseThrow(() ->
                 new BadInput(
                     "There is no drain of hosts named %s. See: waves drains".formatted(name)));
-    List<VmStatus> vms =
-        facts.vms().stream()
-            .filter(vm ->
-                vm.drains().contains(drain.getId()) || DrainJourneys.of(vm, drain.getId()) != null)
-            .map(vm ->
-                facts
-                    .rows()
-                    .row(
-                        vm,
-                        requireNonNullElse(
-                            DrainJourneys.of(vm, drain.getId()), Journey.getDefaultInstance())))
-            .toList();
     List<Action> since =
         actions().stream()
             .filter(one ->
@@ -134,7 +125,20 @@ public final class StatusSnapshot {
                     && (drain.getEndedEpochMs() == 0 || one.epochMs() <= drain.getEndedEpochMs()))
             .toList();
     return NightReport.ofDrain(
-        drainRows.get().row(drain), new Night(status(), vms, List.of(), List.of(), since, false));
+        drainRows.get().row(drain),
+        new Night(
+            status(),
+            List.of(),
+            List.of(),
+            List.of(),
+            since,
+            false,
+            List.of(),
+            vmsOf(drain).toList()));
+  }
+
+  private Stream<VmStatus> vmsOf(HostDrain drain) {
+    return index.of(drain, facts.vms()).stream().map(new DrainVms(drain, facts.rows())::row);
   }
 
   public List<HostStatus> hosts() {
@@ -181,13 +185,47 @@ public final class StatusSnapshot {
     List<Night.Point> usage = facts.usage().stream().map(ApiRecords::point).toList();
     long openedMs = facts.settings().getOpenedEpochMs();
     List<Action> own = actions().stream().filter(action -> action.epochMs() >= openedMs).toList();
+    List<HostDrain> ended =
+        facts.powerOff().closed()
+            ? List.of()
+            : facts.rows().drains().values().stream()
+                .filter(drain -> drain.getEndedEpochMs() != 0)
+                .collect(
+                    Comparators.greatest(
+                        MOST_ENDED, Comparator.comparingLong(HostDrain::getEndedEpochMs)))
+                .reversed();
     return new Night(
         status(),
         vms.stream().map(facts.rows()::row).toList(),
         hosts(),
         usage,
         own,
-        facts.powerOff().closed());
+        facts.powerOff().closed(),
+        ended.stream().map(drainRows.get()::row).toList(),
+        drained(ended));
+  }
+
+  /**
+   * As {@link Night#drained}. A VM of several drains has the row of one that has yet to move it.
+   */
+  private List<VmStatus> drained(List<HostDrain> ended) {
+    if (status().drains().isEmpty()) {
+      return ended.isEmpty() ? List.of() : vmsOf(ended.getLast()).toList();
+    }
+    Map<String, VmStatus> rows = new LinkedHashMap<>();
+    Stream.concat(
+            facts.rows().drains().values().stream()
+                .filter(drain -> drain.getEndedEpochMs() == 0)
+                .flatMap(this::vmsOf),
+            index.drained(facts.vms()).stream()
+                .filter(VmState::undoing)
+                .map(vm -> facts.rows().row(vm, Journey.getDefaultInstance())))
+        .forEach(row ->
+            rows.merge(
+                row.vm(),
+                row,
+                (one, next) -> one.state().underWay() && next.copy() == null ? one : next));
+    return List.copyOf(rows.values());
   }
 
   public Report report() {
@@ -237,6 +275,7 @@ public final class StatusSnapshot {
                         .filter(drain -> drain.getEndedEpochMs() == 0)
                         .map(drainRows.get()::row))
                 .toList();
+    DiskStatus disks = rows.seeds().status(rows.epochMs(), Status.MOST_LISTED);
     var judge =
         new Judge(
             state,
@@ -247,8 +286,9 @@ public final class StatusSnapshot {
             stopped.size(),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
             new Caveats(facts, index, hosts.get(), state, counts)
-                .list(errand.givenUp(), splits, drains),
-            drains.stream().anyMatch(drain -> drain.state() != DrainStatus.State.DONE));
+                .list(errand.givenUp(), splits, drains, disks),
+            drains.stream().anyMatch(drain -> drain.state() != DrainStatus.State.DONE),
+            disks.preparingSinceEpochMs() != null);
     return new Status(
         state,
         judge.verdict(),
@@ -300,7 +340,7 @@ public final class StatusSnapshot {
         hostSummary(tally),
         hosts.get().summary(),
         drains,
-        rows.seeds().status(rows.epochMs(), Status.MOST_LISTED));
+        disks);
   }
 
   private State state(Status.Counts counts) {

@@ -1,10 +1,14 @@
 package waves.scheduler.view;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +27,8 @@ import waves.control.leader.Evidence;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
+import waves.control.proto.DrainJourney;
+import waves.control.proto.HostDrain;
 import waves.scheduler.api.VmStatus.State;
 import waves.site.Site;
 
@@ -45,6 +51,10 @@ final class VmIndex {
   private final SortedMap<Long, Row> others = new TreeMap<>();
   private long queuedBytes;
   private final Map<Long, VmState> drained = new TreeMap<>();
+
+  /** By drain of hosts, the names of the VMs that it wants or has tried to move. */
+  private final SetMultimap<Long, String> byDrain = HashMultimap.create();
+
   private final Map<String, VmState> byName = new HashMap<>();
   private final ListMultimap<String, VmState> residents = ArrayListMultimap.create();
   private final Multiset<String> unknown = HashMultiset.create();
@@ -121,6 +131,32 @@ final class VmIndex {
     return List.copyOf(drained.values());
   }
 
+  /**
+   * Those that it wants, will want, has tried to move or has given up, in the order of the table.
+   */
+  synchronized List<VmState> of(HostDrain drain, VmTable latest) {
+    follow(latest);
+    return Streams.concat(
+            byDrain.get(drain.getId()).stream(),
+            drain.getLeftList().stream().map(HostDrain.Left::getVm),
+            drain.getWaitingList().stream()
+                .flatMap(host -> residents.get(host).stream())
+                .map(VmState::name))
+        .distinct()
+        .map(byName::get)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparingLong(VmState::id))
+        .toList();
+  }
+
+  private static Iterable<Long> drainsOf(VmState vm) {
+    return Iterables.concat(
+        vm.drains(),
+        vm.observed().getMovedForList(),
+        Iterables.concat(
+            Lists.transform(vm.observed().getEarlierDrainsList(), DrainJourney::getDrainsList)));
+  }
+
   synchronized HostRows.Sheet hosts(
       Site site,
       VmTable latest,
@@ -179,6 +215,7 @@ final class VmIndex {
     others.remove(vm.id());
     queuedBytes -= queued.remove(vm.id()) instanceof Row row ? row.bytes : 0;
     drained.remove(vm.id());
+    drainsOf(vm).forEach(drain -> byDrain.remove(drain, vm.name()));
     residents.get(host).removeIf(other -> other == vm);
     unknown.remove(host, vm.missing() ? 1 : 0);
     spreads.remove(vm);
@@ -189,6 +226,7 @@ final class VmIndex {
     String host = vm.host().name();
     byName.put(vm.name(), vm);
     involve(vm);
+    drainsOf(vm).forEach(drain -> byDrain.put(drain, vm.name()));
     if (!vm.drains().isEmpty() || vm.undoing()) {
       drained.put(vm.id(), vm);
     }

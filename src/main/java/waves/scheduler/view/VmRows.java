@@ -137,13 +137,22 @@ record VmRows(
                   .formatted(reason.text(), other),
               reason.fix());
     }
+    return row(vm, logged, drained ? State.MOVED : state, reason, true);
+  }
+
+  /** With nothing of what other requests are doing with the VM. */
+  VmStatus pastRow(VmState vm, Journey logged, State state, Reason reason) {
+    return row(vm, logged, state, reason, false);
+  }
+
+  private VmStatus row(VmState vm, Journey logged, State state, Reason reason, boolean live) {
     boolean inQueue = state == State.WAITING && reason.routine();
     int wave = inQueue ? waits.wave().applyAsInt(vm.name()) : 0;
-    OpenAttempt flight = flights.get(vm.name());
+    OpenAttempt flight = live ? flights.get(vm.name()) : null;
     boolean flying = flight != null && (flight.undecided() || flight.stopped());
     return new VmStatus(
         vm.name(),
-        drained ? State.MOVED : state,
+        state,
         vm.host().name(),
         vm.host().hall(),
         !logged.getFirstHost().isEmpty()
@@ -176,9 +185,9 @@ record VmRows(
             ? Shell.command("waves move --first", vm.name())
             : retrying(vm, reason.fix()),
         logged.getLastFailure().isEmpty() ? null : logged.getLastFailure(),
-        coldMove(vm),
+        live ? coldMove(vm) : null,
         wave > 0 ? wave : null,
-        seeds.row(vm, logged),
+        live ? seeds.row(vm, logged) : SeedRows.moved(vm, logged),
         seeds.index(vm));
   }
 
