@@ -1,36 +1,36 @@
 package waves.agent.bare;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
+import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
-import waves.agent.storage.Machine;
 import waves.agent.storage.RealPath;
+import waves.site.Json;
 
 /**
  * What a source tells a destination of a guest, since the start program may give it other files.
  *
- * @param memoryFiles identifies each file that it writes its memory to. Null for none
+ * @param memoryFiles identifies each file that it writes its memory to
  */
-record Description(
-    List<OpenDisks.Drive> drives,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> memoryFiles) {
+record Description(OpenDisks disks, List<String> memoryFiles) {
+  static Description read(byte[] message) throws IOException {
+    return new Description(Json.MAPPER.readValue(message, OpenDisks.class), Postscript.of(message));
+  }
+
+  byte[] write() throws IOException {
+    return Postscript.after(disks, memoryFiles);
+  }
+
   static Description of(OpenDisks disks, QemuCommands source) throws IOException {
     List<String> files = new ArrayList<>();
     for (MemoryBackend backend : MemoryBackend.withFiles(source)) {
-      files.add(identify(backend.file()));
+      files.add(RealPath.of(backend.file()).identity());
     }
-    return new Description(disks.drives(), files);
-  }
-
-  OpenDisks disks() {
-    return new OpenDisks(drives);
+    return new Description(disks, files);
   }
 
   /** Refuses a QEMU in which the guest's memory would not be safe, or would be the source's own. */
@@ -39,7 +39,7 @@ record Description(
     String why =
         MemoryRisks.obstacle(destination, _ -> false).map("as started here, "::concat).orElse("");
     for (MemoryBackend backend : backends) {
-      if (why.isEmpty() && memoryFiles != null && memoryFiles.contains(identify(backend.file()))) {
+      if (why.isEmpty() && memoryFiles.contains(RealPath.of(backend.file()).identity())) {
         why =
             "its memory would be copied into %s, in which it still runs: have the start program give each host a file of its own"
                 .formatted(backend.file());
@@ -51,13 +51,5 @@ record Description(
       }
       throw GuestRefusedException.because(vm, why);
     }
-  }
-
-  /** A file that the agent cannot see goes by its name in the nearest folder that it can. */
-  private static String identify(String file) throws IOException {
-    RealPath real = RealPath.of(file);
-    return Machine.bootId()
-        + Files.getAttribute(real.visible(), "fileKey")
-        + real.visible().relativize(real.path());
   }
 }

@@ -92,7 +92,7 @@ final class QemuGuest implements DrivenGuest {
   private volatile @Nullable String actInPause;
 
   /** What the source of the next arrival has said of its guest. */
-  private volatile Description described = new Description(List.of(), null);
+  private volatile Description described = new Description(new OpenDisks(List.of()), List.of());
 
   QemuGuest(String vm, QemuFolder folder, Volumes volumes, QemuDiskMoves diskMoves, Claim claim) {
     this.diskMoves = diskMoves;

@@ -35,7 +35,6 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.agent.reference.QemuPages;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
-import waves.site.Json;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
 final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskMoves.Qemus {
@@ -207,13 +206,13 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    return Json.MAPPER.writeValueAsBytes(of(vm).description());
+    return of(vm).description().write();
   }
 
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     try {
-      of(vm).expect(Json.MAPPER.readValue(description, Description.class));
+      of(vm).expect(Description.read(description));
     } catch (JsonProcessingException e) {
       throw new IOException("the source of " + vm + " has another kind of hypervisor", e);
     }

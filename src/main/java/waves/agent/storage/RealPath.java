@@ -49,4 +49,12 @@ public record RealPath(Path path, Path visible) {
   boolean isVisible() {
     return path.equals(visible);
   }
+
+  /**
+   * Tells a local file from all others of any machine. One that the agent cannot see goes by its
+   * name in the nearest folder that it can.
+   */
+  public String identity() throws IOException {
+    return Machine.bootId() + Files.getAttribute(visible, "fileKey") + visible.relativize(path);
+  }
 }

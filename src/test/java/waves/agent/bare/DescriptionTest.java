@@ -1,0 +1,29 @@
+package waves.agent.bare;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import waves.site.Json;
+
+final class DescriptionTest {
+  /** All that an agent of the last release writes and reads. */
+  record Earlier(List<OpenDisks.Drive> drives) {}
+
+  private final OpenDisks disks = new OpenDisks(List.of(new OpenDisks.Drive("d", "/d", List.of())));
+
+  @Test
+  void anEarlierAgentReadsOneWithMemoryFiles() throws IOException {
+    var sent = new Description(disks, List.of("file"));
+    assertThat(Json.MAPPER.readValue(sent.write(), Earlier.class).drives())
+        .isEqualTo(disks.drives());
+    assertThat(Description.read(sent.write())).isEqualTo(sent);
+  }
+
+  @Test
+  void thatOfAnEarlierAgentIsRead() throws IOException {
+    assertThat(Description.read(Json.MAPPER.writeValueAsBytes(new Earlier(disks.drives()))))
+        .isEqualTo(new Description(disks, List.of()));
+  }
+}
