@@ -15,5 +15,4 @@ foresee the refusal, since that would be a question for each guest and host.
 
 **Test.** `LibvirtFitIT.anNvramThatAnotherDomainNamesIsNotOverwritten`.
 
-**The reverse stays.** A guest's NVRAM remains at its source, where a new VM of that name would use it. It is not deleted, since the source cannot prove
-that the destination's is another file.
+The reverse is [a bug of its own](new-vm-inherits-a-departed-vms-nvram.md).

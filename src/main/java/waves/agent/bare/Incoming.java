@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import waves.agent.disk.BootFiles;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Disks;
@@ -23,10 +24,11 @@ final class Incoming implements WritableByteChannel {
 
   final long memoryBytes;
 
-  private final SocketChannel socket = DestinationSocket.open();
+  private final SocketChannel socket;
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;
+  private final BootFiles bootFiles;
   private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
   private final AtomicBoolean toldToRun = new AtomicBoolean();
   private volatile boolean hasRun;
@@ -36,6 +38,8 @@ final class Incoming implements WritableByteChannel {
     this.monitor = monitor;
     this.qmp = qmp;
     this.log = log;
+    bootFiles = BootFiles.of(qmp);
+    socket = DestinationSocket.open();
     qmp.ended().thenRun(() -> arrived.complete(false));
   }
 
@@ -80,6 +84,7 @@ final class Incoming implements WritableByteChannel {
     if (!arrived.join()) {
       throw notLoaded();
     }
+    bootFiles.store();
   }
 
   private IOException notLoaded() throws IOException {
@@ -98,8 +103,13 @@ final class Incoming implements WritableByteChannel {
 
   @Override
   public int write(ByteBuffer from) throws IOException {
+    int length = from.remaining();
+    bootFiles.see(from);
     try {
-      return socket.write(from);
+      while (from.hasRemaining()) {
+        socket.write(from);
+      }
+      return length;
     } catch (IOException e) {
       // A QEMU that cannot load the state hangs up, which says nothing of the cause.
       throw isOpen() ? notLoaded() : e;

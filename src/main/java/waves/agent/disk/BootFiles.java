@@ -2,18 +2,26 @@ package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.Flash;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
+import waves.agent.reference.ImageChain.Image;
+import waves.agent.reference.QemuPages;
 import waves.agent.storage.RealPath;
 
 /**
@@ -23,34 +31,105 @@ import waves.agent.storage.RealPath;
 public final class BootFiles {
   private static final Logger LOG = LoggerFactory.getLogger(BootFiles.class);
 
-  private BootFiles() {}
+  private final Map<String, Nvram> nvrams = new HashMap<>();
+  private final List<String> others;
+  private final QemuPages stream =
+      QemuPages.keeping(block ->
+          block.matches(BlockGraph.FLASH) && nvrams.get(chip(block)) instanceof Nvram nvram
+              ? nvram.arrived
+              : null);
+  private boolean memoryEnded;
 
-  /** For a guest that has arrived and been resumed, since only then does QEMU write its NVRAM. */
+  /**
+   * For a guest whose QEMU has started, and whose copy has yet to begin. It syncs the files with
+   * their folders, which spares the pause that.
+   *
+   * @param flashes by the name of the device
+   * @param others files, and folders of files
+   */
+  public BootFiles(Map<String, Image> flashes, List<String> others) throws IOException {
+    this.others = others;
+    for (Map.Entry<String, Image> flash : flashes.entrySet()) {
+      Nvram.of(flash.getValue()).ifPresent(nvram -> nvrams.put(chip(flash.getKey()), nvram));
+      sync(flash.getValue().name(), true);
+    }
+    for (String name : others) {
+      sync(name, true);
+    }
+  }
+
+  /** As the constructor, for a QEMU that can be asked. */
+  public static BootFiles of(QemuCommands qmp) throws IOException {
+    Map<String, Image> flashes = new HashMap<>();
+    for (Flash flash : Flash.all(qmp)) {
+      flashes.put(flash.device(), new Image(flash.file(), flash.format().replace("file", "raw")));
+    }
+    return new BootFiles(flashes, otherFiles(qmp));
+  }
+
+  /** What a flash's device and its block of memory have in common, such as {@code flash1}. */
+  private static String chip(String name) {
+    return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  /** Must see all of QEMU's stream before QEMU does. It leaves the buffer as it is. */
+  public synchronized void see(ByteBuffer part) {
+    if (!nvrams.isEmpty()) {
+      stream.scan(part.duplicate(), _ -> memoryEnded = true);
+    }
+  }
+
+  /**
+   * For a guest whose whole state has arrived, before that is confirmed.
+   *
+   * @return whether it has written an NVRAM, which is then this host's alone
+   */
+  @CanIgnoreReturnValue
+  public synchronized boolean store() throws IOException {
+    boolean written = false;
+    for (Nvram nvram : nvrams.values()) {
+      written |= memoryEnded && nvram.write();
+    }
+    for (String name : others) {
+      sync(name, false);
+    }
+    return written;
+  }
+
+  /** For a guest that has arrived and been resumed, when QEMU writes its NVRAM itself. */
   public static void sync(QemuCommands qmp) throws IOException {
     for (Flash flash : Flash.all(qmp)) {
-      sync(flash.file()); // QEMU's own flush, which an image's tables need, would hide an error.
+      sync(
+          flash.file(),
+          true); // QEMU's own flush, which an image's tables need, would hide an error.
       var _ = qmp.human("qemu-io %s flush".formatted(flash.node()));
     }
+    for (String name : otherFiles(qmp)) {
+      sync(name, true);
+    }
+  }
+
+  private static List<String> otherFiles(QemuCommands qmp) throws IOException {
+    List<String> files = new ArrayList<>();
     for (String channel : qmp.call("query-tpm").findValuesAsText("chardev")) {
       JsonNode socket =
           qmp.call("qom-get", Map.of("path", "/chardevs/" + channel, "property", "addr"));
-      for (String state : QemuProcess.tpmStates(socket.path("path").asText())) {
-        sync(state);
-      }
+      files.addAll(QemuProcess.tpmStates(socket.path("path").asText()));
     }
     for (JsonNode device : qmp.call("query-memory-devices")) {
       if (device.path("type").asText().matches("nvdimm|virtio-pmem")) {
         for (MemoryBackend backend : MemoryBackend.withFiles(qmp)) {
           if (backend.object().equals(device.at("/data/memdev").asText())) {
-            sync(backend.file());
+            files.add(backend.file());
           }
         }
       }
     }
+    return files;
   }
 
-  /** Syncs a file, or a folder's files, and the folders that lead there, which may be as new. */
-  private static void sync(String name) throws IOException {
+  /** Syncs a file, or a folder's files, and perhaps the folders that lead there. */
+  private static void sync(String name, boolean withFolders) throws IOException {
     if (!name.startsWith("/") || name.startsWith("/dev/")) {
       return;
     }
@@ -64,7 +143,7 @@ public final class BootFiles {
       Object device = Files.getAttribute(path, "unix:dev");
       for (Path part = path;
           part != null && Files.getAttribute(part, "unix:dev").equals(device);
-          part = part.getParent()) {
+          part = withFolders ? part.getParent() : null) {
         Folders.sync(part);
       }
     } catch (AccessDeniedException | NoSuchFileException hidden) {

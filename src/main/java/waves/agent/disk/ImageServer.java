@@ -122,6 +122,29 @@ final class ImageServer implements Closeable {
     return bytes;
   }
 
+  /** Writes these bytes at the start of an image, which a QEMU that is receiving may have open. */
+  static void overwrite(String file, String format, byte[] bytes) throws IOException {
+    ObjectNode image = Json.MAPPER.createObjectNode().put("driver", format);
+    image.putObject("file").put("driver", "file").put("filename", file).put("locking", "off");
+    Path raw = Files.createTempFile("waves-flash", "");
+    try {
+      Files.write(raw, bytes);
+      requireSuccess(
+          start(
+              "qemu-img",
+              "convert",
+              "-n",
+              "-f",
+              "raw",
+              "-O",
+              format,
+              raw.toString(),
+              "json:" + image));
+    } finally {
+      Files.delete(raw);
+    }
+  }
+
   /** Has the kernel forget the image's pages that are flushed. */
   static void dropCache(Seed.Image image) throws IOException {
     requireSuccess(start("dd", "if=" + image.file(), "iflag=nocache", "count=0", "status=none"));

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import waves.agent.disk.BootFiles;
 import waves.agent.qemu.DestinationSocket;
 import waves.net.SecureSocket;
 import waves.site.Json;
@@ -28,6 +29,8 @@ final class Arrival implements WritableByteChannel {
 
   /** It is made before the copy, since the definition arrives while the guest is stopped. */
   private static final ObjectReader DEFINITION = Json.MAPPER.readerFor(Definition.class);
+
+  final BootFiles bootFiles;
 
   private final String vm;
   private final Libvirt libvirt;
@@ -46,7 +49,9 @@ final class Arrival implements WritableByteChannel {
   }
 
   /** Connects to the QEMU that Prepare has started. */
-  Arrival(String vm, Libvirt libvirt, Path path, Keeper keeper) throws IOException {
+  Arrival(String vm, Libvirt libvirt, Path path, Keeper keeper, BootFiles bootFiles)
+      throws IOException {
+    this.bootFiles = bootFiles;
     this.vm = vm;
     this.libvirt = libvirt;
     this.keeper = keeper;
@@ -111,6 +116,7 @@ final class Arrival implements WritableByteChannel {
       Channels.newChannel(body).write(part);
       return;
     }
+    bootFiles.see(part);
     try {
       while (part.hasRemaining()) {
         socket.write(part);

@@ -46,6 +46,15 @@ final class DomainDisks {
     return paths.stream().filter(path -> path.startsWith("/")).distinct().toList();
   }
 
+  /** Its name is empty unless the domain has one in a file. */
+  static Image nvram(Element domain) {
+    Element os = child(domain, "os");
+    String format = Xml.attribute(os, "nvram", "format");
+    return new Image(
+        Xml.text(os, "nvram").strip() + Xml.attribute(child(os, "nvram"), "source", "file"),
+        format.isEmpty() ? "raw" : format);
+  }
+
   static List<Element> elements(Element domain) {
     return children(child(domain, "devices"), "disk");
   }

@@ -1,5 +1,7 @@
 package waves.agent.libvirt;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.InvalidPathException;
@@ -69,6 +71,7 @@ final class LibvirtGuest implements DrivenGuest {
   private final QemuDiskMoves diskMoves;
   private final Notes notes;
   private final PowerButton button;
+  private final LeftNvram leftNvram;
 
   /** Keeps a listing's dry run from waiting behind this agent's own job. */
   private final ReentrantLock jobs = new ReentrantLock();
@@ -76,6 +79,7 @@ final class LibvirtGuest implements DrivenGuest {
   private @Nullable Libvirt client;
   private boolean clientUsed;
   private Description.@Nullable Answer answer;
+  private List<String> destinationsNvram = List.of();
 
   /** No job keeps a resize out while the destination starts. */
   private volatile @Nullable Map<String, Long> describedSizes;
@@ -95,6 +99,7 @@ final class LibvirtGuest implements DrivenGuest {
     this.vm = vm;
     this.attachment = attachment;
     notes = attachment.notes;
+    leftNvram = new LeftNvram(vm, attachment);
     button = new PowerButton(notes.file(vm, "button"));
   }
 
@@ -382,7 +387,9 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  void accept(Description.Answer given) {
+  /** {@code nvram} is what {@link #arrivingNvram} said at the destination. */
+  void accept(Description.Answer given, List<String> nvram) {
+    destinationsNvram = nvram;
     answer = given;
   }
 
@@ -405,6 +412,11 @@ final class LibvirtGuest implements DrivenGuest {
             || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
           throw new IOException(vm + " was changed while its destination started");
         }
+        leftNvram.expectUnlessShared(
+            attempt,
+            DomainDisks.nvram(Xml.parse(live)).name(),
+            attachment.host(libvirt).places(),
+            destinationsNvram);
         var begun =
             new Departure(libvirt, domain, attempt, live, given.cookie(), attachment, pacing);
         departure = begun;
@@ -485,11 +497,17 @@ final class LibvirtGuest implements DrivenGuest {
     preparing = true;
     try {
       byte[] cookie = reception.prepare(socket);
-      arrival = new Arrival(vm, libvirt, socket, reception::keep);
+      arrival = new Arrival(vm, libvirt, socket, reception::keep, reception.bootFiles());
       return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {
       preparing = false;
     }
+  }
+
+  /** The identity of the NVRAM that was just prepared, if it is this host's alone. */
+  List<String> arrivingNvram() throws IOException {
+    return LeftNvram.ifLocal(
+        requireNonNull(latestReception).nvram().name(), attachment.host(client()).places());
   }
 
   /** The disks that it writes. It asks on a connection of its own, and so holds up no move. */
@@ -516,7 +534,13 @@ final class LibvirtGuest implements DrivenGuest {
 
   /** The resume will have to change the note, so that is tried before the commit. */
   void awaitFullState() throws IOException {
-    arrival().awaitReadiness();
+    Arrival under = arrival();
+    Reception reception = requireNonNull(latestReception);
+    var _ = under.awaitFullState();
+    if (under.bootFiles.store()) {
+      leftNvram.expect(reception.attempt, reception.nvram().name());
+    }
+    under.awaitReadiness();
     notes.rewrite(vm);
   }
 
@@ -682,6 +706,7 @@ final class LibvirtGuest implements DrivenGuest {
         attachment.stateFiles.release(vm);
       }
       custody().settle(attempt, ending);
+      leftNvram.settle(attempt, ending == Ending.LEFT || ending == Ending.TURNED_BACK, client());
     } finally {
       jobs.unlock();
     }

@@ -39,6 +39,7 @@ import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
@@ -249,12 +250,12 @@ final class LibvirtHost extends DrivenHost
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     Description read = Json.MAPPER.readValue(description, Description.class);
-    return Json.MAPPER.writeValueAsBytes(of(vm).prepare(attempt, read));
+    return Postscript.after(of(vm).prepare(attempt, read), of(vm).arrivingNvram());
   }
 
   @Override
   public void accept(String vm, byte[] answer) throws IOException {
-    of(vm).accept(Json.MAPPER.readValue(answer, Description.Answer.class));
+    of(vm).accept(Json.MAPPER.readValue(answer, Description.Answer.class), Postscript.of(answer));
   }
 
   /** The {@link Handshake} notes the guest as its destination gets it. */

@@ -9,10 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.w3c.dom.Element;
+import waves.agent.disk.BootFiles;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.qemu.QemuProcess;
+import waves.agent.reference.ImageChain.Image;
 import waves.agent.storage.Disk;
 
 /**
@@ -29,7 +32,7 @@ final class Reception {
   final Relocation relocation;
 
   private final String vm;
-  private final long attempt;
+  final long attempt;
   private final Libvirt libvirt;
   private final Notes notes;
   private final DefinitionCheck check;
@@ -115,6 +118,20 @@ final class Reception {
       notes.change(vm, attempt, note -> note.of(started));
     }
     return cookie;
+  }
+
+  /** Follows {@link #prepare}. libvirt lets nobody ask a QEMU that is receiving. */
+  BootFiles bootFiles() throws IOException {
+    List<String> states = new ArrayList<>();
+    for (Element tpm : Xml.children(Xml.child(live, "devices"), "tpm")) {
+      String path = Xml.attribute(Xml.child(tpm, "backend"), "source", "path");
+      states.addAll(path.isEmpty() ? QemuProcess.tpmStates(expected.uuid()) : List.of(path));
+    }
+    return new BootFiles(Map.of("flash1", nvram()), states);
+  }
+
+  Image nvram() {
+    return DomainDisks.nvram(live);
   }
 
   private byte[] start(Element domain, Path socket) throws IOException {

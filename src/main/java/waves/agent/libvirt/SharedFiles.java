@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.w3c.dom.Element;
 import waves.agent.storage.Disk;
 
@@ -56,13 +55,10 @@ record SharedFiles(boolean lockedDisk, Optional<Disk> nvram, List<String> unlock
         .map(path -> path.isEmpty() ? USUAL_TPM_FOLDER + domain.uuid() : path)
         .filter(shared)
         .forEach(path -> unlocked.add("the TPM state " + path));
-    Element os = child(xml, "os");
     Optional<Disk> nvram =
-        Stream.of(
-                Xml.text(os, "nvram").strip(), Xml.attribute(child(os, "nvram"), "source", "file"))
+        Optional.of(DomainDisks.nvram(xml).name())
             .filter(shared)
-            .map(path -> Disk.file(path, false))
-            .findFirst();
+            .map(path -> Disk.file(path, false));
     return new SharedFiles(lockedDisk, nvram, unlocked);
   }
 

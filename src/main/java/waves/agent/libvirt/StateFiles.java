@@ -21,13 +21,17 @@ import waves.agent.storage.RealPath;
  * overwrites whichever the guest's definition names.
  *
  * <p>A file's name proves nothing, since a renamed domain keeps its NVRAM. Nor does its presence,
- * since a guest's own stays on each host that it has left.
+ * since a guest's own may have stayed on a host that it has left.
  */
 final class StateFiles {
   private final Notes notes;
 
   /** By VM, since libvirt holds back the definition of a guest that arrives. */
   private final Map<String, Set<Path>> arriving = new ConcurrentHashMap<>();
+
+  interface Step {
+    void run() throws IOException;
+  }
 
   StateFiles(Notes notes) {
     this.notes = notes;
@@ -51,6 +55,15 @@ final class StateFiles {
         }
       }
       arriving.put(vm, wanted);
+    }
+  }
+
+  /** Runs the step unless another domain names the file. None arrives meanwhile. */
+  synchronized void unlessNamed(String file, String vm, Libvirt libvirt, Step step)
+      throws IOException {
+    if (ofOthers(vm, libvirt).values().stream()
+        .noneMatch(files -> files.contains(followed(file)))) {
+      step.run();
     }
   }
 

@@ -5,13 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import waves.agent.storage.Mounts;
-import waves.agent.storage.RealPath;
 
 /** Passes only the kinds of memory that are known to survive a live move. */
 public final class MemoryRisks {
   private static final String KINDS = "memory-backend-(ram|memfd|shm|file)";
-  private static final String LOCAL_FILE_SYSTEMS =
-      "tmpfs|ramfs|hugetlbfs|ext[234]|xfs|btrfs|zfs|f2fs|overlay";
 
   private MemoryRisks() {}
 
@@ -44,13 +41,7 @@ public final class MemoryRisks {
   }
 
   private static boolean isLocal(String file) {
-    try {
-      return file.matches("/dev/dax[\\d.]+")
-          || (file.matches("/(?!dev/fd/|proc/).+")
-              && Mounts.OWN.of(RealPath.of(file)).type().matches(LOCAL_FILE_SYSTEMS));
-    } catch (IOException dangling) {
-      return false;
-    }
+    return file.matches("/dev/dax[\\d.]+") || Mounts.OWN.isLocal(file);
   }
 
   /**

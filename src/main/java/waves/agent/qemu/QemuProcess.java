@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -50,8 +51,18 @@ public record QemuProcess(long pid, List<String> words) {
    * Where each swtpm that serves a QEMU at this socket keeps its state. Its options are as QEMU's.
    */
   public static List<String> tpmStates(String socket) throws IOException {
-    return all(SWTPM.asMatchPredicate(), "").stream()
-        .filter(swtpm -> swtpm.parts("ctrl").anyMatch(("path=" + socket)::equals))
+    return tpmStates("", swtpm -> swtpm.parts("ctrl").anyMatch(("path=" + socket)::equals));
+  }
+
+  /** The same for a domain whose definition leaves that place to libvirt. */
+  public static List<String> tpmStates(UUID domain) throws IOException {
+    return tpmStates("/" + domain + "/", _ -> true);
+  }
+
+  private static List<String> tpmStates(String text, Predicate<QemuProcess> wanted)
+      throws IOException {
+    return all(SWTPM.asMatchPredicate(), text).stream()
+        .filter(wanted)
         .flatMap(swtpm -> swtpm.parts("tpmstate"))
         .filter(part -> part.matches(TPM_STATE + ".+"))
         .map(part -> part.replaceFirst(TPM_STATE, ""))

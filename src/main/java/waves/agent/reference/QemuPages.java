@@ -6,9 +6,11 @@ import static waves.agent.hypervisor.References.PAGE_BYTES;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.References.PageFinder;
@@ -39,7 +41,7 @@ public final class QemuPages implements PageFinder {
   /** A QEMU that has caught up writes sections without pages. */
   private static final int MOST_EMPTY_SECTIONS = 4;
 
-  private final ByteBuffer field = ByteBuffer.allocate(256);
+  private final ByteBuffer field = ByteBuffer.allocate(PAGE_BYTES);
 
   /** The sizes of the blocks of memory that round one has yet to begin. */
   private final Map<String, Long> unbegun = new HashMap<>();
@@ -51,6 +53,8 @@ public final class QemuPages implements PageFinder {
   private long skippedBytes;
 
   private final boolean toTheEnd;
+  private Function<String, byte @Nullable []> keptBlocks = _ -> null;
+  private byte @Nullable [] kept;
   private boolean inLastSection;
   private boolean found;
   private int ramSection = -1;
@@ -77,6 +81,13 @@ public final class QemuPages implements PageFinder {
   /** Follows every round, and finds no page, but only the end of the final copy of memory. */
   public static QemuPages toTheEnd() {
     return new QemuPages(true);
+  }
+
+  /** As {@link #toTheEnd}, and it writes each block's pages to the array for its name, if any. */
+  public static QemuPages keeping(Function<String, byte @Nullable []> blocks) {
+    QemuPages pages = toTheEnd();
+    pages.keptBlocks = blocks;
+    return pages;
   }
 
   /** A section that sends a whole block. No page may follow it, since that may not name its own. */
@@ -210,6 +221,7 @@ public final class QemuPages implements PageFinder {
       case PAGE, ZERO ->
           expectName(name -> {
             if (toTheEnd) {
+              kept = keptBlocks.apply(name);
               page(address, flags);
             } else if (unbegun.remove(name) instanceof Long size) {
               blockBytes = size;
@@ -249,7 +261,17 @@ public final class QemuPages implements PageFinder {
   /** Round one goes once through each block, from its start to its end. */
   private void page(long address, int flags) {
     int bytes = (flags & PAGE) != 0 ? PAGE_BYTES : 1;
-    if (toTheEnd) {
+    if (kept instanceof byte[] block) {
+      if (address >= 0 && address <= block.length - PAGE_BYTES) {
+        expect(
+            bytes,
+            () -> {
+              Arrays.fill(block, (int) address, (int) address + PAGE_BYTES, (byte) 0);
+              field.get(block, (int) address, bytes);
+              recordAfter(0);
+            });
+      }
+    } else if (toTheEnd) {
       recordAfter(bytes);
     } else if (address >= nextAddress && address < blockBytes) {
       nextAddress = address + PAGE_BYTES;

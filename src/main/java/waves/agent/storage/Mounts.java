@@ -24,6 +24,8 @@ public record Mounts(Path table) {
           "nfs4?|cifs|smb3|ceph|gfs2|ocfs2|gpfs|lustre|beegfs|afs|acfs"
               + "|fuse\\.(glusterfs|ceph-fuse|quobyte.*|vstorage)");
 
+  private static final String LOCAL = "tmpfs|ramfs|hugetlbfs|ext[234]|xfs|btrfs|zfs|f2fs|overlay";
+
   /** The kinds whose data is where the mount says. Ceph's OSDs are found from its monitors. */
   private static final Pattern TRACEABLE = Pattern.compile("nfs4?|cifs|smb3|ceph|gfs2|ocfs2");
 
@@ -85,6 +87,17 @@ public record Mounts(Path table) {
   /** A device's major and minor numbers, as the kernel prints them. */
   static String numbers(long device) {
     return ((device >> 8) & 0xfff) + ":" + ((device & 0xff) | ((device >> 12) & 0xfff00));
+  }
+
+  /**
+   * Whether a name is the whole path of a file on a kind of file system that one host has alone.
+   */
+  public boolean isLocal(String file) {
+    try {
+      return file.matches("/(?!dev/fd/|proc/).+") && of(RealPath.of(file)).type().matches(LOCAL);
+    } catch (IOException dangling) {
+      return false;
+    }
   }
 
   /** The mount that holds a file, which need not exist or be visible to the agent. */

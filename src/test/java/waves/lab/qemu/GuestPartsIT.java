@@ -20,6 +20,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -94,6 +95,31 @@ final class GuestPartsIT extends OrdinaryQemus {
     assertLandsWithItsVariable(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"raw", "qcow2"})
+  void anNvramIsWholeAndSyncedBeforeItsDestinationConfirms(String format) throws IOException {
+    bootWithFlash(format);
+    storeVariable();
+    open(1).relay();
+    assertThat(Syncs.during(() -> finish(1))).contains(root.resolve("b.vars"));
+    run("qemu-img", "compare", "-U", root + "/a.vars", root + "/b.vars");
+    assertLandsWithItsVariable(1);
+  }
+
+  @Test
+  void aLateDestinationDoesNotUndoWhatItsSourceHasStoredInASharedNvram() throws IOException {
+    bootWithFlash("raw");
+    Files.delete(root.resolve("b.vars"));
+    Files.createLink(root.resolve("b.vars"), root.resolve("a.vars"));
+    Copy copy = open(1);
+    storeVariable();
+    source.stopAndFinish(VM);
+    ByteStreams.copy(copy.out, copy.in);
+    Files.write(root.resolve("a.vars"), new byte[] {3}, StandardOpenOption.WRITE);
+    destination.awaitFullState(VM);
+    assertThat(Files.readAllBytes(root.resolve("a.vars"))).startsWith(3);
+  }
+
   @Test
   @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
   void theStateOfATpmIsSyncedAtItsLanding() throws IOException {
@@ -103,7 +129,10 @@ final class GuestPartsIT extends OrdinaryQemus {
       bootWith(
           "-chardev socket,id=c,path=HOST.tpm -tpmdev emulator,id=t,chardev=c -device"
               + " tpm-tis,tpmdev=t");
-      copy(MEMORY_BYTES);
+      open(1).relay();
+      assertThat(Syncs.during(() -> finish(1)))
+          .as("before the confirmation")
+          .contains(root.resolve("b.state/tpm2-00.permall"), root.resolve("b.state"));
       assertThat(Syncs.during(() -> destination.resume(VM, 1)))
           .contains(root.resolve("b.state/tpm2-00.permall"), root.resolve("b.state"), root);
     } finally {

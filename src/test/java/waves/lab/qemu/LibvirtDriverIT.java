@@ -304,14 +304,61 @@ final class LibvirtDriverIT extends HypervisorContract {
     Path nvram = restartWithNvram();
     copyWhole(source, destination);
     assertThat(Syncs.during(() -> destination.resume(VM, 1))).contains(nvram, root);
+    land();
+    assertThat(nvram).as("the file of both hosts").exists();
+  }
+
+  /** The hosts share all paths here, so a link leads to the folder of the one that acts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
+  void aLocalNvramIsStoredBeforeTheConfirmationAndLeftToNoNamesake(boolean lands)
+      throws IOException {
+    Path nvram = root.resolve("own/nvram");
+    byte[] variables = new byte[64 << 10];
+    variables[5000] = 7;
+    actAs(SOURCE);
+    restartWithNvram(Files.write(nvram, variables));
+    byte[] description = handshake(source).describe(VM);
+    actAs(DESTINATION);
+    Files.write(nvram, new byte[variables.length]);
+    handshake(source).accept(VM, handshake(destination).prepare(VM, 1, description));
+    actAs(SOURCE);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    ByteStreams.copy(out, destination.startReceiving(VM, 1, MEMORY_BYTES));
+    actAs(DESTINATION);
+    assertThat(Syncs.during(() -> destination.awaitFullState(VM))).contains(nvram);
+    assertThat(nvram).hasBinaryContent(variables);
+    if (lands) {
+      destination.resume(VM, 1);
+      actAs(SOURCE);
+      land();
+    } else {
+      turnBack();
+    }
+    assertThat(nvram).doesNotExist();
+    assertThat(Path.of(nvram + ".left-1")).hasBinaryContent(variables);
+    actAs(lands ? DESTINATION : SOURCE);
+    assertThat(nvram).hasBinaryContent(variables);
+  }
+
+  private void actAs(String host) throws IOException {
+    Files.deleteIfExists(root.resolve("own"));
+    Files.createSymbolicLink(
+        root.resolve("own"), Files.createDirectories(root.resolve("of-" + host)));
   }
 
   private Path restartWithNvram() throws IOException {
     Path nvram = root.resolve("nvram");
+    restartWithNvram(nvram);
+    return nvram;
+  }
+
+  private void restartWithNvram(Path nvram) throws IOException {
     administer(SOURCE, Libvirt::destroy);
     String xml = withNvram(xml(SOURCE, 0), nvram);
     administer(SOURCE, (libvirt, _) -> libvirt.start(libvirt.define(xml)));
-    return nvram;
   }
 
   static String withNvram(String xml, Path nvram) throws IOException {
