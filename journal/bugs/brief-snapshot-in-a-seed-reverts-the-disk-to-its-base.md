@@ -12,4 +12,4 @@ snapshot stays or goes. Looking for a snapshot more often would only have narrow
 
 **Test.** `SeedHazardsIT.aBriefSnapshotInTheFirstPassDoesNotBringOutTheBackingImage`.
 
-**Cost.** The milder bug is open again.
+**Cost.** The milder bug needed another fix.

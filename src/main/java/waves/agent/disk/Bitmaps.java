@@ -276,8 +276,7 @@ final class Bitmaps {
           || node == null
           || !drive.isStill(top, node)
           || !isMarked(node, drives, drive)) {
-        throw new IOException(
-            "its disk %s was changed during its copy".formatted(drive.disk().getName()));
+        throw drive.changed();
       }
       bytes +=
           find(node, name(next))

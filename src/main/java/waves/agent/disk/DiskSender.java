@@ -253,7 +253,8 @@ final class DiskSender implements Outflow {
         long end = base + drives.get(i).sizeBytes();
         if (position < end) {
           awaitGuestsRequests(exports.qmp());
-          try (Exports.Served disk = exports.serve(i, drives.get(i), round)) {
+          try (Exports.Served disk =
+              exports.serve(i, drives.get(i), round, () -> awaitGuestsRequests(exports.qmp()))) {
             if (!carrying) {
               index.begin(drives.get(i).disk().getName(), disk.data()::read, end - base);
             }
@@ -284,13 +285,12 @@ final class DiskSender implements Outflow {
           skip(at, base + extent.offset());
           at = base + extent.end();
         }
-        disk.data()
-            .read(
-                checks ? differing(disk, base, step) : step,
-                (offset, piece) -> {
-                  index.add(offset, piece);
-                  put(base + offset, piece);
-                });
+        disk.read(
+            checks ? differing(disk, base, step) : step,
+            (offset, piece) -> {
+              index.add(offset, piece);
+              put(base + offset, piece);
+            });
         long dataBytes = step.stream().mapToLong(Extent::length).sum();
         meter.passed(dataBytes);
         advance(base, at, dataBytes);
@@ -326,19 +326,18 @@ final class DiskSender implements Outflow {
     private List<Extent> differing(Exports.Served disk, long base, List<Extent> step)
         throws IOException {
       List<Extent> hashed = new ArrayList<>();
-      disk.data()
-          .read(
-              step,
-              (offset, piece) -> {
-                pace(piece.remaining());
-                index.add(offset, piece);
-                hashed.add(new Extent(offset, piece.remaining()));
-                stream.put(
-                    DiskRecord.HASH,
-                    number(base + offset),
-                    number(piece.remaining()),
-                    ByteBuffer.wrap(DiskRecord.hash(piece)));
-              });
+      disk.read(
+          step,
+          (offset, piece) -> {
+            pace(piece.remaining());
+            index.add(offset, piece);
+            hashed.add(new Extent(offset, piece.remaining()));
+            stream.put(
+                DiskRecord.HASH,
+                number(base + offset),
+                number(piece.remaining()),
+                ByteBuffer.wrap(DiskRecord.hash(piece)));
+          });
       stream.put(DiskRecord.BATCH);
       batches++;
       await(() -> requireNonNull(state).getBatches() == batches);

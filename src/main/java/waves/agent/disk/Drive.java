@@ -10,6 +10,7 @@ import java.util.Set;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuVersion;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Transfer;
@@ -21,8 +22,9 @@ import waves.control.proto.Transfer;
  * @param top the block node that the device is on
  * @param node the image's own node, beneath any filters
  * @param hasDataFile whether it is a qcow2 image that keeps its data in another file
+ * @param mayCopyOnRead whether it is a {@code -drive} with a backing image
  */
-record Drive(GuestDisk disk, String top, String node, boolean hasDataFile) {
+record Drive(GuestDisk disk, String top, String node, boolean hasDataFile, boolean mayCopyOnRead) {
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
   /**
@@ -68,7 +70,13 @@ record Drive(GuestDisk disk, String top, String node, boolean hasDataFile) {
               folders,
               store);
         }
-        drives.add(new Drive(disk.build(), top, node, graph.child(node, "data-file") != null));
+        drives.add(
+            new Drive(
+                disk.build(),
+                top,
+                node,
+                graph.child(node, "data-file") != null,
+                !device.path("device").asText().isEmpty() && graph.child(node, "backing") != null));
       }
     }
     return drives;
@@ -173,8 +181,16 @@ record Drive(GuestDisk disk, String top, String node, boolean hasDataFile) {
     } else if (!top.path("node-name").equals(image.path("node-name"))
         && !isUnderFilters(top.path("image"), image.path("image"))) {
       return "its image lies within another";
+    } else if (mayChangeThreads(qmp)) {
+      return "it may have an I/O thread, with which a copy can crash QEMU before 8.2.3";
     }
     return isShared(qmp, device) ? "other guests may write it too" : leftBehind(image);
+  }
+
+  /** Before its commit 9c707525cb, QEMU aborts if an export changes threads as a request begins. */
+  private static boolean mayChangeThreads(QemuCommands qmp) throws IOException {
+    return !QemuVersion.of(qmp.call("query-version")).isAtLeast(8, 2, 3)
+        && !qmp.call("query-iothreads").isEmpty();
   }
 
   private static String leftBehind(JsonNode image) {
@@ -211,5 +227,9 @@ record Drive(GuestDisk disk, String top, String node, boolean hasDataFile) {
 
   long sizeBytes() {
     return disk.getSizeBytes();
+  }
+
+  IOException changed() {
+    return new IOException("its disk %s was changed during its copy".formatted(disk.getName()));
   }
 }

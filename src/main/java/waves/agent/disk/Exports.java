@@ -37,23 +37,24 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   /** Starts the server, in place of any that an earlier agent left. */
   static Exports open(QemuCommands qmp, Path socket) throws IOException {
     close(qmp, socket);
-    Files.deleteIfExists(socket);
-    var address = Map.of("type", "unix", "data", Map.of("path", socket.toString()));
-    qmp.call("nbd-server-start", Map.of("addr", address));
+    if (!listens(socket)) {
+      Files.deleteIfExists(socket);
+      var address = Map.of("type", "unix", "data", Map.of("path", socket.toString()));
+      qmp.call("nbd-server-start", Map.of("addr", address));
+    }
     qmp.call("object-add", Map.of("qom-type", "secret", "id", MARK, "data", "-"));
     int major = qmp.call("query-version").at("/qemu/major").asInt();
     return new Exports(qmp, socket, major >= READS_INACTIVE_FROM);
   }
 
-  /** Leaves a server that is somebody else's. */
+  /** Leaves a server that is somebody else's, or that has somebody else's export. */
   static void close(QemuCommands qmp, Path socket) throws IOException {
     boolean marked =
         qmp.call("qom-list", Map.of("path", "/objects")).findValuesAsText("name").contains(MARK);
     // Somebody may have stopped the marked server, and have started another.
-    boolean own =
-        listens(socket)
-            || (marked && qmp.call("query-block-exports").size() == own(qmp, PREFIX).size());
-    if (own || marked) {
+    boolean mayBeOwn = marked || listens(socket);
+    boolean own = mayBeOwn && qmp.call("query-block-exports").size() == own(qmp, PREFIX).size();
+    if (mayBeOwn) {
       removeAll(qmp);
     }
     if (marked) {
@@ -88,12 +89,24 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    * A disk that is being served.
    *
    * @param marks tells which blocks to send, and may be the same connection
+   * @param overlay set if to read {@code data} might fill its image
    */
-  record Served(Nbd data, Nbd marks) implements Closeable {
+  record Served(Nbd data, Nbd marks, @Nullable OverlayReader overlay) implements Closeable {
+    void read(List<Nbd.Extent> extents, Nbd.Reader reader) throws IOException {
+      if (overlay == null) {
+        data.read(extents, reader);
+      } else {
+        overlay.read(extents, reader);
+      }
+    }
+
     @Override
     public void close() {
       data.disconnect();
       marks.disconnect();
+      if (overlay != null) {
+        overlay.close();
+      }
     }
   }
 
@@ -103,12 +116,20 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    * <p>An empty node of the same size serves a copy of a round's bitmap. QEMU does not serve that
    * of an inactive disk. And it aborts if a pivot takes an export away from a node whose bitmap it
    * serves.
+   *
+   * @param beforeChange runs before any later change of the exports
    */
-  Served serve(int index, Drive drive, long round) throws IOException {
+  Served serve(int index, Drive drive, long round, Workers.Task beforeChange) throws IOException {
     String name = PREFIX + index;
     if (round == Checkpoint.ALL) {
       Nbd disk = connect(name, drive.node(), drive, round);
-      return new Served(disk, disk);
+      try {
+        return new Served(
+            disk, disk, drive.mayCopyOnRead() ? overlay(index, drive, beforeChange) : null);
+      } catch (IOException e) {
+        disk.close();
+        throw e;
+      }
     }
     String empty = DiskLatches.BITMAP_HOLDER + index;
     qmp.call(
@@ -118,11 +139,33 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.node(), empty);
     Nbd marks = connect(name + "-marks", empty, drive, round);
     try {
-      return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks);
+      return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks, null);
     } catch (IOException e) {
       marks.close();
       throw e;
     }
+  }
+
+  /**
+   * A snapshot would take the export to its own image, which has none of these blocks. So the disk
+   * is latched before its backing image is read.
+   */
+  private OverlayReader overlay(int index, Drive drive, Workers.Task beforeChange)
+      throws IOException {
+    String name = PREFIX + index;
+    return new OverlayReader(
+        new Nbd(socket, name, Nbd.OWN_BLOCKS, drive.disk().getPath()),
+        () -> {
+          beforeChange.run();
+          DiskLatches.closeForPass(qmp, Path.of(socket + "-latch"), index, drive.node());
+          String backing = new BlockGraph(qmp).child(drive.node(), "backing");
+          if (backing == null
+              || own(qmp, name).stream()
+                  .noneMatch(export -> export.path("node-name").asText().equals(drive.node()))) {
+            throw drive.changed();
+          }
+          return connect(name + "-backing", backing, drive, Checkpoint.ALL);
+        });
   }
 
   /**
@@ -179,6 +222,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   private Nbd connect(String name, String node, Drive drive, long round) throws IOException {
     Map<String, Object> options =
         new HashMap<>(Map.of("type", "nbd", "id", name, "name", name, "node-name", node));
+    options.put("allocation-depth", drive.mayCopyOnRead());
     if (readsInactive) {
       options.put("allow-inactive", true);
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.agent.storage.Subfolders;
+import waves.control.proto.OfferedDisk;
 import waves.site.Json;
 import waves.site.WholeFile;
 
@@ -31,6 +32,7 @@ import waves.site.WholeFile;
  */
 public record Folders(Map<String, Path> byStore, String host) {
   static final String HIDDEN = ".waves";
+  private static final Path FSTAB = Path.of("/etc/fstab");
 
   /** The store whose folder holds a file. Of nested folders, the innermost counts. */
   public Optional<String> storeOf(String file) {
@@ -85,22 +87,29 @@ public record Folders(Map<String, Path> byStore, String host) {
     return Mounts.OWN.of(RealPath.of(of(store).toString()));
   }
 
+  boolean isMounted(String store) throws IOException {
+    return mountOf(store).point().equals(of(store).toRealPath());
+  }
+
   /**
    * A store that is not mounted leaves a plain folder on the host's own file system. Such a folder
    * is taken for the store only if some agent has used it, or else if the store that the disk
-   * leaves is no different.
+   * leaves is no different, and the host expects no mount there.
    *
-   * @param sourceType of the mount that the disk leaves, or empty if its agent does not say
+   * @param disk as its source has offered it
    * @param hadCopies the store has had copies of this disk, so it cannot be unused
    */
-  void requireMounted(String store, String sourceType, boolean hadCopies) throws IOException {
+  void requireMounted(String store, OfferedDisk disk, boolean hadCopies) throws IOException {
     if (store.isEmpty() || exists(of(store).resolve(HIDDEN))) {
       return;
     }
     Mounts.Mount mount = mountOf(store);
     if (!mount.isShared()
-        && !mount.point().equals(of(store).toRealPath())
-        && (hadCopies || !List.of("", mount.type()).contains(sourceType))) {
+        && !isMounted(store)
+        && (hadCopies
+            || disk.getIsMounted()
+            || mount.standsInFor(FSTAB, of(store))
+            || !List.of("", mount.type()).contains(disk.getFileSystem()))) {
       throw new IOException(
           "%s seems not to be mounted at %s; mount it, or if that folder is the store, make a folder %s in it"
               .formatted(store, of(store), HIDDEN));

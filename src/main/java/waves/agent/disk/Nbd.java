@@ -41,6 +41,9 @@ final class Nbd implements Closeable {
 
   static final String ALLOCATION = "base:allocation";
 
+  /** The context that marks what the top image of a chain has itself. */
+  static final String OWN_BLOCKS = "qemu:allocation-depth";
+
   private static final int ASKED_BYTES = 2 * PIECE_BYTES;
   private static final int MOST_READS = 12;
   private static final int MOST_WRITES = 64;
@@ -64,6 +67,10 @@ final class Nbd implements Closeable {
   private static final int WRITE_ZEROES = 6;
   private static final int BLOCK_STATUS = 7;
   private static final int ONE_EXTENT = 8 << Short.SIZE;
+
+  /** Without this flag QEMU hangs up on a read that fails, and gives no reason. */
+  private static final int ONE_CHUNK = 4 << Short.SIZE;
+
   private static final int CHUNK_DATA = 1;
   private static final int CHUNK_STATUS = 5;
   private static final int CHUNK_ERROR = 1 << 15;
@@ -110,7 +117,7 @@ final class Nbd implements Closeable {
   /**
    * Connects.
    *
-   * @param context {@link #ALLOCATION}, or that of a dirty bitmap
+   * @param context {@link #ALLOCATION}, {@link #OWN_BLOCKS}, or that of a dirty bitmap
    * @param label names the disk in errors
    */
   Nbd(Path path, String export, String context, String label) throws IOException {
@@ -182,7 +189,7 @@ final class Nbd implements Closeable {
     while (extents.hasRemaining() && at < to) {
       long length = Math.min(Integer.toUnsignedLong(extents.getInt()), to - at);
       int state = extents.getInt();
-      if (ofAllocation ? (state & STATE_ZERO) == 0 : (state & STATE_MARKED) != 0) {
+      if (ofAllocation ? (state & STATE_ZERO) == 0 : state == STATE_MARKED) {
         marked.add(new Extent(at, length));
       }
       at += length;
@@ -206,7 +213,7 @@ final class Nbd implements Closeable {
         Arrays.fill(bytes, 0, length, (byte) 0);
         asked.put(offset, ByteBuffer.wrap(bytes, 0, length));
         askedBytes += length;
-        ask(READ, offset, length);
+        ask(READ | ONE_CHUNK, offset, length);
       }
     }
     while (!asked.isEmpty()) {

@@ -81,6 +81,11 @@ public final class QemuDiskMoves implements DiskMoves {
       return List.of();
     }
 
+    /** By VM, the images that the definitions of all other guests name. */
+    default Map<String, List<Disk>> disksOfOthers(String vm) throws IOException {
+      return Map.of();
+    }
+
     /**
      * These block nodes have no device, and a stream may have kept their owner from closing them.
      */
@@ -227,6 +232,7 @@ public final class QemuDiskMoves implements DiskMoves {
           OfferedDisk.newBuilder()
               .setDisk(drive.disk())
               .setFileSystem(folders.mountOf(store).type())
+              .setIsMounted(folders.isMounted(store))
               .setPathInFolder(folders.pathIn(store, drive.disk().getPath()))
               .build());
     }
@@ -324,12 +330,18 @@ public final class QemuDiskMoves implements DiskMoves {
     }
     boolean hadCopies =
         transfer.getWireBytes() > 0 || (earlier != null && earlier.transfer == transfer.getId());
+    var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
     List<MovedDisk> moved = new ArrayList<>();
     for (OfferedDisk disk : offered) {
       String store = transfer.getDisks(moved.size()).getStore();
       Path place = folders.place(store, disk.getPathInFolder());
-      folders.requireMounted(store, disk.getFileSystem(), hadCopies);
+      folders.requireMounted(store, disk, hadCopies);
       requireFree(place);
+      if (others.naming(place).orElse(null) instanceof String other) {
+        throw new IOException(
+            "its domain %s names %s too, and would start on this guest's disk"
+                .formatted(other, place));
+      }
       Seed.requireLinkable(transfer.getVm(), store, place, folders);
       GuestDisk original = disk.getDisk();
       moved.add(
@@ -459,7 +471,11 @@ public final class QemuDiskMoves implements DiskMoves {
           }
           endSending(attempt.getDisks());
           if (ending == Ending.LEFT && qemus.monitor(vm).isEmpty()) {
-            shelf.take(vm, attempt.getId(), storesOf(attempt.getDisks()));
+            shelf.take(
+                vm,
+                attempt.getId(),
+                storesOf(attempt.getDisks()),
+                new OtherGuests(qemus.disksOfOthers(vm)));
           } else { // A guest of that name is here, and may have the images open.
             shelf.forgetExpected(vm, attempt.getId(), storesOf(attempt.getDisks()));
           }
@@ -512,7 +528,11 @@ public final class QemuDiskMoves implements DiskMoves {
             image.sizeBytes());
       }
     }
-    shelf.take(vm, attempt, seed.images().stream().map(Seed.Image::store).collect(toSet()));
+    shelf.take(
+        vm,
+        attempt,
+        seed.images().stream().map(Seed.Image::store).collect(toSet()),
+        OtherGuests.NONE);
     Files.delete(file);
   }
 

@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -33,6 +35,9 @@ record Shelf(Folders folders) {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
   private static final String NOTE = ".json";
   private static final int STICKY = 01000;
+
+  /** The targets of links are numbered from here, beyond any guest's disks. */
+  private static final int TARGETS = 100_000;
 
   /**
    * An image that an attempt may leave unused.
@@ -114,12 +119,19 @@ record Shelf(Folders folders) {
     return (int) Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS);
   }
 
-  /** It changes no image. */
+  /** It changes no image. A link's target goes with it, if that is in the same store. */
   void expect(String vm, long attempt, int index, String store, Path image, long mostBytes)
       throws IOException {
     Path to = placeFor(vm, attempt, index, store, image);
     save(
         new Entry(vm, attempt, store, image.toString(), inode(image), to.toString(), mostBytes, 0));
+    if (Files.isSymbolicLink(image)) {
+      Path folder = folders.of(store);
+      Path target = folder.resolve(folder.toRealPath().relativize(image.toRealPath()));
+      if (folders.storeOf(target.toString()).equals(Optional.of(store))) {
+        expect(vm, attempt, TARGETS + index, store, target, mostBytes);
+      }
+    }
   }
 
   private void save(Entry entry) throws IOException {
@@ -127,13 +139,25 @@ record Shelf(Folders folders) {
     Folders.save(folders.hidden(entry.store).resolve(name + NOTE), entry);
   }
 
-  /** Sets aside what was expected of an attempt in these stores. */
-  void take(String vm, long attempt, Collection<String> stores) throws IOException {
-    for (var note : notes(vm, attempt, stores).entrySet()) {
+  /** Sets aside what was expected of an attempt in these stores, unless another guest names it. */
+  void take(String vm, long attempt, Collection<String> stores, OtherGuests others)
+      throws IOException {
+    List<Map.Entry<Path, Entry>> notes = new ArrayList<>(notes(vm, attempt, stores).entrySet());
+    // A link is known by its target, so it goes first.
+    notes.sort(Comparator.comparing(note -> !Files.isSymbolicLink(Path.of(note.getValue().from))));
+    for (var note : notes) {
       Entry entry = note.getValue();
       Path from = Path.of(entry.from);
       Path to = Path.of(entry.to);
       if (!Folders.exists(to) && !Files.notExists(from) && inode(from) == entry.inode) {
+        if (others.naming(from).orElse(null) instanceof String other) {
+          LOG.warn(
+              "left an image to another guest that names it vm={} other={} image={}",
+              vm,
+              other,
+              from);
+          continue;
+        }
         Folders.save(note.getKey(), entry.writtenAt(lastWrite(from)));
         Files.move(from, to, ATOMIC_MOVE);
         LOG.info("set aside vm={} attempt={} from={} to={}", vm, attempt, from, to);

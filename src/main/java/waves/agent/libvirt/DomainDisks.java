@@ -27,6 +27,19 @@ final class DomainDisks {
     return elements(domain).stream().flatMap(disk -> imagesOf(disk).stream()).toList();
   }
 
+  /** As {@link #of}, each {@linkplain #outOfItsPool out of its pool} unless that is down. */
+  static List<Disk> asFarAsKnown(Element domain, Libvirt libvirt) {
+    List<Disk> disks = new ArrayList<>();
+    for (Disk disk : of(domain)) {
+      try {
+        disks.add(outOfItsPool(disk, libvirt));
+      } catch (IOException poolIsDown) {
+        disks.add(new Disk(disk.protocol(), List.of(), disk.words(), "", disk.readOnly()));
+      }
+    }
+    return disks;
+  }
+
   /** The files and folders that a running domain has open, beside its disks. */
   static List<String> otherFiles(Element domain) {
     List<String> paths = new ArrayList<>();

@@ -278,13 +278,8 @@ final class LibvirtGuest implements DrivenGuest {
     Element xml = Xml.parse(client().xml(domain, 0));
     List<Disk> disks = disksOf(xml);
     // Its next boot needs the disks of its stored definition.
-    for (Disk disk : DomainDisks.of(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)))) {
-      try {
-        disks.add(DomainDisks.outOfItsPool(disk, client()));
-      } catch (IOException poolIsDown) {
-        disks.add(new Disk(disk.protocol(), List.of(), disk.words(), "", disk.readOnly()));
-      }
-    }
+    disks.addAll(
+        DomainDisks.asFarAsKnown(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)), client()));
     return new Storage.Opened(disks.stream().distinct().toList(), DomainDisks.otherFiles(xml));
   }
 

@@ -403,6 +403,24 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public Map<String, List<Disk>> disksOfOthers(String vm) throws IOException {
+    Map<String, List<Disk>> disks = new TreeMap<>();
+    try (Libvirt libvirt = attachment.connect()) {
+      attachment
+          .stateFiles
+          .definitionsOfOthers(vm, libvirt, false)
+          .forEach((name, definitions) ->
+              disks.put(
+                  name,
+                  definitions.stream()
+                      .flatMap(xml -> DomainDisks.asFarAsKnown(xml, libvirt).stream())
+                      .distinct()
+                      .toList()));
+    }
+    return disks;
+  }
+
+  @Override
   public void closeIfUnplugged(String vm, List<String> nodes) throws IOException {
     of(vm).closeIfUnplugged(nodes);
   }

@@ -62,7 +62,7 @@ final class StateFiles {
   synchronized void unlessNamed(String file, String vm, Libvirt libvirt, Step step)
       throws IOException {
     if (ofOthers(vm, libvirt).values().stream()
-        .noneMatch(files -> files.contains(followed(file)))) {
+        .noneMatch(files -> files.contains(RealPath.followed(file)))) {
       step.run();
     }
   }
@@ -74,16 +74,30 @@ final class StateFiles {
   private Map<String, Set<Path>> ofOthers(String vm, Libvirt libvirt) throws IOException {
     Map<String, Set<Path>> others = new HashMap<>(arriving);
     others.remove(vm);
+    definitionsOfOthers(vm, libvirt, true)
+        .forEach((name, definitions) -> others.putIfAbsent(name, namedBy(definitions)));
+    return others;
+  }
+
+  /**
+   * By name, the live and the stored definition of each other domain that can be read now.
+   *
+   * @param patient whether to wait for a domain that starts, or that another program brings here
+   */
+  Map<String, List<Element>> definitionsOfOthers(String vm, Libvirt libvirt, boolean patient)
+      throws IOException {
+    Map<String, List<Element>> others = new HashMap<>();
     for (Domain domain : libvirt.all()) {
-      String name = domain.name();
       try {
-        if (!name.equals(vm) && !others.containsKey(name) && canBeRead(domain, libvirt)) {
+        if (!domain.name().equals(vm)
+            && !arriving.containsKey(domain.name())
+            && canBeRead(domain, libvirt)
+            && (patient || !libvirt.state(domain).isUnfinished())) {
           others.put(
-              name,
-              namedBy(
-                  List.of(
-                      Xml.parse(libvirt.xml(domain, 0)),
-                      Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE)))));
+              domain.name(),
+              List.of(
+                  Xml.parse(libvirt.xml(domain, 0)),
+                  Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))));
         }
       } catch (Refused e) {
         if (e.code != Refused.NO_DOMAIN) {
@@ -119,20 +133,14 @@ final class StateFiles {
           .forEach(memory -> names.add(Xml.text(child(memory, "source"), "path")));
     }
     Set<Path> files = new HashSet<>();
-    names.stream().filter(name -> name.startsWith("/")).forEach(name -> files.add(followed(name)));
+    names.stream()
+        .filter(name -> name.startsWith("/"))
+        .forEach(name -> files.add(RealPath.followed(name)));
     return files;
   }
 
   private static boolean isWritableFlash(Element loader) {
     return loader.getAttribute("type").equals("pflash")
         && !loader.getAttribute("readonly").equals("yes");
-  }
-
-  private static Path followed(String name) {
-    try {
-      return RealPath.of(name).path();
-    } catch (IOException dangling) {
-      return RealPath.parse(name);
-    }
   }
 }

@@ -43,6 +43,19 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
             .distinct()
             .toList();
     var graph = new BlockGraph(qmp);
+    add(qmp, image, PREFIX, disks, active);
+    return new DiskLatches(qmp, disks, graph);
+  }
+
+  /** Latches one disk for a pass of its copy. The latch is removed with the holders of bitmaps. */
+  public static void closeForPass(QemuCommands qmp, Path image, int index, String disk)
+      throws IOException {
+    add(qmp, image, BITMAP_HOLDER + "latch" + index + "-", List.of(disk), true);
+  }
+
+  private static void add(
+      QemuCommands qmp, Path image, String prefix, List<String> disks, boolean active)
+      throws IOException {
     Files.write(image, emptyImage());
     try {
       Files.setPosixFilePermissions(image, PosixFilePermissions.fromString("rw-r--r--"));
@@ -54,7 +67,7 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
                 "driver",
                 "qcow2",
                 "node-name",
-                PREFIX + i,
+                prefix + i,
                 "read-only",
                 true,
                 "active",
@@ -67,7 +80,6 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
     } finally {
       Files.delete(image);
     }
-    return new DiskLatches(qmp, disks, graph);
   }
 
   /**

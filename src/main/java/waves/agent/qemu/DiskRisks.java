@@ -52,6 +52,7 @@ public final class DiskRisks {
         .valueStream()
         .filter(Disks::isAtRisk)
         .forEach(node -> images.put(node.path("node-name").asText(), node));
+    images.keySet().removeIf(node -> node.startsWith(DiskLatches.BITMAP_HOLDER));
     DiskLayout layout = DiskLayout.read(qmp);
     List<String> tops =
         graph.nodes.stream()

@@ -98,7 +98,8 @@ public record StorageProbe(QemuCommands qmp, Images images) implements QemuComma
     return result;
   }
 
-  private static boolean answers(Path file) {
+  /** Whether a look at the file ends in time. */
+  public static boolean answers(Path file) {
     var look = new CompletableFuture<Boolean>();
     if (LOOKS.putIfAbsent(file, look) instanceof CompletableFuture<Boolean> earlier) {
       return earlier.join();

@@ -35,6 +35,7 @@ public record Mounts(Path table) {
   private static final Pattern SHARE = Pattern.compile("//([^/]+)(/.*)|([^/]+):([^:]*|/.*)");
 
   private static final Pattern ADDRESSES = Pattern.compile("(?:^|,)(?:mon_)?addr=([^,]+)");
+  private static final Pattern FSTAB_POINT = Pattern.compile("(?m)^\\h*[^#\\s]\\S*\\h+(/\\S*)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
   /**
@@ -48,6 +49,17 @@ public record Mounts(Path table) {
     /** Whether it is of a kind that several hosts can mount at once. */
     public boolean isShared() {
       return NETWORK.matcher(type).matches();
+    }
+
+    /** Whether it holds a folder only because a mount that this {@code fstab} lists is missing. */
+    public boolean standsInFor(Path fstab, Path folder) throws IOException {
+      Path real = folder.toRealPath();
+      return Files.exists(fstab)
+          && FSTAB_POINT
+              .matcher(new String(Files.readAllBytes(fstab), UTF_8))
+              .results()
+              .map(row -> RealPath.parse(unescape(row.group(1))))
+              .anyMatch(listed -> real.startsWith(listed) && !point.startsWith(listed));
     }
 
     /** Whether its data is spread over machines that the mount does not name. */
@@ -109,8 +121,19 @@ public record Mounts(Path table) {
         above.add(mount);
       }
     }
-    // A later mount can hide a deeper one, and then only the device's number tells them apart.
+    // A later mount can hide a deeper one. The device's number tells them apart, except on btrfs,
+    // whose files have other numbers than its mount.
     String device = numbers((Long) Files.getAttribute(file.visible(), "unix:dev"));
+    if (above.stream().noneMatch(mount -> mount.device().equals(device))) {
+      List<Mount> inOrder = List.copyOf(above);
+      above.removeIf(mount ->
+          inOrder.stream()
+              .skip(inOrder.lastIndexOf(mount) + 1L)
+              .anyMatch(later ->
+                  later.type().equals("btrfs")
+                      && later.point().getNameCount() > 0
+                      && mount.point().startsWith(later.point())));
+    }
     above.sort(
         Comparator.comparing((Mount mount) ->
                 mount.device().equals(device) || !file.visible().startsWith(mount.point()))

@@ -35,6 +35,15 @@ public record RealPath(Path path, Path visible) {
     return new RealPath(visible.resolve(rest).normalize(), visible);
   }
 
+  /** Where a name leads, or the name itself if it cannot be followed. */
+  public static Path followed(String absolute) {
+    try {
+      return of(absolute).path();
+    } catch (IOException dangling) {
+      return parse(absolute);
+    }
+  }
+
   /** Goes by a URI, since a name outside the agent's locale is no path to Java otherwise. */
   public static Path parse(String absolute) {
     String escaped = UrlEscapers.urlPathSegmentEscaper().escape(absolute).replace("%2F", "/");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static waves.agent.disk.DiskPair.setAside;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -150,6 +151,41 @@ final class DiskIdentityIT {
     pair.defined.add(
         Disk.file(Files.createSymbolicLink(pair.image("a", 0), old.getFirst()).toString(), false));
     assertDeletesOnlyTheLast(old);
+  }
+
+  @Test
+  void anImageThatAnotherGuestNamesKeepsItsName() throws IOException {
+    Path link = Files.createSymbolicLink(folder.resolve("link"), pair.image("a", 0));
+    pair.defined.add(Disk.file(link.toString(), false));
+    pair.assertWhole(List.of(link, Iterables.getOnlyElement(land())));
+  }
+
+  @Test
+  void noCopyIsGivenANameThatAnotherGuestWouldBootFrom() {
+    pair.defined.add(Disk.file(pair.image("b", 1).toString(), false));
+    assertThatIOException().isThrownBy(() -> pair.copy(2)).withMessageContaining("rescue names");
+    assertThat(pair.image("b", 1)).doesNotExist();
+  }
+
+  @Test
+  void anImageThatIsALinkIsSetAsideWithItsTarget() throws IOException {
+    Path target = Files.move(pair.image("a", 0), folder.resolve("a/vm/target"));
+    Files.createSymbolicLink(pair.image("a", 0), target.getFileName());
+    pair.assertWhole(
+        land().stream().filter(file -> !Files.isSymbolicLink(file)).toList().reversed());
+    assertThat(folder.resolve("a/vm")).isEmptyDirectory();
+    pair.source.deleteSetAside(DELETION);
+    assertThat(pair.source.folders.hidden("")).isEmptyDirectory();
+  }
+
+  /** Its guest may have landed on it, and been shut down. */
+  @Test
+  void aForgottenSeedThatWasLentKeepsTheGuestsNames() throws IOException {
+    pair.copy(2);
+    pair.destination.recognise((_, _) -> false);
+    pair.destination.deleteSetAside(DELETION.toBuilder().setAttempt(pair.transfer.getId()).build());
+    assertThat(pair.destination.folders.hidden("")).isEmptyDirectory();
+    pair.assertWhole("b");
   }
 
   private void assertDeletesOnlyTheLast(List<Path> old) throws IOException {

@@ -137,6 +137,11 @@ final class DiskPair implements Closeable {
           }
 
           @Override
+          public Map<String, List<Disk>> disksOfOthers(String vm) {
+            return Map.of("rescue", defined);
+          }
+
+          @Override
           public List<Disk> definedDisks() {
             return defined;
           }

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.qemu.HostUri;
+import waves.control.proto.OfferedDisk;
 import waves.site.BadInput;
 
 class FoldersTest {
@@ -47,14 +48,18 @@ class FoldersTest {
   void aPlainUnusedFolderIsNotTakenForAStoreThatShouldBeMountedOnIt(@TempDir Path point)
       throws IOException {
     var host = new Folders(Map.of("nfs", point), "host");
-    String plain = host.mountOf("nfs").type();
+    var plain = OfferedDisk.newBuilder().setFileSystem(host.mountOf("nfs").type()).build();
+    var nfs = OfferedDisk.newBuilder().setFileSystem("nfs4").build();
+    assertThatIOException()
+        .isThrownBy(
+            () -> host.requireMounted("nfs", plain.toBuilder().setIsMounted(true).build(), false));
     host.requireMounted("nfs", plain, false);
     assertThatIOException()
-        .isThrownBy(() -> host.requireMounted("nfs", "nfs4", false))
+        .isThrownBy(() -> host.requireMounted("nfs", nfs, false))
         .withMessageContaining("not to be mounted");
     assertThatIOException().isThrownBy(() -> host.requireMounted("nfs", plain, true));
     Files.createDirectory(point.resolve(".waves"));
-    host.requireMounted("nfs", "nfs4", true);
+    host.requireMounted("nfs", nfs, true);
   }
 
   @ParameterizedTest

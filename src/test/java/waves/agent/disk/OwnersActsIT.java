@@ -41,7 +41,8 @@ final class OwnersActsIT {
     QemuCommands qmp = pair.qmp();
     List<Drive> drives = Drive.of(pair.transfer, qmp, pair.source.folders);
     Exports exports = Exports.open(qmp, folder.resolve("nbd"));
-    try (var _ = exports.serve(0, drives.getFirst(), Bitmaps.begin(qmp, drives).rotate())) {
+    try (var _ =
+        exports.serve(0, drives.getFirst(), Bitmaps.begin(qmp, drives).rotate(), () -> {})) {
       qmp.call(
           "drive-mirror",
           Map.of("job-id", "j", "device", "node0", "target", folder + "/mirror", "sync", "full"));

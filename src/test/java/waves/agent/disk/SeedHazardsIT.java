@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -21,11 +22,15 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import waves.KnownBug;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.Ending;
+import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuCommands;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.TransferReport.Stage;
+import waves.site.Json;
 
 /** A seed harms no guest whose disks are unusual, and waits for no storage in silence. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -54,13 +59,87 @@ final class SeedHazardsIT {
   }
 
   @Test
-  @KnownBug(value = "seed-of-a-copy-on-read-disk-fills-its-source", failsWith = "the source's size")
   void aDriveThatCopiesOnReadIsNotFilledWithItsBackingImage() throws IOException {
     Path overlay = overlay();
     bootWithDrive(overlay + ",copy-on-read=on");
     pair.copy(2);
     DiskPair.run("qemu-img compare -U", overlay, folder.resolve("b/overlay"));
     assertThat(Files.size(overlay)).as("the source's size").isLessThan(1 << 20);
+  }
+
+  @Test
+  void aDriveThatCopiesOnReadTakesNoSnapshotUntilItsFirstPassIsOver() throws IOException {
+    bootWithDrive(overlay() + ",copy-on-read=on");
+    var snapshot = Map.of("device", "virtio0", "snapshot-file", folder + "/a/snapshot");
+    var sender = (DiskSender) pair.source.send(pair.transfer, DiskMoves.NO_ATTEMPT);
+    try (sender;
+        var receiver =
+            pair.destination.receive(
+                pair.transfer, DiskMoves.NO_ATTEMPT, sender.offer(), sender::heard)) {
+      relay(sender, receiver, 1 << 20);
+      assertThatIOException()
+          .isThrownBy(() -> pair.qmp().call("blockdev-snapshot-sync", snapshot))
+          .withMessageContaining("busy");
+      assertThat(new DiskRisks(false).obstacle(pair.qmp())).isEmpty();
+      relay(sender, receiver, Long.MAX_VALUE);
+      pair.qmp().call("blockdev-snapshot-sync", snapshot);
+    }
+    sender.end();
+  }
+
+  @Test
+  void anExportThatABackupAddsToTheAgentsServerOutlivesTheStream() throws IOException {
+    pair.stream(
+        2,
+        () ->
+            pair.qmp()
+                .call(
+                    "block-export-add",
+                    Map.of("type", "nbd", "id", "backup", "node-name", "node0")));
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    pair.write();
+    pair.copy(3);
+    pair.assertWhole("b");
+    assertThat(pair.qmp().call("query-block-exports").findValuesAsText("id"))
+        .containsExactly("backup");
+  }
+
+  @Test
+  void aBadSectorAtTheSourceIsCalledAnIoError() throws IOException {
+    Path overlay = overlay();
+    Path faults =
+        Files.writeString(
+            folder.resolve("faults"),
+            "[inject-error]\nevent = \"read_aio\"\nsector = \"9000\"\niotype = \"read\"\n");
+    DiskPair.run(
+        "qemu-img rebase -u -F raw -b", "blkdebug:%s:%s/base".formatted(faults, folder), overlay);
+    bootWithDrive(overlay.toString());
+    assertThatIOException()
+        .isThrownBy(pair::seed)
+        .withMessageContaining("overlay gave an I/O error");
+  }
+
+  @Test
+  void noDiskIsCopiedFromAQemuThatAnIoThreadCouldCrash() throws IOException {
+    QemuCommands old =
+        new QemuCommands() {
+          @Override
+          public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+            return command.equals("query-version")
+                ? Json.MAPPER.valueToTree(
+                    Map.of("qemu", Map.of("major", 8, "minor", 2, "micro", 2)))
+                : pair.qmp().call(command, arguments);
+          }
+
+          @Override
+          public void close() {}
+        };
+    assertThat(Drive.of(pair.transfer, old, pair.source.folders)).hasSize(2);
+    pair.qmp().call("object-add", Map.of("qom-type", "iothread", "id", "io"));
+    assertThatIOException()
+        .isThrownBy(() -> Drive.of(pair.transfer, old, pair.source.folders))
+        .withMessageContaining("8.2.3");
+    pair.seed();
   }
 
   @Test

@@ -48,7 +48,7 @@ final class ShelfTest {
     Path image = folder.resolve("image");
     for (String content : List.of("first", "second")) {
       shelf.expect("vm", 2, 0, "", Files.writeString(image, content), Long.MAX_VALUE);
-      shelf.take("vm", 2, List.of(""));
+      shelf.take("vm", 2, List.of(""), OtherGuests.NONE);
       assertThat(image).doesNotExist();
     }
     assertThat(shelf.list("", (_, _) -> true))

@@ -29,6 +29,41 @@ final class MountsTest {
     assertThat(mounts.of(RealPath.of("/srv/guest")).type()).isEqualTo("ext4");
   }
 
+  /** No file has the number that the table gives a btrfs. */
+  @Test
+  void aShareThatABtrfsHidesDoesNotCount() throws IOException {
+    Path table =
+        Files.writeString(
+            folder.resolve("mountinfo"),
+            """
+            25 1 4000:1 / / rw - ext4 /dev/sda rw
+            40 25 4000:2 / /srv/vms rw - nfs4 filer:/vms rw
+            41 25 4000:3 / /srv rw - btrfs /dev/sdb rw
+            42 41 4000:4 / /srv/later rw - nfs4 filer:/later rw
+            """);
+    assertThat(new Mounts(table).of(RealPath.of("/srv/vms/disk")).type()).isEqualTo("btrfs");
+    assertThat(new Mounts(table).of(RealPath.of("/srv/later/disk")).type()).isEqualTo("nfs4");
+  }
+
+  @Test
+  void aFolderWhoseListedMountIsMissingIsKnown() throws IOException {
+    Path store = Files.createDirectories(folder.resolve("a store/vms"));
+    Path fstab =
+        Files.writeString(
+            folder.resolve("fstab"),
+            """
+            /dev/sda / ext4 defaults
+            #/dev/sdc %1$s ext4 defaults
+            /dev/sdb %1$s/a\\040store ext4 nofail
+            """
+                .formatted(folder));
+    var root = new Mount("8:0", "/", Path.of("/"), "ext4", "/dev/sda", "rw");
+    var mounted = new Mount("8:16", "/", folder.resolve("a store"), "ext4", "/dev/sdb", "rw");
+    assertThat(root.standsInFor(fstab, store)).isTrue();
+    assertThat(root.standsInFor(fstab, folder)).isFalse();
+    assertThat(mounted.standsInFor(fstab, store)).isFalse();
+  }
+
   @Test
   void itReadsThisMachinesTable() throws IOException {
     assertThat(Mounts.OWN.of(RealPath.of("/proc/self")).type()).isEqualTo("proc");
