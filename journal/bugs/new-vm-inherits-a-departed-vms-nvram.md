@@ -5,10 +5,11 @@ any new domain, with another tenant's keys and boot entries.
 
 **Cause.** The source could not prove that the destination's was another file, so it left its own.
 
-**Fix.** The destination's answer now identifies its NVRAM, if that is on local storage. If the source's is local too and another, the source renames
-it once the definition is gone, unless a domain names it or a process has locked it (`LeftNvram`). A destination does the same for a guest that turns back
-after its NVRAM was written. It is renamed and not deleted, since it may be the last copy if the other host is lost.
+**Fix.** The destination's answer now identifies its NVRAM, if that is on local storage. If the source's is local too and another, the source has libvirt
+copy it to `FILE.left`, and put the template in its place (`NvramFiles`). It does so once the definition is gone, unless a domain names the file or a process has locked it.
+To undefine the domain with its NVRAM would do nothing for a transient guest, and would delete what may be the last copy.
 
-**Test.** `LibvirtDriverIT.aLocalNvramIsStoredBeforeTheConfirmationAndLeftToNoNamesake`.
+**Test.** `LibvirtDriverIT.aGuestLeavesItsVariablesToNoNamesake`.
 
-**Cost.** The renamed files stay until somebody deletes them. The file keeps its name if the destination's agent is of an earlier release.
+**Cost.** One file for each departed guest stays until somebody deletes it, and libvirt logs two failed starts of `waves-nvram-helper`. The NVRAM stays as it was
+if the definition names no template of its format, or the destination's agent is of an earlier release.

@@ -10,6 +10,8 @@
 `--write-site` writes `mib` for every guest once some host has huge pages. A node's `nodeN_mib` leaves out its huge pages.
 Lowering `memory_gib` would not do: guests in huge pages count against it too.
 
-**Test.** `AllotmentTest.plainGuestsGetNothingOfTheHugePages`, `FoundSiteTest.ordinaryMemoryIsCountedWhereSomeHostHasHugePages`.
+The QEMU driver does the same (`MemoryRoom`), by the page size that QEMU gives for each block of memory.
 
-**Cost.** Ordinary memory cannot be overcommitted on a libvirt host that has huge pages. Such a host reads its guests' definitions at each arrival.
+**Test.** `MemoryRoomTest`, `AllotmentTest.plainGuestsGetNothingOfTheHugePages`, `FoundSiteTest.ordinaryMemoryIsCountedWhereSomeHostHasHugePages`.
+
+**Cost.** Ordinary memory cannot be overcommitted on a host that has huge pages. Under libvirt, such a host reads its guests' definitions at each arrival.

@@ -85,7 +85,7 @@ final class Facts {
     return qmp.call("query-cpus-fast").size();
   }
 
-  static long memoryBytes(Qmp qmp) throws IOException {
+  static long memoryBytes(QemuCommands qmp) throws IOException {
     return memoryBytes(qmp.call("query-memory-size-summary"));
   }
 

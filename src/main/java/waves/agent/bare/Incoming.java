@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import waves.agent.disk.BootFiles;
+import waves.agent.disk.Nvram;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Disks;
@@ -84,7 +85,7 @@ final class Incoming implements WritableByteChannel {
     if (!arrived.join()) {
       throw notLoaded();
     }
-    bootFiles.store();
+    bootFiles.store(Nvram::write);
   }
 
   private IOException notLoaded() throws IOException {

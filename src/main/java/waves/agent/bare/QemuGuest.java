@@ -63,6 +63,7 @@ final class QemuGuest implements DrivenGuest {
   private final QemuFolder folder;
   private final Volumes volumes;
   private final QemuDiskMoves diskMoves;
+  private final MemoryRoom room;
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
@@ -94,7 +95,14 @@ final class QemuGuest implements DrivenGuest {
   /** What the source of the next arrival has said of its guest. */
   private volatile Description described = new Description(new OpenDisks(List.of()), List.of());
 
-  QemuGuest(String vm, QemuFolder folder, Volumes volumes, QemuDiskMoves diskMoves, Claim claim) {
+  QemuGuest(
+      String vm,
+      QemuFolder folder,
+      Volumes volumes,
+      QemuDiskMoves diskMoves,
+      MemoryRoom room,
+      Claim claim) {
+    this.room = room;
     this.diskMoves = diskMoves;
     this.volumes = volumes;
     this.vm = vm;
@@ -165,7 +173,7 @@ final class QemuGuest implements DrivenGuest {
             Thread::startVirtualThread);
   }
 
-  private boolean mayListen() {
+  boolean mayListen() {
     try {
       return monitor.listens();
     } catch (IOException busy) {
@@ -248,6 +256,14 @@ final class QemuGuest implements DrivenGuest {
 
   Storage.Opened opened() throws IOException {
     return OpenDisks.all(wary(monitor.require()));
+  }
+
+  waves.control.proto.Guest usedParts() throws IOException {
+    Qmp qmp = monitor.require();
+    return waves.control.proto.Guest.newBuilder()
+        .putAllDedicated(room.count(vm, qmp).amounts())
+        .setHasLocalState(BootFiles.mayHaveAny(qmp))
+        .build();
   }
 
   Description description() throws IOException {
@@ -406,6 +422,7 @@ final class QemuGuest implements DrivenGuest {
       custody(qmp).keep(Note.of(attempt, Phase.RECEIVING));
       PendingStart.forget(folder, vm);
       monitor.requireFitToMigrate();
+      room.admit(vm, qmp);
       diskMoves.requireOpened(attempt, qmp);
       OpenDisks.read(qmp, volumes, _ -> false)
           .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, volumes);

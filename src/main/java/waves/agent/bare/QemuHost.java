@@ -24,10 +24,12 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
+import waves.agent.qemu.HostMemory;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
@@ -35,9 +37,11 @@ import waves.agent.qemu.UndrivenGuests;
 import waves.agent.reference.QemuPages;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
+import waves.site.Dedicated;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
-final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskMoves.Qemus {
+final class QemuHost extends DrivenHost
+    implements Handshake, HostParts, Storage, QemuDiskMoves.Qemus {
   /** A QEMU that takes longer is taken over when it answers, before anything is asked of it. */
   private static final Duration ATTACH_LIMIT = Duration.ofSeconds(2);
 
@@ -51,6 +55,8 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
   private final QemuDiskMoves diskMoves;
   private final References references;
   private final Map<String, QemuGuest> guests = new ConcurrentHashMap<>();
+
+  private final MemoryRoom room = new MemoryRoom(HostMemory.OWN, vm -> of(vm).mayListen());
 
   /** By VM, a thread of the last QEMU that was listed for it. */
   private final Map<String, Path> threads = new ConcurrentHashMap<>();
@@ -198,6 +204,16 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
     return diskMoves.folders.byStore();
   }
 
+  @Override
+  public waves.control.proto.Guest usedBy(String vm) throws IOException {
+    return of(vm).usedParts();
+  }
+
+  @Override
+  public Dedicated offered() throws IOException {
+    return room.offered();
+  }
+
   /** A QEMU that has ended leaves nothing behind. */
   @Override
   public List<String> shutOff() {
@@ -297,6 +313,7 @@ final class QemuHost extends DrivenHost implements Handshake, Storage, QemuDiskM
 
   @Override
   protected QemuGuest of(String vm) {
-    return guests.computeIfAbsent(vm, _ -> new QemuGuest(vm, folder, volumes, diskMoves, claim));
+    return guests.computeIfAbsent(
+        vm, _ -> new QemuGuest(vm, folder, volumes, diskMoves, room, claim));
   }
 }

@@ -2,7 +2,6 @@ package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
@@ -20,6 +19,7 @@ import waves.agent.qemu.Flash;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
+import waves.agent.qemu.RamBlock;
 import waves.agent.reference.ImageChain.Image;
 import waves.agent.reference.QemuPages;
 import waves.agent.storage.RealPath;
@@ -30,6 +30,7 @@ import waves.agent.storage.RealPath;
  */
 public final class BootFiles {
   private static final Logger LOG = LoggerFactory.getLogger(BootFiles.class);
+  private static final String PERSISTENT = "nvdimm|virtio-pmem";
 
   private final Map<String, Nvram> nvrams = new HashMap<>();
   private final List<String> others;
@@ -67,6 +68,14 @@ public final class BootFiles {
     return new BootFiles(flashes, otherFiles(qmp));
   }
 
+  /** It touches no storage. */
+  public static boolean mayHaveAny(QemuCommands qmp) throws IOException {
+    return RamBlock.all(qmp).stream().anyMatch(RamBlock::isFlash)
+        || !qmp.call("query-tpm").isEmpty()
+        || qmp.call("query-memory-devices").findValuesAsText("type").stream()
+            .anyMatch(type -> type.matches(PERSISTENT));
+  }
+
   /** What a flash's device and its block of memory have in common, such as {@code flash1}. */
   private static String chip(String name) {
     return name.substring(name.lastIndexOf('.') + 1);
@@ -79,21 +88,21 @@ public final class BootFiles {
     }
   }
 
-  /**
-   * For a guest whose whole state has arrived, before that is confirmed.
-   *
-   * @return whether it has written an NVRAM, which is then this host's alone
-   */
-  @CanIgnoreReturnValue
-  public synchronized boolean store() throws IOException {
-    boolean written = false;
+  /** Makes what has arrived of an NVRAM outlast a power cut. */
+  public interface Keeper {
+    void keep(Nvram nvram) throws IOException;
+  }
+
+  /** For a guest whose whole state has arrived, before that is confirmed. */
+  public synchronized void store(Keeper keeper) throws IOException {
     for (Nvram nvram : nvrams.values()) {
-      written |= memoryEnded && nvram.write();
+      if (memoryEnded && nvram.isStale()) {
+        keeper.keep(nvram);
+      }
     }
     for (String name : others) {
       sync(name, false);
     }
-    return written;
   }
 
   /** For a guest that has arrived and been resumed, when QEMU writes its NVRAM itself. */
@@ -117,7 +126,7 @@ public final class BootFiles {
       files.addAll(QemuProcess.tpmStates(socket.path("path").asText()));
     }
     for (JsonNode device : qmp.call("query-memory-devices")) {
-      if (device.path("type").asText().matches("nvdimm|virtio-pmem")) {
+      if (device.path("type").asText().matches(PERSISTENT)) {
         for (MemoryBackend backend : MemoryBackend.withFiles(qmp)) {
           if (backend.object().equals(device.at("/data/memdev").asText())) {
             files.add(backend.file());
@@ -126,6 +135,11 @@ public final class BootFiles {
       }
     }
     return files;
+  }
+
+  /** Syncs a file and its name, if the agent can see it. */
+  public static void syncFile(Path file) throws IOException {
+    sync(file.toUri().getPath(), true);
   }
 
   /** Syncs a file, or a folder's files, and perhaps the folders that lead there. */

@@ -2,6 +2,8 @@ package waves.agent.disk;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -10,8 +12,12 @@ import java.nio.file.FileSystemException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.References.Blocks;
@@ -23,11 +29,11 @@ import waves.agent.storage.Mounts;
  * The local image of an arriving guest's flash. QEMU writes it only at the resume, so until then
  * the guest's next boot would find a template.
  */
-final class Nvram {
+public final class Nvram {
   private static final Logger LOG = LoggerFactory.getLogger(Nvram.class);
 
   /** It is read and written in the pause. */
-  private static final long MOST_BYTES = 4 << 20;
+  private static final long MOST_BYTES = 2 << 20;
 
   /** The byte that a QEMU locks while it may write an image. */
   private static final int WRITERS_LOCK = 101;
@@ -38,44 +44,81 @@ final class Nvram {
   private final Image image;
   private final byte[] before;
 
-  private Nvram(Image image) throws IOException {
+  private Nvram(Image image, byte[] before, byte[] arrived) {
     this.image = image;
-    before = read(image);
-    arrived = before.clone();
+    this.before = before;
+    this.arrived = arrived;
   }
 
   /** It must be made before the copy begins. */
   static Optional<Nvram> of(Image image) {
     try {
-      return Mounts.OWN.isLocal(image.name()) ? Optional.of(new Nvram(image)) : Optional.empty();
+      if (Mounts.OWN.isLocal(image.name())) {
+        byte[] before = read(image);
+        return Optional.of(new Nvram(image, before, before.clone()));
+      }
     } catch (IOException | InvalidPathException e) {
       warn(image, e);
-      return Optional.empty();
+    }
+    return Optional.empty();
+  }
+
+  /** All that a later agent needs to write it, as short text. */
+  public String pack() throws IOException {
+    try (var packed =
+        new DeflaterInputStream(new ByteArrayInputStream(Bytes.concat(before, arrived)))) {
+      return Base64.getEncoder().encodeToString(packed.readAllBytes());
+    }
+  }
+
+  public static Nvram unpack(Image image, String text) throws IOException {
+    try (var in =
+        new InflaterInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(text)))) {
+      byte[] both = in.readAllBytes();
+      return new Nvram(
+          image,
+          Arrays.copyOf(both, both.length / 2),
+          Arrays.copyOfRange(both, both.length / 2, both.length));
     }
   }
 
   /**
-   * Writes what has arrived, and returns whether it did. A file that the source writes too is left
-   * alone, since its guest may be running again. Such a file has the flash already, or has changed
-   * since the copy began.
+   * Whether the file lacks what has arrived, and is not the source's too, whose guest may be
+   * running again. That one has the flash already, or has changed since the copy began.
    */
-  boolean write() throws IOException {
-    if (Arrays.equals(arrived, before) || !Arrays.equals(read(image), before)) {
-      return false;
+  boolean isStale() throws IOException {
+    return !Arrays.equals(arrived, before) && Arrays.equals(read(image), before);
+  }
+
+  /** Whether QEMU has written less than all of it, and nobody has written anything else. */
+  public boolean isUnfinished() throws IOException {
+    byte[] now = read(image);
+    return now.length == arrived.length
+        && !Arrays.equals(now, arrived)
+        && IntStream.range(0, now.length)
+            .allMatch(i -> now[i] == before[i] || now[i] == arrived[i]);
+  }
+
+  /** Writes what has arrived to the file, if the agent may. */
+  public void write() throws IOException {
+    try {
+      writeTo(Path.of(image.name()));
+    } catch (FileSystemException closed) {
+      warn(image, closed);
     }
-    try (FileChannel file = FileChannel.open(Path.of(image.name()), WRITE)) {
+  }
+
+  /** Writes what has arrived to the file or a copy of it, and syncs that. */
+  public void writeTo(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, WRITE)) {
       if (file.tryLock(WRITERS_LOCK, 1, false) == null) {
-        return false; // Some guest runs on it.
+        throw new IOException("another guest runs on the NVRAM " + path);
       } else if (image.format().equals("raw")) {
         Channels.newOutputStream(file).write(arrived);
       } else {
-        ImageServer.overwrite(image.name(), image.format(), arrived);
+        ImageServer.overwrite(path.toString(), image.format(), arrived);
       }
       file.force(true);
-      return true;
-    } catch (FileSystemException closed) {
-      warn(image, closed);
-      return false;
     }
   }
 

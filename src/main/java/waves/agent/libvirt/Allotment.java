@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.qemu.HostMemory;
 import waves.site.Dedicated;
 
 /**
@@ -29,7 +30,7 @@ import waves.site.Dedicated;
  *     guests share
  */
 record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
-  private static final long USUAL_HUGE_PAGE_KIB = 2048;
+
   private static final long SMALL_PAGE_KIB = 4;
 
   /**
@@ -50,8 +51,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
 
     /** Its name among {@link Dedicated} amounts, if it has at most one node. */
     String key() {
-      return (nodes.isEmpty() ? "" : "node" + nodes.first() + "_")
-          + (pageKib > 0 ? "huge" + pageKib + "k_mib" : Dedicated.ORDINARY_MIB);
+      return (nodes.isEmpty() ? "" : "node" + nodes.first() + "_") + HostMemory.key(pageKib);
     }
 
     String words() {
@@ -182,7 +182,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
   /** A setting for one of the guest's own nodes outranks one for all. */
   private static Pool pool(Element domain, int cell, long kib) {
     Element huge = child(child(domain, "memoryBacking"), "hugepages");
-    long pageKib = huge != null && child(huge, "page") == null ? USUAL_HUGE_PAGE_KIB : 0;
+    long pageKib = huge != null && child(huge, "page") == null ? HostMemory.USUAL_HUGE_PAGE_KIB : 0;
     for (Element page : children(huge, "page")) {
       if (page.hasAttribute("nodeset")
           ? numbers(page.getAttribute("nodeset")).contains(cell)

@@ -32,6 +32,7 @@ final class Attachment implements Closeable {
   final Notes notes;
   final Offers offers;
   final StateFiles stateFiles;
+  final NvramFiles nvramFiles;
   final Path folder;
 
   /** By VM, what is set aside for it until its arrival is over. */
@@ -60,6 +61,7 @@ final class Attachment implements Closeable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
+    nvramFiles = new NvramFiles(notes, stateFiles);
     offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);

@@ -1,8 +1,10 @@
 package waves.agent.libvirt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
@@ -47,8 +49,20 @@ record Definitions(Libvirt libvirt) {
    * @param owed what is to be turned on if the guest stays here
    * @param digest of the definition that was sent from here, or empty
    * @param resumed whether the guest has run here since it arrived
+   * @param flash the {@linkplain waves.agent.disk.Nvram#pack UEFI variables} that have arrived,
+   *     while its NVRAM may lack them
    */
-  record Label(long attempt, Origin origin, Autostart owed, String digest, boolean resumed) {
+  record Label(
+      long attempt,
+      Origin origin,
+      Autostart owed,
+      String digest,
+      boolean resumed,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String flash) {
+    Label(long attempt, Origin origin, Autostart owed, String digest, boolean resumed) {
+      this(attempt, origin, owed, digest, resumed, null);
+    }
+
     static final long ANY_ATTEMPT = -1;
 
     /** The first release's mark had no text, and said only that autostart was on. */
@@ -116,8 +130,8 @@ record Definitions(Libvirt libvirt) {
   }
 
   /** At the destination, before the commit. */
-  void store(Element xml, long attempt, Origin origin, Autostart owed) throws IOException {
-    String label = Json.MAPPER.writeValueAsString(new Label(attempt, origin, owed, "", false));
+  void store(Element xml, Label wanted) throws IOException {
+    String label = Json.MAPPER.writeValueAsString(wanted);
     try {
       var _ = libvirt.define(Mark.MOVE.printWith(xml, label));
     } catch (Refused e) {
@@ -139,7 +153,7 @@ record Definitions(Libvirt libvirt) {
   void noteResumed(Domain domain, long attempt) throws IOException {
     Label label = label(domain).filter(found -> found.isOf(attempt)).orElse(null);
     if (label != null && !label.resumed()) {
-      write(domain, new Label(attempt, label.origin(), label.owed(), "", true));
+      write(domain, new Label(attempt, label.origin(), label.owed(), "", true, label.flash()));
     }
   }
 

@@ -71,7 +71,6 @@ final class LibvirtGuest implements DrivenGuest {
   private final QemuDiskMoves diskMoves;
   private final Notes notes;
   private final PowerButton button;
-  private final LeftNvram leftNvram;
 
   /** Keeps a listing's dry run from waiting behind this agent's own job. */
   private final ReentrantLock jobs = new ReentrantLock();
@@ -99,7 +98,7 @@ final class LibvirtGuest implements DrivenGuest {
     this.vm = vm;
     this.attachment = attachment;
     notes = attachment.notes;
-    leftNvram = new LeftNvram(vm, attachment);
+
     button = new PowerButton(notes.file(vm, "button"));
   }
 
@@ -123,6 +122,17 @@ final class LibvirtGuest implements DrivenGuest {
       }
     } catch (IOException | InvalidPathException e) {
       LOG.debug("cannot tell whether {} is to reboot", vm, e);
+    }
+  }
+
+  /** It does not wait for the log, since the operator may boot a guest that is in doubt. */
+  void finishNvram() {
+    try {
+      if (client().find(vm).orElse(null) instanceof Domain domain) {
+        attachment.nvramFiles.finishArrival(domain, client());
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot write the NVRAM of vm={} cause=\"{}\"", vm, e.toString());
     }
   }
 
@@ -253,6 +263,7 @@ final class LibvirtGuest implements DrivenGuest {
   waves.control.proto.Guest usedParts() throws IOException {
     Element definition = Xml.parse(client().xml(requireRunning(), 0));
     var used = waves.control.proto.Guest.newBuilder();
+    used.setHasLocalState(StateFiles.anyIsLocal(definition, attachment.host(client()).places()));
     Cards.vlans(definition).ifPresent(used::setVlans);
     return used.putAllDedicated(Allotment.of(definition).counted(Topology.OWN).amounts()).build();
   }
@@ -399,6 +410,14 @@ final class LibvirtGuest implements DrivenGuest {
     try {
       Domain domain = requireRunning();
       Libvirt libvirt = client();
+      if (!destinationsNvram.isEmpty()) {
+        attachment.nvramFiles.expectDeparture(
+            vm,
+            attempt,
+            Xml.parse(libvirt.xml(domain, 0)),
+            attachment.host(libvirt).places(),
+            destinationsNvram);
+      }
       custody().depart(domain, attempt);
       try {
         String offered = attachment.offers.of(vm).xml();
@@ -407,11 +426,7 @@ final class LibvirtGuest implements DrivenGuest {
             || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
           throw new IOException(vm + " was changed while its destination started");
         }
-        leftNvram.expectUnlessShared(
-            attempt,
-            DomainDisks.nvram(Xml.parse(live)).name(),
-            attachment.host(libvirt).places(),
-            destinationsNvram);
+
         var begun =
             new Departure(libvirt, domain, attempt, live, given.cookie(), attachment, pacing);
         departure = begun;
@@ -501,8 +516,8 @@ final class LibvirtGuest implements DrivenGuest {
 
   /** The identity of the NVRAM that was just prepared, if it is this host's alone. */
   List<String> arrivingNvram() throws IOException {
-    return LeftNvram.ifLocal(
-        requireNonNull(latestReception).nvram().name(), attachment.host(client()).places());
+    return NvramFiles.ifLocal(
+        requireNonNull(latestReception).live, attachment.host(client()).places());
   }
 
   /** The disks that it writes. It asks on a connection of its own, and so holds up no move. */
@@ -530,11 +545,9 @@ final class LibvirtGuest implements DrivenGuest {
   /** The resume will have to change the note, so that is tried before the commit. */
   void awaitFullState() throws IOException {
     Arrival under = arrival();
-    Reception reception = requireNonNull(latestReception);
+
     var _ = under.awaitFullState();
-    if (under.bootFiles.store()) {
-      leftNvram.expect(reception.attempt, reception.nvram().name());
-    }
+    under.bootFiles.store(requireNonNull(latestReception)::keepFlash);
     under.awaitReadiness();
     notes.rewrite(vm);
   }
@@ -700,8 +713,11 @@ final class LibvirtGuest implements DrivenGuest {
         attachment.arriving.remove(vm);
         attachment.stateFiles.release(vm);
       }
+      if (ending == Ending.ARRIVED && client().find(vm).orElse(null) instanceof Domain domain) {
+        attachment.nvramFiles.finishArrival(domain, client());
+      }
       custody().settle(attempt, ending);
-      leftNvram.settle(attempt, ending == Ending.LEFT || ending == Ending.TURNED_BACK, client());
+      attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());
     } finally {
       jobs.unlock();
     }

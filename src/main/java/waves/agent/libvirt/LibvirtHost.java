@@ -94,6 +94,7 @@ final class LibvirtHost extends DrivenHost
           Thread.startVirtualThread(() -> host.of(note.vm()).suspendAgain(note.attempt()));
         }
       }
+      host.labels(label -> label.flash() != null).keySet().forEach(vm -> host.of(vm).finishNvram());
       return host;
     } catch (IOException e) {
       host.close();

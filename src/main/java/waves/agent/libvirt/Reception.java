@@ -8,15 +8,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
 import waves.agent.disk.MovedDisk;
+import waves.agent.disk.Nvram;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuProcess;
-import waves.agent.reference.ImageChain.Image;
 import waves.agent.storage.Disk;
+import waves.agent.storage.RealPath;
 
 /**
  * Gives libvirt what a source says of a guest. The definition is stored before the commit, so one
@@ -32,13 +34,14 @@ final class Reception {
   final Relocation relocation;
 
   private final String vm;
-  final long attempt;
+  private final long attempt;
   private final Libvirt libvirt;
   private final Notes notes;
   private final DefinitionCheck check;
   private final Definitions definitions;
   private final Description description;
-  private final Element live;
+  final Element live;
+  private final Path storedFile;
   private final Domain expected;
   private final boolean found;
   private Definition described;
@@ -58,6 +61,8 @@ final class Reception {
     this.description = description;
     this.libvirt = libvirt;
     notes = attachment.notes;
+    storedFile =
+        RealPath.parse(Places.root(attachment.folder) + "/etc/libvirt/qemu/" + vm + ".xml");
     Need.Host host = attachment.host(libvirt);
     check = new DefinitionCheck(vm, host.places(), libvirt::pool);
     definitions = new Definitions(libvirt);
@@ -127,11 +132,7 @@ final class Reception {
       String path = Xml.attribute(Xml.child(tpm, "backend"), "source", "path");
       states.addAll(path.isEmpty() ? QemuProcess.tpmStates(expected.uuid()) : List.of(path));
     }
-    return new BootFiles(Map.of("flash1", nvram()), states);
-  }
-
-  Image nvram() {
-    return DomainDisks.nvram(live);
+    return new BootFiles(Map.of("flash1", DomainDisks.nvram(live)), states);
   }
 
   private byte[] start(Element domain, Path socket) throws IOException {
@@ -199,9 +200,24 @@ final class Reception {
     if ((stored && definition.equals(described)) || (found && isTransient)) {
       return;
     }
-    Origin origin = found ? Origin.FOUND : isTransient ? Origin.STAND_IN : Origin.BROUGHT;
     notes.change(vm, attempt, note -> note.owing(definition.autostart()));
-    definitions.store(admit(definition.xml()), attempt, origin, definition.autostart());
+    store(definition, null);
+  }
+
+  /** The agent may not write the NVRAM, and libvirt would replace it under its QEMU. */
+  void keepFlash(Nvram nvram) throws IOException {
+    if (stored) {
+      store(described, nvram.pack());
+      BootFiles.syncFile(storedFile);
+    }
+  }
+
+  private void store(Definition definition, @Nullable String flash) throws IOException {
+    Origin origin =
+        found ? Origin.FOUND : definition.xml().isEmpty() ? Origin.STAND_IN : Origin.BROUGHT;
+    definitions.store(
+        admit(definition.xml()),
+        new Definitions.Label(attempt, origin, definition.autostart(), "", false, flash));
     described = definition;
     stored = true;
   }

@@ -50,16 +50,19 @@ record SharedFiles(boolean lockedDisk, Optional<Disk> nvram, List<String> unlock
         .map(memory -> Xml.text(child(memory, "source"), "path"))
         .filter(shared)
         .forEach(path -> unlocked.add("the memory file " + path));
-    children(devices, "tpm").stream()
-        .map(tpm -> Xml.attribute(child(tpm, "backend"), "source", "path"))
-        .map(path -> path.isEmpty() ? USUAL_TPM_FOLDER + domain.uuid() : path)
-        .filter(shared)
-        .forEach(path -> unlocked.add("the TPM state " + path));
+    tpmStates(xml).stream().filter(shared).forEach(path -> unlocked.add("the TPM state " + path));
     Optional<Disk> nvram =
         Optional.of(DomainDisks.nvram(xml).name())
             .filter(shared)
             .map(path -> Disk.file(path, false));
     return new SharedFiles(lockedDisk, nvram, unlocked);
+  }
+
+  static List<String> tpmStates(Element domain) {
+    return children(child(domain, "devices"), "tpm").stream()
+        .map(tpm -> Xml.attribute(child(tpm, "backend"), "source", "path"))
+        .map(path -> path.isEmpty() ? USUAL_TPM_FOLDER + Xml.text(domain, "uuid") : path)
+        .toList();
   }
 
   /** A device's owner and label are its host's own. */

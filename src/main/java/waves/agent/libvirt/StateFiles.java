@@ -7,13 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.RealPath;
 
 /**
@@ -115,7 +116,22 @@ final class StateFiles {
             && libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0);
   }
 
+  /**
+   * Whether the guest's next boot reads some state that each host has its own copy of. Storage that
+   * hangs may be such.
+   */
+  static boolean anyIsLocal(Element domain, Places places) throws IOException {
+    List<String> names = new ArrayList<>(names(List.of(domain)));
+    names.addAll(SharedFiles.tpmStates(domain));
+    return !names.stream()
+        .allMatch(name -> StorageProbe.answers(RealPath.parse(name)) && places.isShared(name));
+  }
+
   private static Set<Path> namedBy(List<Element> definitions) {
+    return names(definitions).stream().map(RealPath::followed).collect(Collectors.toSet());
+  }
+
+  private static List<String> names(List<Element> definitions) {
     List<String> names = new ArrayList<>();
     for (Element domain : definitions) {
       for (Element store : children(child(domain, "os"), "nvram|varstore|loader")) {
@@ -132,11 +148,7 @@ final class StateFiles {
       children(devices, "memory")
           .forEach(memory -> names.add(Xml.text(child(memory, "source"), "path")));
     }
-    Set<Path> files = new HashSet<>();
-    names.stream()
-        .filter(name -> name.startsWith("/"))
-        .forEach(name -> files.add(RealPath.followed(name)));
-    return files;
+    return names.stream().filter(name -> name.startsWith("/")).toList();
   }
 
   private static boolean isWritableFlash(Element loader) {

@@ -1,7 +1,6 @@
 package waves.agent.libvirt;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import waves.agent.qemu.HostMemory;
 import waves.site.Dedicated;
 
 /** A host's CPUs, NUMA nodes and huge pages, as its {@code /sys} shows them. */
@@ -23,7 +22,6 @@ record Topology(Path sys) {
 
   private static final String CPUS = "devices/system/cpu/";
   private static final String NODES = "devices/system/node/";
-  private static final String WHOLE = "kernel/mm/";
 
   Set<Integer> cpus() throws IOException {
     return numbers(read(CPUS + "online", "0"));
@@ -73,7 +71,7 @@ record Topology(Path sys) {
     Map<String, Long> amounts = countCpus(guestCpus());
     List<SortedSet<Integer>> places = new ArrayList<>(List.of(new TreeSet<>()));
     nodes().forEach(node -> places.add(new TreeSet<>(Set.of(node))));
-    for (long pageKib : Iterables.concat(List.of(0L), hugePageSizesKib())) {
+    for (long pageKib : new HostMemory(sys).pageSizesKib()) {
       for (SortedSet<Integer> place : places) {
         var pool = new Allotment.Pool(pageKib, place, 0);
         amounts.put(pool.key(), sizeKib(pool) >> 10);
@@ -84,26 +82,7 @@ record Topology(Path sys) {
   }
 
   boolean hasHugePages() throws IOException {
-    return hugeKib(WHOLE) > 0;
-  }
-
-  private List<Long> hugePageSizesKib() {
-    return sys.resolve(WHOLE + "hugepages").toFile().list() instanceof String[] sizes
-        ? Stream.of(sizes).map(size -> Long.valueOf(size.replaceAll("\\D", ""))).toList()
-        : List.of();
-  }
-
-  /** What the host, or a node, has set aside in huge pages of all sizes. */
-  private long hugeKib(String folder) throws IOException {
-    long kib = 0;
-    for (long pageKib : hugePageSizesKib()) {
-      kib += pagesKib(folder, pageKib, "nr_hugepages");
-    }
-    return kib;
-  }
-
-  private long pagesKib(String folder, long pageKib, String file) throws IOException {
-    return pageKib * count("%shugepages/hugepages-%dkB/%s".formatted(folder, pageKib, file));
+    return new HostMemory(sys).hasHugePages();
   }
 
   /** How many these are in all, and on each node. */
@@ -121,20 +100,13 @@ record Topology(Path sys) {
 
   /** All the memory that a pool has, used or not. */
   long sizeKib(Allotment.Pool pool) throws IOException {
-    long pageKib = pool.pageKib();
-    if (pool.isPlain()) {
-      return count("../proc/meminfo") - hugeKib(WHOLE);
-    } else if (pool.nodes().isEmpty()) {
-      return pagesKib(WHOLE, pageKib, "nr_hugepages")
-          + pagesKib(WHOLE, pageKib, "nr_overcommit_hugepages");
+    var memory = new HostMemory(sys);
+    if (pool.nodes().isEmpty()) {
+      return memory.sizeKib(pool.pageKib());
     }
     long kib = 0;
     for (int node : pool.nodes()) {
-      String folder = NODES + "node" + node + "/";
-      kib +=
-          pageKib > 0
-              ? pagesKib(folder, pageKib, "nr_hugepages")
-              : count(folder + "meminfo") - hugeKib(folder);
+      kib += memory.sizeKib(pool.pageKib(), node);
     }
     return kib;
   }
@@ -150,11 +122,6 @@ record Topology(Path sys) {
       }
     }
     return numbers;
-  }
-
-  /** A file's one number, or its {@code MemTotal}. */
-  private long count(String file) throws IOException {
-    return Long.parseLong(read(file, "0").replaceFirst("(?s).*MemTotal: *(\\d+).*", "$1"));
   }
 
   private String read(String file, String otherwise) throws IOException {

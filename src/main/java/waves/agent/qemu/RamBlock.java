@@ -9,21 +9,24 @@ import java.util.regex.Pattern;
  *
  * @param offset its place among the others, which is 0 for the one that was made first
  */
-record RamBlock(String name, long offset, long bytes) {
+public record RamBlock(String name, long pageKib, long offset, long bytes) {
   private static final Pattern ROW =
-      Pattern.compile("(?m)^ *(\\S+) +\\d+ \\w+ +0x(\\p{XDigit}+) 0x(\\p{XDigit}+) ");
+      Pattern.compile("(?m)^ *(\\S+) +(\\d+) ([KMG])iB +0x(\\p{XDigit}+) 0x(\\p{XDigit}+) ");
 
   /** Those that the guest uses, in the order in which a migration first sends them. */
-  static List<RamBlock> all(QemuCommands qmp) throws IOException {
+  public static List<RamBlock> all(QemuCommands qmp) throws IOException {
     return ROW.matcher(qmp.human("info ramblock"))
         .results()
         .map(row ->
             new RamBlock(
-                row.group(1), Long.parseLong(row.group(2), 16), Long.parseLong(row.group(3), 16)))
+                row.group(1),
+                Long.parseLong(row.group(2)) << (10 * "KMG".indexOf(row.group(3))),
+                Long.parseLong(row.group(4), 16),
+                Long.parseLong(row.group(5), 16)))
         .toList();
   }
 
-  boolean isFlash() {
+  public boolean isFlash() {
     return name.matches(BlockGraph.FLASH);
   }
 

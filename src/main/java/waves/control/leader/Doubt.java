@@ -58,7 +58,7 @@ record Doubt(Flight flight, Held source, Held destination) {
       return committed || flight.reports.destination().getNeverResumed() ? at(committed) : null;
     }
     boolean mayHaveNewerDisks =
-        !committed && flight.attempt.hasDisks() && !flight.reports.destination().getNeverResumed();
+        !committed && flight.movesStoredData() && !flight.reports.destination().getNeverResumed();
     return destination == Held.NOTHING && !mayHaveNewerDisks ? at(committed) : null;
   }
 

@@ -418,4 +418,9 @@ final class Flight implements Move {
   public Pace pace() {
     return pace;
   }
+
+  /** Whether its source would lack something that the guest stores at its destination. */
+  boolean movesStoredData() {
+    return attempt.hasDisks() || attempt.getHasLocalState();
+  }
 }

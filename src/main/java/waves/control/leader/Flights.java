@@ -291,7 +291,7 @@ final class Flights {
     // Only the operator can give up the newer disks on a host that is off.
     if (part.getCopy() == GuestState.ABSENT
         && isLostAtDestination(flight)
-        && !(flight.attempt.hasDisks() && isOff(flight.receiver))) {
+        && !(flight.movesStoredData() && isOff(flight.receiver))) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
     }
     if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
@@ -384,7 +384,7 @@ final class Flights {
     boolean onlySourceIsLeft = isOff(flight.receiver) && !isOff(flight.sender);
     return Revert.newBuilder()
         .setGone(gone)
-        .setAtDestination(gone && flight.attempt.hasDisks() && !onlySourceIsLeft)
+        .setAtDestination(gone && flight.movesStoredData() && !onlySourceIsLeft)
         .setAttempt(flight.attempt())
         .setIncarnation(flight.receiver.incarnation);
   }

@@ -147,7 +147,10 @@ final class Steering {
       // The log cannot take a listing in until that host's earlier moves are settled.
       if (!source.lacks(tracked.name())) {
         long bootBytes = source.bootBytes(tracked.name());
-        Admitted.Builder move = Admitted.newBuilder();
+        Admitted.Builder move =
+            Admitted.newBuilder()
+                .setHasLocalState(
+                    source.listed(tracked.name()).filter(Guest::getHasLocalState).isPresent());
         if (ledger.agent(tracked.host().name()).getChecksGuests()) {
           source
               .listed(tracked.name())

@@ -65,6 +65,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
             .setVm(tracked.name())
             .setMemoryBytes(tracked.vm().memoryBytes())
             .setBootBytes(move.getBootBytes())
+            .setHasLocalState(move.getHasLocalState())
             .setVcpus(tracked.vm().vcpus())
             .setSource(tracked.host().name())
             .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())

@@ -460,10 +460,11 @@ record VmRows(
     String left;
     if (controls.off().contains(source)) {
       left = "Its source, %s, is off too, so no copy is left.".formatted(source);
-    } else if (flight.attempt().hasDisks()) {
+    } else if (flight.attempt().hasDisks() || flight.attempt().getHasLocalState()) {
       left =
-          "Its newest disks are on %s. To keep them, end any stopped copy on %s and boot it on %1$s. To resolve it goes back to the older ones."
-              .formatted(host, source);
+          "Its newest %3$s are on %1$s. To keep them, end any stopped copy on %2$s and boot it on %1$s. To resolve it goes back to the older ones."
+              .formatted(
+                  host, source, flight.attempt().hasDisks() ? "disks" : "NVRAM and TPM state");
     } else {
       left =
           "Its source keeps a stopped copy, which lacks whatever it did since. If its disks may"

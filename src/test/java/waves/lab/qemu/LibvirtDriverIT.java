@@ -56,6 +56,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
 import waves.agent.hypervisor.HypervisorDriver;
@@ -308,45 +309,64 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(nvram).as("the file of both hosts").exists();
   }
 
-  /** The hosts share all paths here, so a link leads to the folder of the one that acts. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   @Execution(CONCURRENT)
-  void aLocalNvramIsStoredBeforeTheConfirmationAndLeftToNoNamesake(boolean lands)
-      throws IOException {
-    Path nvram = root.resolve("own/nvram");
-    byte[] variables = new byte[64 << 10];
-    variables[5000] = 7;
-    actAs(SOURCE);
-    restartWithNvram(Files.write(nvram, variables));
+  void aGuestThatIsLostAsItLandsFindsItsVariablesUnlessItHasNewerOnes(
+      boolean newer, @TempDir Path local) throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    assertThat(Syncs.during(() -> destination.awaitFullState(VM)))
+        .contains(hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu"));
+    if (newer) {
+      Files.write(nvram, variables(8));
+    }
+    destination = reboot(DESTINATION);
+    assertThat(nvram).hasBinaryContent(variables(newer ? 8 : 7));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestLeavesItsVariablesToNoNamesake(@TempDir Path local) throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    assertThat(nvram).hasBinaryContent(variables(7));
+    assertThat(destination.capability(HostParts.class).orElseThrow().usedBy(VM).getHasLocalState())
+        .isTrue();
+    actAs(SOURCE, local);
+    land();
+    assertThat(nvram).hasBinaryContent(variables(0));
+    assertThat(Path.of(nvram + ".left")).hasBinaryContent(variables(7));
+  }
+
+  private static byte[] variables(int value) {
+    return ByteBuffer.allocate(64 << 10).put(5000, (byte) value).array();
+  }
+
+  private Path copyWithLocalNvram(Path local) throws IOException {
+    Files.writeString(
+        Files.createDirectories(hosts.daemon(DESTINATION).home.resolve("etc/waves"))
+            .resolve("libvirt-allowed"),
+        local.toString());
+    Path nvram = local.resolve("own/nvram");
+    actAs(SOURCE, local);
+    restartWithNvram(Files.write(nvram, variables(7)));
     byte[] description = handshake(source).describe(VM);
-    actAs(DESTINATION);
-    Files.write(nvram, new byte[variables.length]);
+    actAs(DESTINATION, local);
+    Files.write(nvram, variables(0));
     handshake(source).accept(VM, handshake(destination).prepare(VM, 1, description));
-    actAs(SOURCE);
+    actAs(SOURCE, local);
     ReadableByteChannel out = source.startSending(VM, 1);
     source.stopAndFinish(VM);
     ByteStreams.copy(out, destination.startReceiving(VM, 1, MEMORY_BYTES));
-    actAs(DESTINATION);
-    assertThat(Syncs.during(() -> destination.awaitFullState(VM))).contains(nvram);
-    assertThat(nvram).hasBinaryContent(variables);
-    if (lands) {
-      destination.resume(VM, 1);
-      actAs(SOURCE);
-      land();
-    } else {
-      turnBack();
-    }
-    assertThat(nvram).doesNotExist();
-    assertThat(Path.of(nvram + ".left-1")).hasBinaryContent(variables);
-    actAs(lands ? DESTINATION : SOURCE);
-    assertThat(nvram).hasBinaryContent(variables);
+    actAs(DESTINATION, local);
+    return nvram;
   }
 
-  private void actAs(String host) throws IOException {
-    Files.deleteIfExists(root.resolve("own"));
-    Files.createSymbolicLink(
-        root.resolve("own"), Files.createDirectories(root.resolve("of-" + host)));
+  /** The hosts share all paths here, so a link leads to the folder of the one that acts. */
+  private static void actAs(String host, Path local) throws IOException {
+    Files.deleteIfExists(local.resolve("own"));
+    Files.createSymbolicLink(local.resolve("own"), Files.createDirectories(local.resolve(host)));
   }
 
   private Path restartWithNvram() throws IOException {

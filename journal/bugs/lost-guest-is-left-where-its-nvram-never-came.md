@@ -1,0 +1,28 @@
+# A lost guest was left at a destination that never got its UEFI variables
+
+**Found by** a model-run test that cut both hosts' power between the commit and the resume. The guest booted at its destination with the template's NVRAM.
+
+**Cause.** QEMU writes an arriving flash to its file only at the resume, and [the syncs](power-cut-after-landing-wipes-nvram.md) came after that. That fix had
+guessed that such a guest would go back to its source. But a rebooted destination cannot prove that it never ran there.
+
+**Fix.** The destination picks the flash's pages out of the stream, and makes them and the TPM's state last before it confirms (`BootFiles`).
+
+- Without libvirt it writes the NVRAM. It must never write one that the source has too, since the guest may be running there again. Such a file has
+  the flash's bytes already or has changed since the copy began, and either keeps the agent from writing.
+- Under libvirt the agent may not write the file. It stores the variables, compressed, in the definition's label. An agent that finds such a label on a
+  shut-off domain has libvirt write the file, as the template of a domain that cannot start (`NvramFiles`). It does so only if each byte of the
+  file is still the old or the arrived one, so no later variable is undone.
+
+| option under libvirt | outcome |
+| --- | --- |
+| the agent writes the file | Built first, in "Store a guest's NVRAM and TPM state before confirming its arrival". It needs `CAP_DAC_OVERRIDE`, which every upgraded host would lack. |
+| QEMU writes it, by `pmemsave` or `qemu-io` | libvirt holds back all monitor commands until Finish, which follows the commit. |
+| libvirt writes it at once, from a template | It renames a new file into place, so the arriving QEMU would keep a deleted one. |
+| upload it as a volume | libvirt's storage driver need not be installed. |
+| a proof of "never resumed" that outlasts a reboot | A restored disk would make it false, and stale memory would run on newer disks. |
+
+**Cost.** A few syncs in the pause, and either one more definition or a write of about 0.5 MB, by `qemu-img` for a qcow2 NVRAM. Until the move is settled,
+libvirt's read-only clients can read the variables. A guest that is booted by hand before its host's agent has started still finds the template.
+
+**Tests.** `GuestPartsIT.anNvramIsWholeAndSyncedBeforeItsDestinationConfirms` and the test after it, and
+`LibvirtDriverIT.aGuestThatIsLostAsItLandsFindsItsVariablesUnlessItHasNewerOnes`.
