@@ -50,7 +50,6 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private Uplink.@Nullable Listener listener;
   private final CompletableFuture<Boolean> anotherCluster = new CompletableFuture<>();
   private List<Long> founders = List.of();
-  private Revocations revoked = Revocations.NONE;
   private Need need;
   private boolean closed;
 
@@ -98,7 +97,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   @Override
   public void opened(Connection<ToScheduler> connection) {
     synchronized (this) {
-      if (connection.closeIfRevoked(revoked)) {
+      if (connection.closeIfRevoked(credentials.revoked())) {
         return;
       }
       connection.send(ToScheduler.newBuilder().setDescription(description).build());
@@ -181,15 +180,18 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   }
 
   private synchronized void noteRevoked(Revocations heard) {
-    revoked = revoked.and(heard);
-    credentials.setRevoked(revoked);
-    open.values().removeIf(connection -> connection.closeIfRevoked(revoked));
+    if (credentials.addRevoked(heard)) {
+      open.values().removeIf(connection -> connection.closeIfRevoked(credentials.revoked()));
+      Thread.ofPlatform().daemon().start(credentials::keepRevoked);
+    }
   }
 
   private synchronized void noteCluster(List<Long> heard) {
     if (founders.isEmpty()) {
       founders = heard;
     } else if (!heard.isEmpty() && Collections.disjoint(founders, heard)) {
+      // The new cluster says which agents are its own.
+      credentials.setRevoked(Revocations.parse(credentials.revoked().schedulersAsText()));
       anotherCluster.complete(true);
     }
   }

@@ -136,14 +136,14 @@ final class WhenEmpty implements AutoCloseable {
       }
     }
     Set<String> kept = freeEnded(cluster, client, all);
-    // The operator has dealt with a host that is back, and its failure pauses nothing.
-    boolean halted = !drain.hostsAt(Stage.BACK).containsAll(failed);
+    // A result may have paused the drain since it was read.
+    boolean stale = !started.keySet().equals(own);
     for (DrainedHost host : drain.hosts()) {
       String name = host.host();
       if (host.stage() == Stage.EMPTY
-          && !halted
+          && !stale
           && !own.contains(name)
-          && (!paused || host.programFailed())) {
+          && (!paused || (host.programFailed() && !failed.contains(name)))) {
         // A host that is kept is asked for once, so that the refusal says by whom.
         boolean asks = !kept.contains(name) || awaited.add(name);
         busy |= (asks && start(name)) || kept.contains(name);
@@ -186,6 +186,7 @@ final class WhenEmpty implements AutoCloseable {
       steer(SteerDrain.newBuilder().setProgramFailed(failure));
       return true;
     }
+    failed.remove(host);
     // A host that the program has rebooted is still out until its agent answers.
     return drain.state() == State.ENDED
         || (!drain.hostsAt(Stage.EMPTYING).contains(host)

@@ -28,9 +28,13 @@ public record ClusterFile(List<Scheduler> schedulers, Path credentials) {
   public record Scheduler(String id, Address raft, Address agent, Address api) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
+    static boolean isId(String text) {
+      return ID.matcher(text).matches();
+    }
+
     /** Refuses an id that could not be a file name. */
     public Scheduler {
-      if (!ID.matcher(id).matches()) {
+      if (!isId(id)) {
         throw new IllegalArgumentException(
             "scheduler id '" + id + "' must be 1 to 63 letters, digits, '.', '_' or '-'");
       }

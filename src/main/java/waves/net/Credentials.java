@@ -1,18 +1,21 @@
 package waves.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -20,6 +23,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.slf4j.LoggerFactory;
 import waves.control.proto.Certified;
 import waves.site.BadInput;
 
@@ -31,7 +35,7 @@ public final class Credentials {
   private final Path file;
   private final OwnKey keys;
   private final X509TrustManager authority;
-  private volatile Revocations revoked = Revocations.NONE;
+  private final AtomicReference<Revocations> revoked = new AtomicReference<>(Revocations.NONE);
 
   private Credentials(Identity identity, Path file, OwnKey keys, X509TrustManager authority) {
     this.identity = identity;
@@ -62,6 +66,7 @@ public final class Credentials {
               new OwnKey(Pem.key(pem), Pem.certificates(pem)),
               trusting(Files.readString(authorityFile, US_ASCII)));
       loaded.checkOwn(loaded.keys.chain);
+      loaded.setRevoked(loaded.remembered());
       return loaded;
     } catch (GeneralSecurityException e) {
       if (Throwables.getRootCause(e) instanceof CertificateNotYetValidException early) {
@@ -143,12 +148,52 @@ public final class Credentials {
 
   /** Who its owner has been told is revoked. It stays the same object until there is news. */
   public Revocations revoked() {
-    return revoked;
+    return requireNonNull(revoked.get());
   }
 
   /** Sets {@link #revoked}. */
   public void setRevoked(Revocations all) {
-    revoked = all;
+    revoked.set(all);
+  }
+
+  /** Adds to {@link #revoked}. Says whether that was news, and never waits for the disk. */
+  public boolean addRevoked(Revocations heard) {
+    Revocations before =
+        revoked.getAndUpdate(known -> {
+          Revocations all = known.and(heard);
+          return all.equals(known) ? known : all;
+        });
+    return !revoked().equals(before);
+  }
+
+  /** Keeps the revoked schedulers beside its own file, for its owner's next process. */
+  public synchronized void keepRevoked() {
+    try {
+      Revocations stored = remembered();
+      String text = stored.and(revoked()).schedulersAsText();
+      if (!Revocations.parse(text).equals(stored)) {
+        Keys.writeSecret(revokedFile(), text);
+        // Root may run a command with another's certificate.
+        Files.setPosixFilePermissions(revokedFile(), PosixFilePermissions.fromString("rw-r--r--"));
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Credentials.class)
+          .warn("cannot keep the revoked schedulers in {}: {}", revokedFile(), e.toString());
+    }
+  }
+
+  private Revocations remembered() throws IOException {
+    try {
+      return Files.exists(revokedFile())
+          ? Revocations.parse(Files.readString(revokedFile()))
+          : Revocations.NONE;
+    } catch (IllegalArgumentException e) {
+      throw new BadInput(revokedFile() + " is damaged; delete it, and it is fetched again", e);
+    }
+  }
+
+  private Path revokedFile() {
+    return file.resolveSibling(file.getFileName() + ".revoked");
   }
 
   /** A context for either end, whose handshake fails unless the peer's identity is accepted. */

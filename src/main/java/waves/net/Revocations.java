@@ -1,5 +1,6 @@
 package waves.net;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import java.math.BigInteger;
 import java.security.cert.Certificate;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 
 /**
  * Who has been shut out, and when. That covers every certificate issued to them until then, renewed
@@ -29,6 +31,8 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
 
   /** Set in such a serial number. Those of earlier releases are all random, and shorter. */
   private static final int MARKER_BIT = 150;
+
+  private static final int MOST_AS_TEXT = 40;
 
   /** Keeps a copy. */
   public Revocations {
@@ -65,6 +69,31 @@ public record Revocations(Map<String, Long> epochMsByIdentity) {
             key ->
                 key.startsWith(Role.AGENT.word() + ":")
                     || key.startsWith(Role.SCHEDULER.word() + ":")));
+  }
+
+  /** Those of schedulers, the latest first, as far as they fit a header or a short file. */
+  public String schedulersAsText() {
+    String role = Role.SCHEDULER.word() + ":";
+    return epochMsByIdentity.entrySet().stream()
+        .filter(entry ->
+            entry.getKey().startsWith(role)
+                && ClusterFile.Scheduler.isId(entry.getKey().substring(role.length())))
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MOST_AS_TEXT)
+        .map(entry -> entry.getKey() + "=" + entry.getValue())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Reads what {@link #schedulersAsText} gives. */
+  public static Revocations parse(String text) {
+    return new Revocations(
+        Maps.transformValues(
+            Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .withKeyValueSeparator('=')
+                .split(text),
+            Long::valueOf));
   }
 
   /** The same for equal lists, in any process. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.control.proto.Command;
 import waves.net.Identity;
 import waves.scheduler.IdleAgent;
@@ -167,6 +168,22 @@ class ReplicasIT {
   }
 
   @Test
+  @KnownBug(
+      value = "revoked-scheduler-is-trusted-after-a-restart",
+      failsWith = "to raise a throwable")
+  void aSchedulerThatMissedARevocationTellsItsUserNothing() throws Exception {
+    try (ApiClient gone = cluster.client(Identity.operator("gone"))) {
+      cluster.stop("s2");
+      client.command(Command.newBuilder().setRevoke("operator:gone"));
+      cluster.stop("s0");
+      cluster.stop("s1");
+      cluster.start("s2", _ -> STILL);
+
+      assertThatThrownBy(() -> gone.replica("s2")).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
   void aSchedulerThatHasLostTheOthersTakesNobodysWord() throws Exception {
     cluster.stop("s1");
     cluster.stop("s2");
@@ -180,12 +197,19 @@ class ReplicasIT {
         var agent = new IdleAgent(cluster, "b-1", List.of())) {
       cluster.stop("s2");
       next.start("s3", _ -> STILL);
+      until(() -> replicas(cluster, "--replace s3 --with s2").contains("must be a member"));
       until(() -> replicas(next, "--replace s2 --with s3").startsWith("exit 0"));
 
       assertThat(waves(next, "revoke scheduler:s2")).startsWith("exit 0");
 
       until(() -> agent.revoked().equals(Set.of("scheduler:s2")));
       assertThat(replicas(next, "")).startsWith("exit 0");
+
+      next.stop("s3");
+      cluster.stop("s0");
+      cluster.stop("s1");
+      cluster.start("s2", _ -> STILL);
+      assertThat(replicas(cluster, "")).contains("scheduler:s2 is revoked");
     }
   }
 

@@ -149,8 +149,32 @@ class DrainIT {
     assertThat(calls()).containsExactly("begin b2", "begin b1", "end b1");
   }
 
-  /** It waits for the test on b1, and fails on b2 until the test lets it succeed. */
+  @Test
+  void aResumeAfterAFailedProgramLetsTheCommandThatStillRunsGoOn() throws Exception {
+    steer("evacuate", out().resolve("site"), "--start", "+1h");
+    Process both =
+        command("drain", "--host", "b2,b1", "--name", "patch", "--when-empty", patchProgram("b1"));
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> calls().size() == 2 && client.drain("patch").state() == DrainStatus.State.PAUSED);
+    Files.writeString(scratch.resolve("patched-b2"), "");
+
+    steer("drain", "--resume", "patch");
+    Files.writeString(scratch.resolve("patched-b1"), "");
+
+    assertThat(both.waitFor(PATIENCE)).as("the command ends").isTrue();
+    finish(both, 0);
+    assertThat(calls())
+        .containsExactlyInAnyOrder("begin b1", "begin b2", "begin b2", "end b1", "end b2");
+  }
+
   private Path patchProgram() throws IOException {
+    return patchProgram("$1");
+  }
+
+  /** On the slow host it waits for b1's patch. It fails where the test has put none. */
+  private Path patchProgram(String slow) throws IOException {
     Path program =
         Files.writeString(
             scratch.resolve("patch"),
@@ -158,9 +182,10 @@ class DrainIT {
             #!/bin/sh
             cd "$(dirname "$0")"
             echo "begin $1" >>calls
-            while [ ! -e patched-b1 ] && [ -e "$0" ]; do sleep 0.1; done
+            while [ "$1" = "%s" ] && [ ! -e patched-b1 ] && [ -e "$0" ]; do sleep 0.1; done
             [ -e "patched-$1" ] && echo "end $1" >>calls
-            """);
+            """
+                .formatted(slow));
     Files.createFile(scratch.resolve("calls"));
     return Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
   }

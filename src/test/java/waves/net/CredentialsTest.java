@@ -43,6 +43,17 @@ class CredentialsTest {
   }
 
   @Test
+  void aRevokedSchedulerStaysShutOutOfItsPeersNextProcess() throws Exception {
+    Credentials agent = Credentials.load(folder, AGENT);
+    agent.addRevoked(
+        new Revocations(Map.of(SCHEDULER.toString(), Long.MAX_VALUE, "scheduler:a,b=c", 1L)));
+    agent.keepRevoked();
+
+    assertThatThrownBy(() -> callerSeen(context(AGENT, ANYONE), context(SCHEDULER, ANYONE)))
+        .hasMessageContaining("scheduler:s0 is revoked");
+  }
+
+  @Test
   void aServerLearnsWhoCallsWhateverTheName() throws Exception {
     assertThat(callerSeen(context(SCHEDULER, ANYONE), context(AGENT, SCHEDULER::equals)))
         .isEqualTo(AGENT);

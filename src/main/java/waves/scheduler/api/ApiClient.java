@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -22,6 +23,7 @@ import waves.control.proto.MoveVms;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
+import waves.net.Revocations;
 import waves.report.Report;
 import waves.site.BadInput;
 import waves.site.Json;
@@ -54,14 +56,27 @@ public final class ApiClient implements AutoCloseable {
 
   /** A client that looks for a leader for as long as {@code patience} on each call. */
   public ApiClient(ClusterFile cluster, Credentials credentials, Duration patience) {
-    this(cluster, Transport.towardsSchedulers(credentials), patience);
+    this(
+        cluster,
+        Transport.towardsSchedulers(credentials),
+        patience,
+        heard -> {
+          if (credentials.addRevoked(heard)) {
+            credentials.keepRevoked();
+          }
+        });
   }
 
   /** A client that may have no certificate. */
   public ApiClient(ClusterFile cluster, SSLContext tls, Duration patience) {
+    this(cluster, tls, patience, _ -> {});
+  }
+
+  private ApiClient(
+      ClusterFile cluster, SSLContext tls, Duration patience, Consumer<Revocations> onRevoked) {
     this.cluster = cluster;
     this.patience = patience;
-    transport = new Transport(cluster, tls, patience);
+    transport = new Transport(cluster, tls, patience, onRevoked);
   }
 
   /** Returns once the command is committed. One without an id is given a random one. */

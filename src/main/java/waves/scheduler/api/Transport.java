@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
@@ -33,6 +34,7 @@ import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.ClusterFile.Scheduler;
 import waves.net.Credentials;
+import waves.net.Revocations;
 import waves.net.Role;
 
 /**
@@ -46,6 +48,9 @@ public final class Transport implements AutoCloseable {
   /** Marks a 503 whose command is committed, but sets a budget that is not yet in force. */
   public static final String NOT_IN_FORCE_HEADER = "Waves-Not-In-Force";
 
+  /** On an answer, the schedulers that are revoked. */
+  public static final String REVOKED_HEADER = "Waves-Revoked";
+
   private static final long HEDGE_MS = 300;
   private static final long BETWEEN_ROUNDS_MS = 100;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -56,6 +61,7 @@ public final class Transport implements AutoCloseable {
   private final CopyOnWriteArrayList<Target> schedulers = new CopyOnWriteArrayList<>();
 
   private final Duration patience;
+  private final Consumer<Revocations> onRevoked;
   private final HttpClient http;
   private volatile int lastLeader;
 
@@ -66,10 +72,12 @@ public final class Transport implements AutoCloseable {
 
   /** A transport that gives up on a request after {@code patience}. */
   public Transport(ClusterFile cluster, Credentials credentials, Duration patience) {
-    this(cluster, towardsSchedulers(credentials), patience);
+    this(cluster, towardsSchedulers(credentials), patience, _ -> {});
   }
 
-  Transport(ClusterFile cluster, SSLContext tls, Duration patience) {
+  Transport(
+      ClusterFile cluster, SSLContext tls, Duration patience, Consumer<Revocations> onRevoked) {
+    this.onRevoked = onRevoked;
     cluster.schedulers().forEach(each -> schedulers.add(new Target(each.id(), each.api())));
     this.patience = patience;
     http =
@@ -125,7 +133,7 @@ public final class Transport implements AutoCloseable {
           failed.add(answer.from());
         } else if (isFinal(answer.response())) {
           lastLeader = answer.from();
-          return answer.response();
+          return noted(answer.response());
         } else {
           Problem problem = problem(answer.response());
           troubles.put(id, problem.error());
@@ -168,7 +176,7 @@ public final class Transport implements AutoCloseable {
       Duration timeout)
       throws IOException {
     try {
-      return http.send(build(api, path, request, timeout), BodyHandlers.ofByteArray());
+      return noted(http.send(build(api, path, request, timeout), BodyHandlers.ofByteArray()));
     } catch (IOException e) {
       throw new IOException(id + " at " + api + ": " + describe(e), e);
     } catch (InterruptedException e) {
@@ -211,6 +219,11 @@ public final class Transport implements AutoCloseable {
   private CompletableFuture<HttpResponse<byte[]>> send(
       Target to, String path, UnaryOperator<HttpRequest.Builder> request, Duration timeout) {
     return http.sendAsync(build(to.api(), path, request, timeout), BodyHandlers.ofByteArray());
+  }
+
+  private HttpResponse<byte[]> noted(HttpResponse<byte[]> response) {
+    response.headers().firstValue(REVOKED_HEADER).map(Revocations::parse).ifPresent(onRevoked);
+    return response;
   }
 
   private static HttpRequest build(

@@ -197,6 +197,11 @@ public final class ApiServer implements AutoCloseable {
    */
   private void send(Route route, Context context, byte[] body) throws IOException {
     boolean read = route.access().reads();
+    String revoked =
+        route.access() == Route.Access.ANYONE ? "" : backend.revocations().schedulersAsText();
+    if (!revoked.isEmpty()) {
+      context.header(Transport.REVOKED_HEADER, revoked);
+    }
     try (Quota.Share _ = answersKib.take(read ? Math.min(body.length >> 10, MOST_ANSWERS_KIB) : 0);
         OutputStream out = context.outputStream()) {
       out.write(body);

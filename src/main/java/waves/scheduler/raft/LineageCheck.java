@@ -15,9 +15,6 @@ import waves.scheduler.raft.wire.Report;
  * Judges each poll and report by its sender's {@link Lineage}, before anything else is believed.
  */
 final class LineageCheck {
-  /** Each claim costs an election, and two live machines with one id would make them in turn. */
-  private static final long BETWEEN_CLAIMS_MS = 30_000;
-
   private final String self;
   private final Path folder;
   private final LocalRaft raft;
@@ -31,7 +28,7 @@ final class LineageCheck {
   /** Peers that last answered from a disk with no entries. */
   private final Set<String> blank = ConcurrentHashMap.newKeySet();
 
-  private long nextClaimMs = Long.MIN_VALUE;
+  private final Claims claims = new Claims();
 
   LineageCheck(
       String self,
@@ -46,6 +43,10 @@ final class LineageCheck {
     this.identity = identity;
     this.guard = guard;
     this.onFailure = onFailure;
+  }
+
+  Claims claims() {
+    return claims;
   }
 
   Lineage own() {
@@ -172,9 +173,8 @@ final class LineageCheck {
         if (Lineages.isAhead(heard, own(), self)) {
           long generation = identity.nextGeneration(Lineages.generation(heard, self));
           guard.distrustDisk(generation);
-          if (PeerHealth.nowMs() >= nextClaimMs) {
+          if (claims.claim(PeerHealth.nowMs())) {
             identity.renew(generation);
-            nextClaimMs = PeerHealth.nowMs() + BETWEEN_CLAIMS_MS;
           }
         }
       }

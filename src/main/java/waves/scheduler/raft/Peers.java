@@ -34,9 +34,6 @@ final class Peers implements AutoCloseable {
 
   private static final Duration LONG_OUTAGE = Duration.ofSeconds(2);
 
-  /** Longer than a peer takes to find that this id's former process has gone. */
-  private static final Duration LONG_TAKEN = Duration.ofSeconds(6);
-
   private final ReplicaConfig config;
   private final Guard guard;
   private final Elections elections;
@@ -51,9 +48,6 @@ final class Peers implements AutoCloseable {
 
   /** The peers whose last poll was answered. */
   private final Set<String> answering = ConcurrentHashMap.newKeySet();
-
-  /** By peer, since when each of its answers has said that another disk has this replica's id. */
-  private final Map<String, Long> takenSinceMs = new ConcurrentHashMap<>();
 
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, ClusterFile.Scheduler> known = new ConcurrentHashMap<>();
@@ -100,6 +94,7 @@ final class Peers implements AutoCloseable {
       if (logged == null || !addressOf(id, logged).equals(link.address())) {
         links.remove(id);
         answering.remove(id);
+        lineageCheck.claims().silent(id);
         link.close();
       }
     });
@@ -129,10 +124,7 @@ final class Peers implements AutoCloseable {
 
   /** Whether a majority has long been reaching another machine under this replica's id. */
   boolean hasLostItsId() {
-    long nowMs = PeerHealth.nowMs();
-    long peers =
-        takenSinceMs.values().stream().filter(ms -> nowMs - ms > LONG_TAKEN.toMillis()).count();
-    return peers > 0 && peers > guard.members().size() / 2;
+    return lineageCheck.claims().isLost(guard.members().size(), PeerHealth.nowMs());
   }
 
   /** The highest term in which some restarted peer will take no part. */
@@ -191,11 +183,7 @@ final class Peers implements AutoCloseable {
                 .setLineage(lineageCheck.own())
                 .setRevokedDigest(revocations.digest())
                 .build());
-    if (report.getIdIsTaken()) {
-      takenSinceMs.putIfAbsent(id, PeerHealth.nowMs());
-    } else {
-      takenSinceMs.remove(id);
-    }
+    lineageCheck.claims().answered(id, report.getIdIsTaken(), PeerHealth.nowMs());
     if (!lineageCheck.takesReport(id, report)) {
       throw Status.UNAVAILABLE
           .withDescription("its disk is another cluster's, or has been replaced")
@@ -239,7 +227,7 @@ final class Peers implements AutoCloseable {
           heardNanos = System.nanoTime();
         } catch (StatusException e) {
           answering.remove(id);
-          takenSinceMs.remove(id);
+          lineageCheck.claims().silent(id);
           if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
             peerHealth.refused(id, PeerHealth.nowMs());
           }

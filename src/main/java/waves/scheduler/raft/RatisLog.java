@@ -271,7 +271,9 @@ public final class RatisLog implements ReplicatedLog {
       if (!raft.leads() || !raft.hasCommittedInTerm() || raft.isChangingMembers()) {
         throw new IOException("the leader or the members are changing");
       }
-      if (members.containsKey(deadId) == members.containsKey(newId)) {
+      // A repeat finds the new one running, which a slip that swaps the two does not.
+      if (members.containsKey(deadId) == members.containsKey(newId)
+          || (members.containsKey(newId) && !seemsRunning(newId))) {
         throw new NotReplaced(
             "of %s and %s, the first must be a member and the second not; the members are %s"
                 .formatted(deadId, newId, members.keySet()));
