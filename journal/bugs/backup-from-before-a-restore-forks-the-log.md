@@ -5,7 +5,7 @@ disk, and was given Tuesday's. It kept Tuesday's entries, and when it next led, 
 
 **Cause.** A restored cluster uses the lost terms and indexes again, so Raft's matching took two histories for one.
 
-**Fix.** When a majority starts and no disk is proved, each records a cold start in its lineage: the best log's end, and the disks
+**Fix.** When most disks start unproved, each records a cold start in its lineage: the best log's end, and the disks
 that were compared. A disk that hears of one in which it had no part is an ancestor only if its log does not pass that end, and
 the last cold start that it went on from is known. Otherwise its scheduler stops, and says to move the folder away. It takes no
 entry until it has judged the leader's latest cold start.

@@ -1,5 +1,6 @@
 package waves.cli;
 
+import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -15,12 +16,13 @@ import java.util.UUID;
  */
 record LocalRun(String id, Process process) {
   /** Takes the lock. The program runs only once it is told to {@link #go}. */
-  static LocalRun prepare(Path locks, String program, String host) throws IOException {
+  static LocalRun prepare(Path locks, String program, String cluster, String host) throws IOException {
     String id = UUID.randomUUID().toString();
     String script = Resources.toString(Resources.getResource(LocalRun.class, "program.sh"), UTF_8);
     String lock = lock(Files.createDirectories(locks), id).toString();
+    Path ofHost = lock(Files.createDirectories(locks.resolveSibling("hosts")), cluster + host);
     Process process =
-        new ProcessBuilder("sh", "-c", script, "waves", program, host, lock)
+        new ProcessBuilder("sh", "-c", script, "waves", program, host, lock, ofHost.toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     if (process.getInputStream().read() < 0) {
@@ -32,7 +34,7 @@ record LocalRun(String id, Process process) {
   /** Whether that run was this machine's, and nothing of it is left. */
   static boolean hasEnded(Path locks, String id) throws IOException {
     Path lock = lock(locks, id);
-    return Files.exists(lock) && isFree(lock);
+    return Files.exists(lock) ? isFree(lock) : Files.exists(lock(ended(locks), id));
   }
 
   /** Whether a run from before an upgrade holds the lock that its release named for the drain. */
@@ -47,12 +49,17 @@ record LocalRun(String id, Process process) {
     return probe.start().onExit().join().exitValue() == 0;
   }
 
+  private static Path ended(Path locks) {
+    return locks.resolveSibling("ended");
+  }
+
   private static String fileName(String name) {
     return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
   }
 
-  /** Call it once the cluster has no such run. */
+  /** Call it once the cluster has no such run. A restore may bring it back, so a trace stays. */
   static void forget(Path locks, String id) throws IOException {
+    MoreFiles.touch(lock(Files.createDirectories(ended(locks)), id));
     Files.deleteIfExists(lock(locks, id));
   }
 

@@ -1,5 +1,7 @@
 package waves.cli;
 
+import java.io.UncheckedIOException;
+import waves.net.Credentials;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -123,9 +125,7 @@ final class WhenEmpty implements AutoCloseable {
             .filter(one ->
                 one.name().equals(first.name()) && one.askedEpochMs() == first.askedEpochMs())
             .findAny()
-            .orElseThrow(() ->
-                new BadInput(
-                    "Drain %s was ended, and another has its name.".formatted(first.name())));
+            .orElseThrow(this::lost);
     boolean busy = !started.isEmpty();
     boolean paused = drain.state() == State.PAUSED;
     Set<String> own = Set.copyOf(started.keySet());
@@ -156,12 +156,19 @@ final class WhenEmpty implements AutoCloseable {
     return DrainCommand.frame(drain, (paused || ended) && !busy);
   }
 
+  private UncheckedIOException lost() {
+    String running = started.isEmpty() ? "" : " Its program may still work on %s.".formatted(String.join(", ", started.keySet()));
+    return new UncheckedIOException(new IOException(
+        "The cluster no longer has drain %s: it was ended, or lost in a restore.%s".formatted(first.name(), running)));
+  }
+
   /** Says whether a program is now at work there. */
   private boolean start(String host) throws IOException {
     if (LocalRun.isUnloggedOneAtWork(locks(), first.askedEpochMs(), first.name(), host)) {
       return true;
     }
-    LocalRun run = LocalRun.prepare(locks(), program, host);
+    Path authority = cluster.cluster().credentials().resolve(Credentials.AUTHORITY_FILE);
+    LocalRun run = LocalRun.prepare(locks(), program, Files.readString(authority), host);
     try {
       var asked = ProgramRun.newBuilder().setHost(host).setId(run.id()).setRunner(runner());
       Ack leave = steer(SteerDrain.newBuilder().setProgramStarts(asked));

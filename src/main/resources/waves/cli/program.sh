@@ -1,14 +1,21 @@
 # shellcheck shell=sh
-# Runs the operator's program on a host, under a lock (LocalRun.java). Given the program, the host and the lock's file.
+# Runs the operator's program on a host, under two locks (LocalRun.java).
+# Given the program, the host, the run's lock and the host's.
 exec 9>"$3"
 flock 9 || exit
 echo
 read -r _ || exit 0
+# A restored cluster may have forgotten a run that is still at work.
+exec 8>"$4"
+if ! flock --nonblock 8; then
+  echo "Waiting for an earlier run of a program on $2 to end." >&2
+  flock 8 || exit
+fi
 signalled=
 trap 'signalled=1' HUP INT QUIT TERM
 # Standard output is kept for the command's own words or JSON.
 (exec "$1" "$2") >&2 </dev/null
 status=$?
-# What the program started has the lock too. It keeps it only if the program may have been cut short.
-[ -n "$signalled" ] || [ "$status" -gt 128 ] || flock --unlock 9
+# What the program started has the locks too. It keeps them only if the program may have been cut short.
+[ -n "$signalled" ] || [ "$status" -gt 128 ] || { flock --unlock 8; flock --unlock 9; }
 exit "$status"

@@ -23,6 +23,31 @@ class LocalRunTest {
   @TempDir Path folder;
 
   @Test
+  void aRunThatARestoreBringsBackIsKnownToHaveEnded() throws Exception {
+    LocalRun run = prepare("true");
+    run.go();
+    run.process().waitFor();
+
+    LocalRun.forget(locks(), run.id());
+
+    assertThat(LocalRun.hasEnded(locks(), run.id())).isTrue();
+  }
+
+  @Test
+  void aRunWaitsForOneOnItsHostThatTheClusterHasForgotten() throws Exception {
+    LocalRun forgotten = prepare("[ -e working ] && exit 7; [ -e again ] && exit; " + WORK);
+    LocalRun repeat = LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
+    forgotten.go();
+    until(() -> Files.exists(folder.resolve("working")));
+
+    repeat.go();
+    until(() -> !repeat.process().isAlive() || repeat.process().children().anyMatch(child -> child.info().commandLine().orElse("").endsWith("flock 8")));
+    Files.move(folder.resolve("working"), folder.resolve("again"));
+
+    assertThat(repeat.process().waitFor()).isZero();
+  }
+
+  @Test
   void aRunThatTheLastReleaseStartedIsSeenByItsLock() throws IOException {
     Path locks = folder.resolve("programs");
     Path ofDrain = folder.resolve("7-" + UUID.nameUUIDFromBytes("patch".getBytes(UTF_8)));
@@ -47,9 +72,9 @@ class LocalRunTest {
     run.process().children().forEach(ProcessHandle::destroyForcibly);
     run.process().destroyForcibly().waitFor();
 
-    assertThat(LocalRun.hasEnded(folder, run.id())).isFalse();
+    assertThat(LocalRun.hasEnded(locks(), run.id())).isFalse();
     Files.delete(folder.resolve("working"));
-    until(() -> LocalRun.hasEnded(folder, run.id()));
+    until(() -> LocalRun.hasEnded(locks(), run.id()));
   }
 
   @Test
@@ -59,31 +84,35 @@ class LocalRunTest {
     until(() -> Files.exists(folder.resolve("working")));
 
     assertThat(run.process().waitFor()).isEqualTo(3);
-    assertThat(LocalRun.hasEnded(folder, run.id())).isTrue();
+    assertThat(LocalRun.hasEnded(locks(), run.id())).isTrue();
   }
 
   @Test
   void aProgramThatGetsNoLeaveNeverRuns() throws Exception {
     LocalRun run = prepare("touch ran");
-    assertThat(LocalRun.hasEnded(folder, run.id())).isFalse();
+    assertThat(LocalRun.hasEnded(locks(), run.id())).isFalse();
 
     run.callOff();
     run.process().waitFor();
 
-    assertThat(LocalRun.hasEnded(folder, run.id())).isTrue();
+    assertThat(LocalRun.hasEnded(locks(), run.id())).isTrue();
     assertThat(folder.resolve("ran")).doesNotExist();
   }
 
   @Test
   void anotherMachinesRunIsNeverTakenToHaveEnded() throws IOException {
-    assertThat(LocalRun.hasEnded(folder, "elsewhere")).isFalse();
+    assertThat(LocalRun.hasEnded(locks(), "elsewhere")).isFalse();
   }
 
   private LocalRun prepare(String lines) throws IOException {
     Path program =
         Files.writeString(folder.resolve("patch"), "#!/bin/sh\ncd \"${0%/*}\"\n" + lines + "\n");
     Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-    return LocalRun.prepare(folder, program.toString(), "h-1");
+    return LocalRun.prepare(locks(), program.toString(), "cluster", "h-1");
+  }
+
+  private Path locks() {
+    return folder.resolve("programs");
   }
 
   private static void until(Callable<Boolean> condition) {

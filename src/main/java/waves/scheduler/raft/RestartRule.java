@@ -110,12 +110,13 @@ final class RestartRule {
     }
   }
 
-  /** What a majority has just gone on from, if none of those that were heard has a proved disk. */
+  /** What a majority has just gone on from, unless proved disks show that nothing was lost. A minority of them may be stale, and does so only with the operator's word. */
   Optional<ColdStart> coldStart(Report own) {
     Map<String, Long> disks = new TreeMap<>(Map.of(self, generation));
     reports.forEach((id, report) -> disks.put(id, Lineages.generation(report.getLineage(), id)));
     Set<String> members = members(own).keySet();
-    if (all(own).anyMatch(Report::getCaughtUp)
+    long proved = all(own).filter(Report::getCaughtUp).count();
+    if (proved > (unheard(own).isEmpty() ? members.size() / 2 : 0)
         || best(own).getLogEnd().getIndex() < 0
         || members.stream().filter(disks::containsKey).count() <= members.size() / 2) {
       return Optional.empty();

@@ -11,6 +11,19 @@ class RestartRuleTest {
   private final RestartRule rule = new RestartRule("a");
 
   @Test
+  void oneProvedDiskOfThreeDoesNotHideAColdStart() {
+    Report own = report("abc", 2, at(2, 9), false);
+    rule.heard("b", report("abc", 1, at(1, 5), true));
+    assertThat(rule.coldStart(own)).as("with a vouch").isEmpty();
+
+    rule.heard("c", report("abc", 2, at(2, 9), false));
+    assertThat(rule.coldStart(own)).isPresent();
+
+    rule.heard("c", report("abc", 2, at(2, 9), true));
+    assertThat(rule.coldStart(own)).isEmpty();
+  }
+
+  @Test
   void oneOfThreeNeedsBothOthers() {
     Report own = report("abc", 1, at(1, 5), false);
     rule.heard("b", report("abc", 4, at(3, 9), true));
