@@ -668,6 +668,14 @@ class ImportCommandTest {
   }
 
   @Test
+  void aConnectionThatTwoExportersSawCountsOnce() throws IOException {
+    String header = FLOW_HEADER.replace("\n", ",srcPort,dstPort,routerIP\n");
+    String each = records(0, 60, 1);
+    assertThat(importedMbps(header + each.replace("\n", ",1,80,10.9.0.1\n") + each.replace("\n", ",1,80,10.9.0.2\n") + each.replace("\n", ",2,80,10.9.0.3\n")))
+        .isCloseTo(200, within(1.0));
+  }
+
+  @Test
   void sampledBytesAreMultipliedByTheirRate() throws IOException {
     String records = records(0, 60, 1).replace("\n", ",1024,6\n");
     assertThat(importedMbps(FLOW_HEADER.replace("\n", ",SamplingRate,Proto\n") + records))

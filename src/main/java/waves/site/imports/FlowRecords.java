@@ -36,13 +36,16 @@ public final class FlowRecords {
     Table table() {
       return new Table(
           List.of(source, destination, bytes),
-          Stream.concat(Stream.of(bytesBack, start, duration, end), SAMPLING_RATE.stream())
+          Stream.of(List.of(bytesBack, start, duration, end), SAMPLING_RATE, EXPORTER, PORTS).flatMap(List::stream)
               .toList());
     }
   }
 
   /** Collectors that have such a column give the sampled bytes alone. */
   private static final List<String> SAMPLING_RATE = List.of("samplingrate", "sampling_rate");
+
+  private static final List<String> EXPORTER = List.of("ra", "routerip", "sampleraddress");
+  private static final List<String> PORTS = List.of("sp", "dp", "srcport", "dstport");
 
   /** Older versions of nfdump end with the word Summary, a header and a row of totals. */
   private static final int SUMMARY_ROWS = 3;
@@ -63,11 +66,19 @@ public final class FlowRecords {
 
   private record Pair(String from, String to) {}
 
-  private record UncutRecord(Pair pair, double bytes, double seconds) {}
+  private record Connection(Pair pair, List<String> ports) {
+    Connection reversed() {
+      return new Connection(new Pair(pair.to(), pair.from()), ports.reversed());
+    }
+  }
+
+  private record Sighting(Connection connection, List<String> exporter) {}
+
+  private record UncutRecord(Sighting sighting, double bytes, double seconds) {}
 
   private final Problems problems = new Problems();
   private final SetMultimap<InetAddress, String> vmsByAddress = HashMultimap.create();
-  private final Map<Pair, Double> bytesByPair = new LinkedHashMap<>();
+  private final Map<Sighting, Double> bytesSeen = new LinkedHashMap<>();
   private final @Nullable Double overS;
   private final List<CoveredTime.Span> spans = new ArrayList<>();
   private final List<UncutRecord> uncut = new ArrayList<>();
@@ -112,10 +123,15 @@ public final class FlowRecords {
       notes.accept("%,d records were multiplied by their sampling rate.".formatted(sampled));
     }
     double spanS = overS != null ? overS : coveredS(notes);
-    Map<Pair, Double> inSpan = new LinkedHashMap<>(bytesByPair);
+    Map<Sighting, Double> inSpan = new LinkedHashMap<>(bytesSeen);
     uncut.forEach(one ->
-        inSpan.merge(one.pair(), one.bytes() * Math.min(1, spanS / one.seconds()), Double::sum));
-    return inSpan.entrySet().stream()
+        inSpan.merge(one.sighting(), one.bytes() * Math.min(1, spanS / one.seconds()), Double::sum));
+    // Each exporter on a connection's path saw the same bytes.
+    Map<Connection, Double> once = new LinkedHashMap<>();
+    inSpan.forEach((sighting, bytes) -> once.merge(sighting.connection(), bytes, Math::max));
+    Map<Pair, Double> byPair = new LinkedHashMap<>();
+    once.forEach((connection, bytes) -> byPair.merge(connection.pair(), bytes, Double::sum));
+    return byPair.entrySet().stream()
         .map(entry ->
             new Flow(
                 entry.getKey().from(), entry.getKey().to(), Math.round(entry.getValue() / spanS)))
@@ -164,15 +180,21 @@ public final class FlowRecords {
     } else {
       used++;
       var pair = new Pair(from.iterator().next(), to.iterator().next());
+      List<String> exporter = cells(row, PORTS).isEmpty() ? List.of() : cells(row, EXPORTER);
+      var connection = new Connection(pair, exporter.isEmpty() ? List.of() : cells(row, PORTS));
       double rate = samplingRate(row);
       sampled += rate > 1 ? 1 : 0;
-      count(row, span, pair, rate * row.whole(dialect.bytes()));
+      count(row, span, new Sighting(connection, exporter), rate * row.whole(dialect.bytes()));
       count(
           row,
           span,
-          new Pair(pair.to(), pair.from()),
+new Sighting(connection.reversed(), exporter),
           row.text(dialect.bytesBack()).isEmpty() ? 0 : rate * row.whole(dialect.bytesBack()));
     }
+  }
+
+  private static List<String> cells(Row row, List<String> columns) {
+    return columns.stream().map(row::text).filter(text -> !text.isEmpty()).toList();
   }
 
   /** Collectors give 0 where nothing was sampled. */
@@ -183,14 +205,14 @@ public final class FlowRecords {
         .reduce(1, Math::max);
   }
 
-  private void count(Row row, CoveredTime.@Nullable Span span, Pair pair, double bytes) {
+  private void count(Row row, CoveredTime.@Nullable Span span, Sighting sighting, double bytes) {
     if (bytes < 0) {
       problems.add(row.place(), "bytes must not be negative");
     }
     if (span != null && span.isUncut()) {
-      uncut.add(new UncutRecord(pair, bytes, span.seconds()));
+      uncut.add(new UncutRecord(sighting, bytes, span.seconds()));
     } else {
-      bytesByPair.merge(pair, bytes, Double::sum);
+      bytesSeen.merge(sighting, bytes, Double::sum);
     }
   }
 
