@@ -1,8 +1,8 @@
 package waves.cli;
 
-import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,7 +16,8 @@ import java.util.UUID;
  */
 record LocalRun(String id, Process process) {
   /** Takes the lock. The program runs only once it is told to {@link #go}. */
-  static LocalRun prepare(Path locks, String program, String cluster, String host) throws IOException {
+  static LocalRun prepare(Path locks, String program, String cluster, String host)
+      throws IOException {
     String id = UUID.randomUUID().toString();
     String script = Resources.toString(Resources.getResource(LocalRun.class, "program.sh"), UTF_8);
     String lock = lock(Files.createDirectories(locks), id).toString();

@@ -1,9 +1,8 @@
 package waves.cli;
 
-import java.io.UncheckedIOException;
-import waves.net.Credentials;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import waves.control.proto.Command;
 import waves.control.proto.ProgramFailed;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.SteerDrain;
+import waves.net.Credentials;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
@@ -157,9 +157,14 @@ final class WhenEmpty implements AutoCloseable {
   }
 
   private UncheckedIOException lost() {
-    String running = started.isEmpty() ? "" : " Its program may still work on %s.".formatted(String.join(", ", started.keySet()));
-    return new UncheckedIOException(new IOException(
-        "The cluster no longer has drain %s: it was ended, or lost in a restore.%s".formatted(first.name(), running)));
+    String running =
+        started.isEmpty()
+            ? ""
+            : " Its program may still work on %s.".formatted(String.join(", ", started.keySet()));
+    return new UncheckedIOException(
+        new IOException(
+            "The cluster no longer has drain %s: it was ended, or lost in a restore.%s"
+                .formatted(first.name(), running)));
   }
 
   /** Says whether a program is now at work there. */

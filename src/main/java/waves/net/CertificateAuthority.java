@@ -28,7 +28,7 @@ import waves.site.BadInput;
 
 /** A cluster's own authority, kept in a credentials folder. */
 public final class CertificateAuthority {
-  private static final String KEY_FILE = "ca.key";
+  public static final String KEY_FILE = "ca.key";
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(825);
   private static final Duration RENEWED_WITHIN = Duration.ofDays(180);

@@ -671,7 +671,12 @@ class ImportCommandTest {
   void aConnectionThatTwoExportersSawCountsOnce() throws IOException {
     String header = FLOW_HEADER.replace("\n", ",srcPort,dstPort,routerIP\n");
     String each = records(0, 60, 1);
-    assertThat(importedMbps(header + each.replace("\n", ",1,80,10.9.0.1\n") + each.replace("\n", ",1,80,10.9.0.2\n") + each.replace("\n", ",2,80,10.9.0.3\n")))
+    assertThat(
+            importedMbps(
+                header
+                    + each.replace("\n", ",1,80,10.9.0.1\n")
+                    + each.replace("\n", ",1,80,10.9.0.2\n")
+                    + each.replace("\n", ",2,80,10.9.0.3\n")))
         .isCloseTo(200, within(1.0));
   }
 

@@ -36,12 +36,18 @@ class LocalRunTest {
   @Test
   void aRunWaitsForOneOnItsHostThatTheClusterHasForgotten() throws Exception {
     LocalRun forgotten = prepare("[ -e working ] && exit 7; [ -e again ] && exit; " + WORK);
-    LocalRun repeat = LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
+    LocalRun repeat =
+        LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
     forgotten.go();
     until(() -> Files.exists(folder.resolve("working")));
 
     repeat.go();
-    until(() -> !repeat.process().isAlive() || repeat.process().children().anyMatch(child -> child.info().commandLine().orElse("").endsWith("flock 8")));
+    until(() ->
+        !repeat.process().isAlive()
+            || repeat
+                .process()
+                .children()
+                .anyMatch(child -> child.info().commandLine().orElse("").endsWith("flock 8")));
     Files.move(folder.resolve("working"), folder.resolve("again"));
 
     assertThat(repeat.process().waitFor()).isZero();

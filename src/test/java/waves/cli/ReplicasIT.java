@@ -14,6 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -181,6 +182,18 @@ class ReplicasIT {
 
       assertThatThrownBy(() -> gone.replica("s2")).isInstanceOf(IOException.class);
     }
+  }
+
+  @Test
+  @KnownBug(value = "what-the-keys-do-not-guard", failsWith = "a name in the clear")
+  void aDataFolderTellsItsReaderNoNames() throws Exception {
+    client.command(Command.newBuilder().setRevoke("operator:gone"));
+    Path kept = folder.resolve("s1/s1/revoked");
+    until(() -> Files.exists(kept) && Files.size(kept) > 0);
+
+    assertThat(Files.readString(kept, StandardCharsets.ISO_8859_1))
+        .as("a name in the clear")
+        .doesNotContain("operator:gone");
   }
 
   @Test

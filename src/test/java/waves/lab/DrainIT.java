@@ -6,12 +6,18 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 import waves.lab.cluster.Nodes;
 import waves.lab.cluster.RunFolder;
 import waves.lab.cluster.Survivors;
+import waves.lab.link.LinkNews;
+import waves.lab.link.LinkSetup;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Identity;
@@ -167,6 +175,34 @@ class DrainIT {
     finish(both, 0);
     assertThat(calls())
         .containsExactlyInAnyOrder("begin b1", "begin b2", "begin b2", "end b1", "end b2");
+  }
+
+  @Test
+  void aLinkOfTheLabTakesNewsOnlyFromThoseWhoHoldItsKey() throws Exception {
+    String setups;
+    try (Stream<Path> files = Files.list(out().resolve("setup"))) {
+      setups =
+          Files.readString(
+              files
+                  .filter(file -> file.getFileName().toString().startsWith("link"))
+                  .findFirst()
+                  .orElseThrow());
+    }
+    LinkSetup link = Json.MAPPER.readValue(setups, LinkSetup.class);
+
+    assertThat(postNews(link, "/news")).isEqualTo(404);
+    assertThat(postNews(link, LinkNews.path(Path.of(link.credentials())))).isEqualTo(204);
+  }
+
+  private static int postNews(LinkSetup link, String path) throws Exception {
+    try (var http = HttpClient.newHttpClient()) {
+      var request =
+          HttpRequest.newBuilder(URI.create("http://" + link.http() + path))
+              .POST(
+                  BodyPublishers.ofByteArray(
+                      Json.MAPPER.writeValueAsBytes(new LinkNews(null, Map.of(), null))));
+      return http.send(request.build(), BodyHandlers.discarding()).statusCode();
+    }
   }
 
   private Path patchProgram() throws IOException {

@@ -73,7 +73,7 @@ public final class Cluster implements AutoCloseable {
     processes = new Processes(plan.folder(), this::exited);
     // The path of a UNIX socket has room for about a hundred characters.
     sockets = Files.createTempDirectory("waves");
-    layout.links().forEach(link -> feeds.add(new LinkFeed(http, link)));
+    layout.links().forEach(link -> feeds.add(new LinkFeed(http, link, plan.credentials())));
   }
 
   /** Starts this machine's processes, and returns once its hypervisors and links listen. */

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,16 +22,19 @@ final class LinkFeed implements AutoCloseable {
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final HttpClient http;
-  private final URI uri;
+  private final Layout.LinkEnd link;
+  private final Path credentials;
   private final Thread sender;
   private final Map<String, String> hostByVm = new HashMap<>();
+  private @Nullable URI uri;
   private @Nullable Double zeroS;
   private @Nullable List<Cut> cuts;
   private @Nullable CompletableFuture<Boolean> unsent;
 
-  LinkFeed(HttpClient http, Layout.LinkEnd link) {
+  LinkFeed(HttpClient http, Layout.LinkEnd link, Path credentials) {
     this.http = http;
-    uri = URI.create("http://" + link.http() + LinkNews.PATH);
+    this.link = link;
+    this.credentials = credentials;
     sender = Thread.ofVirtual().start(this::run);
   }
 
@@ -77,6 +81,9 @@ final class LinkFeed implements AutoCloseable {
 
   private boolean send(LinkNews news) throws InterruptedException {
     try {
+      if (uri == null) {
+        uri = URI.create("http://" + link.http() + LinkNews.path(credentials));
+      }
       var body = HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(news));
       HttpRequest request = HttpRequest.newBuilder(uri).timeout(TIMEOUT).POST(body).build();
       return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 204;

@@ -206,7 +206,14 @@ public final class Nodes {
     var wiring = new Wiring(routes, ControlPaths.agentsByAddress(plan.layout()), plan.distance());
     Path setup = folder.setup().resolve(link.witness() + ".json");
     Json.write(
-        setup, new LinkSetup(link.link(), link.witness(), plan.scale(), link.http(), wiring));
+        setup,
+        new LinkSetup(
+            link.link(),
+            link.witness(),
+            plan.scale(),
+            link.http(),
+            wiring,
+            plan.credentials().toAbsolutePath().toString()));
     List<String> command =
         java(folder.tag(), Jvms.forServer(SMALL_JVM), serverClasses, LinkProcess.class.getName());
     command.addAll(List.of(folder.path().toString(), setup.toString()));

@@ -54,7 +54,7 @@ public final class LinkProcess implements Meter {
     var process = new LinkProcess(Path.of(args[0]), setup);
     HttpServer http = HttpServer.create(setup.http().resolve(), 0);
     http.createContext(COUNTERS_PATH, process::serveCounters);
-    http.createContext(LinkNews.PATH, process::takeNews);
+    http.createContext(LinkNews.path(Path.of(setup.credentials())), process::takeNews);
     http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     Runtime.getRuntime().addShutdownHook(new Thread(process::stop));
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();

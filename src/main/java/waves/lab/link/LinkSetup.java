@@ -8,4 +8,5 @@ import waves.net.Address;
  *
  * @param http where it serves its counters and takes {@link LinkNews}
  */
-public record LinkSetup(String link, String witness, double scale, Address http, Wiring wiring) {}
+public record LinkSetup(
+    String link, String witness, double scale, Address http, Wiring wiring, String credentials) {}

@@ -110,7 +110,10 @@ final class RestartRule {
     }
   }
 
-  /** What a majority has just gone on from, unless proved disks show that nothing was lost. A minority of them may be stale, and does so only with the operator's word. */
+  /**
+   * What a majority has just gone on from, unless proved disks show that nothing was lost. A
+   * minority of them may be stale, and does so only with the operator's word.
+   */
   Optional<ColdStart> coldStart(Report own) {
     Map<String, Long> disks = new TreeMap<>(Map.of(self, generation));
     reports.forEach((id, report) -> disks.put(id, Lineages.generation(report.getLineage(), id)));

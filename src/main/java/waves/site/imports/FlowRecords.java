@@ -36,7 +36,8 @@ public final class FlowRecords {
     Table table() {
       return new Table(
           List.of(source, destination, bytes),
-          Stream.of(List.of(bytesBack, start, duration, end), SAMPLING_RATE, EXPORTER, PORTS).flatMap(List::stream)
+          Stream.of(List.of(bytesBack, start, duration, end), SAMPLING_RATE, EXPORTER, PORTS)
+              .flatMap(List::stream)
               .toList());
     }
   }
@@ -125,7 +126,8 @@ public final class FlowRecords {
     double spanS = overS != null ? overS : coveredS(notes);
     Map<Sighting, Double> inSpan = new LinkedHashMap<>(bytesSeen);
     uncut.forEach(one ->
-        inSpan.merge(one.sighting(), one.bytes() * Math.min(1, spanS / one.seconds()), Double::sum));
+        inSpan.merge(
+            one.sighting(), one.bytes() * Math.min(1, spanS / one.seconds()), Double::sum));
     // Each exporter on a connection's path saw the same bytes.
     Map<Connection, Double> once = new LinkedHashMap<>();
     inSpan.forEach((sighting, bytes) -> once.merge(sighting.connection(), bytes, Math::max));
@@ -188,7 +190,7 @@ public final class FlowRecords {
       count(
           row,
           span,
-new Sighting(connection.reversed(), exporter),
+          new Sighting(connection.reversed(), exporter),
           row.text(dialect.bytesBack()).isEmpty() ? 0 : rate * row.whole(dialect.bytesBack()));
     }
   }

@@ -120,7 +120,8 @@ public final class OpenStack {
       Consumer<String> notes)
       throws IOException {
     notes.accept(
-        "Not checked, since the lists do not show them: disabled compute services, hosts' traits and SR-IOV ports.");
+        "Not checked, since the lists do not show them: disabled compute services, hosts' traits"
+            + " and SR-IOV ports.");
     var reader = new OpenStack(storage, notes);
     return reader.export(
         reader.read(hypervisors, HYPERVISORS),

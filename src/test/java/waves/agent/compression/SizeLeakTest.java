@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.Vm;
@@ -19,6 +20,14 @@ class SizeLeakTest {
   private static final int PAGE_BYTES = 4096;
 
   @TempDir Path folder;
+
+  @Test
+  @KnownBug(value = "compression-leaks-by-size", failsWith = "bytes for a right guess")
+  void aCompressedStreamsSizeDoesNotTellARightGuessFromAWrongOne() throws IOException {
+    assertThat(sentBytes(SECRET, true))
+        .as("bytes for a right guess")
+        .isEqualTo(sentBytes("token=c4d81b07f6a2935e8b0d47a61fe3925c", true));
+  }
 
   @Test
   void byDefaultAStreamsSizeDoesNotTellARightGuessFromAWrongOne() throws IOException {

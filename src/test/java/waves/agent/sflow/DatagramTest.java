@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.flows.FlowKey;
 import waves.control.flows.FlowSamples;
 import waves.net.Address;
@@ -120,6 +121,24 @@ class DatagramTest {
       }
       await().until(() -> arrivals.get() == arrivalsS.length);
       assertThat(collector.take()).isEqualTo(new Collector.Batch(List.of(SAMPLE, SAMPLE), 5, 2));
+    }
+  }
+
+  @Test
+  @KnownBug(value = "flow-samples-have-no-sender", failsWith = "a stranger's samples")
+  void samplesFromAProcessThatIsNotTheSwitchAreNotBelieved() throws IOException {
+    var heard = new AtomicInteger();
+    try (var collector = new Collector(new Address("127.0.0.1", 0), heard::getAndIncrement);
+        var stranger = new DatagramSocket()) {
+      byte[] bytes = HexFormat.of().parseHex(datagram(compact(2, header(1, FRAME))));
+      var packet =
+          new DatagramPacket(
+              bytes, bytes.length, new Address("127.0.0.1", collector.port()).resolve());
+      stranger.send(packet);
+      stranger.send(packet);
+      await().until(() -> heard.get() == 2);
+
+      assertThat(collector.take().samples()).as("a stranger's samples").isEmpty();
     }
   }
 

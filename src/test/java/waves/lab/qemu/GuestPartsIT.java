@@ -223,7 +223,9 @@ final class GuestPartsIT extends OrdinaryQemus {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
       finish(1);
     } catch (IOException e) {
-      assumeFalse(String.valueOf(e.getMessage()).contains("stood still"), "known bug not tried, as the machine stalled");
+      assumeFalse(
+          String.valueOf(e.getMessage()).contains("stood still"),
+          "known bug not tried, as the machine stalled");
       throw e;
     }
     var count = Map.of("command-line", "xp /1wx 0xf00000");

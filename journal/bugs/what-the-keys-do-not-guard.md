@@ -1,0 +1,12 @@
+# What the keys do not guard
+
+**Open. Found by** reading. No change was built, for these reasons.
+
+| what | why it stays |
+| --- | --- |
+| The data folder is not encrypted. | A scheduler must start unattended, so its key would lie on the same machine, readable by the same user. |
+| A viewer reads the whole inventory. | Status and the page are made of it, and there are no tenants' roles. |
+| A leaked root key needs new credentials everywhere. | Nothing else is trusted, so its thief could sign a change of root too. |
+| The packaged libvirt agent reads every file. | It needs that for images' headers, and a member of libvirt's group can have any file read anyway. |
+
+`ReplicasIT.aDataFolderTellsItsReaderNoNames` is expected to fail.
