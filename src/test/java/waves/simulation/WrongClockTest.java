@@ -99,4 +99,15 @@ class WrongClockTest {
     assertThat(reply.getResult()).isEqualTo(result);
     assertThat(reply.getMessage()).contains(words);
   }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {36, -36})
+  void aClockThatLeapsWhileOneHostHasYetToAnswerIsCheckedAgain(double leapS) {
+    Drill drill = new Drill(WINDOWED).pass(3).fault(Fault.Action.PAUSE, "b0", 4);
+    drill.simulation.scene.agenda.after(
+        2.5, () -> drill.schedulers().forEach(node -> node.wallOffsetS = leapS));
+
+    assertThat(evacuate(drill, Evacuate.newBuilder()).getMessage())
+        .contains("the leader's clock differs");
+  }
 }

@@ -40,6 +40,9 @@ final class WallClockCheck {
     double untilS;
     int rounds;
 
+    /** This leader's time of day when the last round began. */
+    long roundEpochMs;
+
     /** By host that has yet to answer, this leader's times of day when it asked. */
     final SetMultimap<String, Long> askedEpochMs = HashMultimap.create();
 
@@ -105,6 +108,7 @@ final class WallClockCheck {
     poll.rounds++;
     poll.untilS = nowS + PATIENCE_S;
     long epochMs = effects.epochMs();
+    poll.roundEpochMs = epochMs;
     ToAgent question =
         ToAgent.newBuilder().setTimeOfDay(TimeOfDay.newBuilder().setAskedEpochMs(epochMs)).build();
     for (String host : registry.someConnected(most)) {
@@ -146,6 +150,11 @@ final class WallClockCheck {
 
   void tick(double nowS) {
     for (Poll poll : List.copyOf(polls)) {
+      if (Math.abs(effects.epochMs() - poll.roundEpochMs) > TOLERANCE_MS) {
+        // This clock has leapt, or its leader stood still. The answers were of another time.
+        poll.aheadMs.clear();
+        poll.askedEpochMs.clear();
+      }
       boolean heard = !poll.aheadMs.isEmpty();
       if (nowS >= poll.untilS && !heard && poll.rounds < MOST_ROUNDS) {
         ask(poll, Integer.MAX_VALUE, nowS);
