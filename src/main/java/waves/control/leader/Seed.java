@@ -42,6 +42,7 @@ final class Seed {
   private double failingSinceS = Flight.NEVER;
   private double freshAtS;
   private double packed = 1;
+  private double coreBytesPerS = Double.POSITIVE_INFINITY;
 
   Seed(Transfer transfer, double nowS) {
     this.transfer = transfer;
@@ -55,6 +56,7 @@ final class Seed {
     }
     if (progress.getCompressorInBytes() >= SAMPLE_BYTES) {
       packed = Math.min(1, progress.getCompressorOutBytes() / progress.getCompressorInBytes());
+      coreBytesPerS = progress.getCompressorInBytes() / progress.getCoreS();
     }
     incarnation = sourceIncarnation;
     report = news;
@@ -88,6 +90,11 @@ final class Seed {
   /** The share of its bytes that compression has left, or 1 if that has not been measured. */
   double packed() {
     return packed;
+  }
+
+  /** How much of it one core compresses in a second, or infinity if that has not been measured. */
+  double coreBytesPerS() {
+    return coreBytesPerS;
   }
 
   /** Why copying keeps failing, if it does. */

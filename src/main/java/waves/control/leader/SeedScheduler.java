@@ -408,15 +408,35 @@ final class SeedScheduler {
         inTurn.put(requireNonNull(turns.get(seed)), seed);
       }
     });
+    Multiset<HallPair> pressing = HashMultiset.create();
+    inTurn.keySet().stream().filter(Turn::presses).forEach(turn -> pressing.add(turn.halls));
     inTurn.forEach((turn, seed) -> {
       Flight flight = requireNonNull(seed.lease).flight;
       double bytesPerS = flight.able() ? take(seed, rates) : 0;
-      flight.pace = new Pace(bytesPerS, 0, 0).compressed(!turn.halls.isLocal());
+      boolean raw =
+          turn.halls.isLocal()
+              || (turn.split
+                  && turn.presses()
+                  && isQuickerRaw(seed, flight, pressing.count(turn.halls)));
+      flight.pace = new Pace(bytesPerS, 0, 0).compressed(!raw);
     });
     for (Seed seed : inTurn.values()) {
       SeedLease lease = requireNonNull(seed.lease);
       lease.flight.diskBytesPerS =
           rates.readBytesPerS(seed.transfer, lease.packed(), lease.flight.pace.bytesPerS());
     }
+  }
+
+  /** Whether its source's cores compress less than its share of the links would carry as it is. */
+  private boolean isQuickerRaw(Seed seed, Flight flight, int sharing) {
+    double rawBytesPerS =
+        new SeedRates(ledger, leases.accounts(), reads, List.of())
+            .take(
+                seed.transfer,
+                flight.source(),
+                flight.destination(),
+                1,
+                leases.accounts().usable().between(flight.halls()) / sharing);
+    return flight.source().migrationCores() * seed.coreBytesPerS() < rawBytesPerS;
   }
 }
