@@ -24,6 +24,8 @@ import waves.site.Evacuation;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmDisks;
+import waves.world.DiskLoad;
 import waves.world.Fault;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
@@ -230,5 +232,21 @@ class CompressedNightsTest {
     Site stated = site.withVms(site.vms().stream().map(vm -> vm.withCompression(policy)).toList());
     assertThat(Assessment.of(Backlog.of(stated, 0), Map.of(), Map.of()).fits()).isTrue();
     assertThat(new Drill(world.withSite(site)).survey(site).fits()).isTrue();
+  }
+
+  @Test
+  void aGroupWhoseCoresOnlyJustKeepUpGoesOnRaw() {
+    var disk = new VmDisks("", 1L << 28, null);
+    World world =
+        hall(
+            3,
+            4,
+            vm ->
+                Drill.inGroup(vm).on("a0").withMemory(1L << 30).withLimits(0.3, 0).withDisks(disk));
+    var unstated = new DiskLoad(new GuestLoad(30 * MB, disk.bytes()), 0.4);
+
+    night(
+        writing(world, 312, 3500)
+            .withDisks(Map.of("vm0", unstated, "vm1", unstated, "vm2", unstated)));
   }
 }

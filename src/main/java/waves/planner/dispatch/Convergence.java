@@ -3,6 +3,7 @@ package waves.planner.dispatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
+import waves.planner.Compression;
 import waves.planner.CostModel;
 import waves.planner.EarlyThrottle;
 import waves.planner.Feasibility;
@@ -56,6 +57,12 @@ final class Convergence {
 
   /** No attempt sends more than this many times its memory, and that of its group once. */
   private static final double MOST_COPIES = 10;
+
+  /**
+   * Cores that only just keep up with a group's writes pass the model, and never make it ready. So
+   * one that has sent its memory this often goes on raw, if that needs no throttle.
+   */
+  private static final double COMPRESSED_COPIES = 6;
 
   /** After this many strikes the group rests, for twice as long each time. */
   private static final int MOST_STRIKES = 9;
@@ -138,6 +145,7 @@ final class Convergence {
 
   private FinalCopy finalCopy = new FinalCopy(Double.POSITIVE_INFINITY, FinalCopy.Length.SHORT);
   private boolean throttlesEarly;
+  private boolean prefersRaw;
   private boolean starved = true;
   private int strikes;
   private int rests;
@@ -336,7 +344,7 @@ final class Convergence {
 
   private @Nullable Failure judge(WireRate room, double nowS) {
     CostModel costs = group.paths().costs();
-    List<Member> members = group.toJudge();
+    List<Member> members = toJudge(costs, room, nowS);
     var question = new Question(members, room, costs);
     Verdict verdict =
         answer != null && question.equals(asked) ? answer : costs.judge(members, room);
@@ -364,6 +372,23 @@ final class Convergence {
     undone = null;
     sampleAll(2, nowS);
     return outlast(members, nowS - hinderedSinceS);
+  }
+
+  private List<Member> toJudge(CostModel costs, WireRate room, double nowS) {
+    List<Member> members = group.toJudge();
+    prefersRaw |=
+        group.schedule().phase() == Phase.CONVERGING
+            && mark(nowS).sentBytes() > COMPRESSED_COPIES * memoryBytes()
+            && group.members().stream().anyMatch(each -> each.compresses() && !each.isReady());
+    if (!prefersRaw) {
+      return members;
+    }
+    List<Member> raw =
+        members.stream()
+            .map(one -> new Member(one.vm(), one.writes(), Compression.RAW, one.from(), one.to()))
+            .toList();
+    Verdict verdict = costs.judge(raw, room);
+    return verdict.converges() && !verdict.needsThrottle() ? raw : members;
   }
 
   /** A new leader does not know what an attempt has copied until its hosts have answered. */
