@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
+import waves.audit.evidence.Event;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
@@ -195,6 +196,18 @@ final class SeedsFollowThePlanTest {
     drill.ask(Command.newBuilder().setSetPaused(false));
 
     assertThat(drill.pass(120).runs("vm1")).containsExactly("a1", "b0");
+  }
+
+  @Test
+  void theSeedOfAVmThatNoHallSuitsIsNotSentToAndFroForEver() {
+    Site site =
+        site(
+            1, vm -> withDisk(vm, 4).withLimits(0.1, 0.99), host("b0", 64, 25), host("c0", 64, 25));
+    var drill = new Drill(World.asGuessed(site), Policies.waves(Order.GRAPH), 0.045);
+
+    assertThat(drill.evacuate().pass(1200).events(Event.Image.class))
+        .filteredOn(image -> image.state() == Event.ImageState.PARTIAL)
+        .hasSizeLessThan(5);
   }
 
   /** A drill in which what each agent says is changed on its way. */

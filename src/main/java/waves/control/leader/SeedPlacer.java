@@ -62,6 +62,12 @@ final class SeedPlacer {
   /** A VM has time to try so many other hosts before it returns to one on which its seed failed. */
   private static final int TRIES_BEFORE_RETURN = 20;
 
+  /**
+   * A path that is not in use is not measured, so the other hall may always look better. A VM whose
+   * seeds were given up twice keeps the next for this long, and four times as long after each more.
+   */
+  private static final double LEAST_KEPT_S = 300;
+
   private static final double LEAST_WAIT_S = 0.1;
   private static final double LONGEST_WAIT_S = 30;
 
@@ -86,6 +92,11 @@ final class SeedPlacer {
 
   /** See {@link SeedReview#misplaced}. */
   private final Map<Seed, Double> misplacedS = new HashMap<>();
+
+  /** How often a VM's seed has been given up for another place, and until when the next stays. */
+  private record Reseeding(int times, double keptUntilS) {}
+
+  private final Map<String, Reseeding> reseedings = new HashMap<>();
 
   private Map<String, Obstacle> homeless = new HashMap<>();
   private Seeding.Builder record = Seeding.newBuilder();
@@ -120,6 +131,7 @@ final class SeedPlacer {
       toCheck.addAll(ledger.fleet().withDisks());
       seeds.all().forEach(seed -> toCheck.add(seed.transfer.getVm()));
       toCheck.addAll(unplaced);
+      toCheck.addAll(reseedings.keySet());
       barredUntilS.values().removeIf(untilS -> untilS < nowS);
       failingOn.clear();
       seeds.all().stream()
@@ -130,7 +142,7 @@ final class SeedPlacer {
     for (int left = Math.min(toCheck.size(), MOST_CHECKS_A_TICK); left > 0; left--) {
       check(toCheck.removeFirst(), epochMs, nowS);
     }
-    openPlaced();
+    openPlaced(nowS);
     if (record.getOpensCount() + record.getEndsCount() > 0) {
       logging = true;
       outbox.submit(Entry.newBuilder().setSeeding(record), (_, _) -> logging = false);
@@ -171,6 +183,9 @@ final class SeedPlacer {
     if (seed != null && whyUseless(seed.transfer, vm) instanceof String reason) {
       end(seed, reason);
     }
+    if (vm == null || !ledger.diskRules().isExpectedToMove(vm)) {
+      reseedings.remove(name);
+    }
     boolean needsPlace =
         vm != null
             && ledger.diskRules().move(vm) instanceof DiskMove move
@@ -200,6 +215,21 @@ final class SeedPlacer {
     if (!seed.transfer.getMayHaveRun()) {
       record.addEndsBuilder().setTransfer(seed.transfer.getId()).setReason(reason);
     }
+  }
+
+  private void giveUp(Seed seed, String reason, double nowS) {
+    if (!seed.transfer.getEnded() && !seed.transfer.getMayHaveRun()) {
+      reseedings.merge(
+          seed.transfer.getVm(),
+          new Reseeding(1, nowS),
+          (last, _) ->
+              new Reseeding(last.times + 1, nowS + LEAST_KEPT_S * Math.pow(4, last.times - 1)));
+    }
+    end(seed, reason);
+  }
+
+  private boolean isKept(String vm, double nowS) {
+    return reseedings.get(vm) instanceof Reseeding last && nowS < last.keptUntilS;
   }
 
   private @Nullable String whyUseless(Transfer seed, @Nullable VmState vm) {
@@ -309,7 +339,7 @@ final class SeedPlacer {
         plan -> {
           planning = false;
           homeless = new HashMap<>(plan.blocked());
-          follow(plan, free);
+          follow(plan, free, nowS);
           placed.clear();
           placed.putAll(Maps.filterKeys(plan.hosts(), unplaced::contains));
         },
@@ -319,7 +349,7 @@ final class SeedPlacer {
   /**
    * A seed that was freed as misplaced stays so for as long as the plan has another host for it.
    */
-  private void follow(SeedPlan plan, Set<String> free) {
+  private void follow(SeedPlan plan, Set<String> free, double nowS) {
     misplacedS
         .keySet()
         .removeIf(seed ->
@@ -330,20 +360,22 @@ final class SeedPlacer {
     review
         .misplaced()
         .forEach((vm, lostS) -> {
-          if (seeds.of(vm) instanceof Seed seed) {
+          if (seeds.of(vm) instanceof Seed seed && !isKept(vm, nowS)) {
             misplacedS.put(seed, lostS);
             toCheck.add(vm);
           }
         });
     for (String vm : review.yielding()) {
-      if (seeds.of(vm) instanceof Seed seed && ledger.attempts().ofVm(vm).isEmpty()) {
-        end(seed, "its VM cannot move, and another needs its room");
+      if (seeds.of(vm) instanceof Seed seed
+          && ledger.attempts().ofVm(vm).isEmpty()
+          && !isKept(vm, nowS)) {
+        giveUp(seed, "its VM cannot move, and another needs its room", nowS);
       }
     }
   }
 
   /** A VM that has a seed elsewhere gets its new one once its source has cleared that away. */
-  private void openPlaced() {
+  private void openPlaced(double nowS) {
     var entries = placed.entrySet().iterator();
     while (entries.hasNext() && record.getOpensCount() < MOST_OPENS_A_RECORD) {
       Map.Entry<String, String> entry = entries.next();
@@ -353,7 +385,7 @@ final class SeedPlacer {
             || seed.transfer.getMayHaveRun()) {
           entries.remove();
         } else {
-          end(seed, "%s cannot take its VM".formatted(seed.transfer.getDestination()));
+          giveUp(seed, "%s cannot take its VM".formatted(seed.transfer.getDestination()), nowS);
         }
       } else if (!(ledger.fleet().find(vm) instanceof VmState known
           && ledger.transfers().hasOn(vm, known.host().name()))) {

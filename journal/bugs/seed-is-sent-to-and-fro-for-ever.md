@@ -1,0 +1,13 @@
+# A blocked VM's disks were copied to two halls in turn, for ever
+
+**Found by** `bench/faults --mixed`. A night never ended: every 71 s a group's seeds were deleted and begun again in the other target hall, 17 GB each time.
+
+**Cause.** The round trip to either hall was too long for a member's pause limit. Only the path in use is measured, so a plan without the seeds always
+found the other hall suitable.
+
+**Fix.** Once a VM's seeds have been given up twice, no plan takes the next away for 5 minutes, and then for four times as long each time.
+A host that fails or is closed still loses its seed as before. Remembering the round trips would have mended this case alone, and kept a hall shut after its path was mended.
+
+**Test.** `SeedsFollowThePlanTest.theSeedOfAVmThatNoHallSuitsIsNotSentToAndFroForEver`.
+
+**Cost.** A third seed that is in another VM's way keeps its room for that long. A failover forgets the count.
