@@ -31,6 +31,19 @@ class ReturnFromHallsTest {
   }
 
   @Test
+  void theNightThatInterruptsItDoesNotReportItsPauses() throws IOException {
+    World world = World.asGuessed(SiteReader.read(Path.of("examples/drains"), _ -> {}));
+    Drill drill = new Drill(world).evacuate().pass(120);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    drill.until(
+        () -> drill.ledger().fleet().all().stream().anyMatch(vm -> vm.journey().getPauseS() > 0));
+    assertThat(drill.ledger().fleet().vmsLeft()).isPositive();
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+
+    assertThat(drill.ledger().fleet().all()).allMatch(vm -> vm.journey().getPauseS() == 0);
+  }
+
+  @Test
   void aVmThatOnlyADrainMovedBetweenTheTargetsStays() throws IOException {
     var drill = new Drill(World.asGuessed(SiteReader.read(Path.of("examples/drains"), _ -> {})));
     drill.evacuate().pass(120);

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import waves.control.proto.Attempt;
 import waves.control.proto.Cost;
+import waves.control.proto.Journey;
 import waves.control.proto.Outcome;
 
 /** Adds up what a VM's attempts have cost, so that each figure counts once whoever reports it. */
@@ -72,5 +73,10 @@ final class Costs {
               sum.setPauseUnknown(sum.getPauseUnknown() || pause)
                   .setCopyUndercounted(sum.getCopyUndercounted() || copy));
     }
+  }
+
+  static void clear(Journey.Builder sum) {
+    sum.clearSentBytes().clearWireBytes().clearSeedWireBytes().clearThrottleS().clearPauseS();
+    sum.clearPauseUnknown().clearCopyUndercounted();
   }
 }

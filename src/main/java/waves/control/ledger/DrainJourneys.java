@@ -1,10 +1,12 @@
 package waves.control.ledger;
 
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.Attempt;
 import waves.control.proto.DrainJourney;
 import waves.control.proto.Journey;
 import waves.control.proto.ObservedVm;
@@ -26,41 +28,61 @@ public final class DrainJourneys {
   }
 
   /**
-   * Counts the VM's next moves for the drains that now want it, and sets aside what it has done for
-   * others.
+   * Opens a journey for each drain that now wants the VM. The latest is in its row's own field.
+   * Format 4 kept only that one, for all of them.
    */
   static void begin(Fleet fleet, VmState vm) {
     ObservedVm before = vm.observed();
-    Journey resumed =
-        vm.drains().stream()
-            .map(drain -> of(vm, drain))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(Journey.getDefaultInstance());
-    List<DrainJourney> others = new ArrayList<>(before.getEarlierDrainsList());
-    if (!fleet.isFormat4()) {
-      others.add(
-          DrainJourney.newBuilder()
-              .addAllDrains(before.getMovedForList())
-              .setJourney(before.getDrainJourney())
-              .build());
+    if (vm.drains().isEmpty()
+        || (fleet.isFormat4() && before.getMovedForList().containsAll(vm.drains()))) {
+      return;
     }
-    others.replaceAll(one ->
-        one.toBuilder()
-            .clearDrains()
-            .addAllDrains(
-                Iterables.filter(
-                    one.getDrainsList(),
-                    drain -> fleet.hostDrains().has(drain) && !vm.drains().contains(drain)))
-            .build());
-    others.removeIf(one -> one.getDrainsCount() == 0);
+    List<Long> latest = fleet.isFormat4() ? vm.drains() : List.of(vm.drains().getLast());
+    List<DrainJourney> others =
+        Stream.concat(served(before), vm.drains().stream())
+            .distinct()
+            .filter(drain ->
+                !fleet.isFormat4() && fleet.hostDrains().has(drain) && !latest.contains(drain))
+            .map(drain ->
+                DrainJourney.newBuilder()
+                    .addDrains(drain)
+                    .setJourney(soFar(vm, List.of(drain)))
+                    .build())
+            .toList();
     fleet.observe(
         vm.name(),
         row ->
             row.clearMovedFor()
-                .addAllMovedFor(vm.drains())
-                .setDrainJourney(resumed)
+                .addAllMovedFor(latest)
+                .setDrainJourney(soFar(vm, latest))
                 .clearEarlierDrains()
                 .addAllEarlierDrains(others));
+  }
+
+  private static Journey soFar(VmState vm, List<Long> drains) {
+    return drains.stream()
+        .map(drain -> of(vm, drain))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(Journey.getDefaultInstance());
+  }
+
+  /** The drains for which the row has a journey. */
+  static Stream<Long> served(ObservedVm row) {
+    return Stream.concat(
+        row.getEarlierDrainsList().stream().flatMap(earlier -> earlier.getDrainsList().stream()),
+        row.getMovedForList().stream());
+  }
+
+  /** Changes the journey of each drain that the attempt serves. */
+  static void change(ObservedVm.Builder row, Attempt attempt, Consumer<Journey.Builder> change) {
+    if (!Collections.disjoint(attempt.getDrainsList(), row.getMovedForList())) {
+      change.accept(row.getDrainJourneyBuilder());
+    }
+    for (DrainJourney.Builder earlier : row.getEarlierDrainsBuilderList()) {
+      if (!Collections.disjoint(attempt.getDrainsList(), earlier.getDrainsList())) {
+        change.accept(earlier.getJourneyBuilder());
+      }
+    }
   }
 }

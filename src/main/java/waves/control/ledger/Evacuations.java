@@ -102,11 +102,12 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /**
    * Closes a return from several halls. The VMs keep their journeys, which open moves and the next
-   * return need.
+   * return need, but their costs stay in its record.
    */
   private void interruptReturn() {
     Fleet fleet = ledger.fleet();
     ledger.archive().close(ledger, epochMs);
+    fleet.copyOfAll().forEach(vm -> fleet.changeJourney(vm.name(), Costs::clear));
     ledger.history().clearUsage();
     ledger.endStaging();
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));

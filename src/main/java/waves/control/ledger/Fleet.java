@@ -347,9 +347,7 @@ public final class Fleet {
           if (!attempt.getDrainsOnly()) {
             change.accept(row.getJourneyBuilder());
           }
-          if (!Collections.disjoint(attempt.getDrainsList(), row.getMovedForList())) {
-            change.accept(row.getDrainJourneyBuilder());
-          }
+          DrainJourneys.change(row, attempt, change);
         });
   }
 

@@ -44,15 +44,19 @@ record LeftOut(Ledger ledger, SiteIndex files) {
     boolean goesOn = ledger.fleet().files().hasHallsOf(files);
     boolean hasHost = files.findHost(vm.host().name()) != null;
     return isSingledOut(vm)
-        || (!ledger.isFormat4() && (vm.request().hasUndo() || mayBeMovedBack(vm)))
+        || (!ledger.isFormat4() && (vm.request().hasUndo() || isNeededByADrain(vm)))
         || !ledger.attempts().ofVm(vm.name()).isEmpty()
         || (hasHost && (vm.due() || (vm.seen() && (vm.present() || vm.awaited()))))
         || (goesOn && (vm.journey().getAttempts() > 0 || (vm.seen() && vm.pending())));
   }
 
-  /** Most such VMs were deleted, so they never take more than half of the spare room. */
-  private boolean mayBeMovedBack(VmState vm) {
-    return vm.observed().hasDrainedFrom()
+  /**
+   * For its report, or to move the VM back. Most such VMs were deleted, so they never take more
+   * than half of the spare room.
+   */
+  private boolean isNeededByADrain(VmState vm) {
+    return (vm.observed().hasDrainedFrom()
+            || DrainJourneys.served(vm.observed()).anyMatch(ledger.fleet().hostDrains()::has))
         && ledger.fleet().all().size() <= listed() + SPARE_VMS / 2;
   }
 

@@ -100,10 +100,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.get(attempt.getVm());
     attempt.clearDrains().addAllDrains(vm.drains()).setDrainsOnly(vm.drainsOnly());
-    List<Long> before = vm.observed().getMovedForList();
-    if (!before.containsAll(vm.drains())) {
-      DrainJourneys.begin(fleet, vm);
-    }
+    DrainJourneys.begin(fleet, vm);
     fleet
         .hostDrains()
         .count(
@@ -222,9 +219,12 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
           } else if (vm.journey().getSwitchedEpochMs() == 0) {
             journey.setFirstHost(vm.home());
           }
-          if (attempt.getDrainsCount() > 0 && row.getDrainJourney().getFirstHost().isEmpty()) {
-            row.getDrainJourneyBuilder().setFirstHost(attempt.getSource());
-          }
+          DrainJourneys.change(
+              row,
+              attempt,
+              own ->
+                  own.setFirstHost(
+                      own.getFirstHost().isEmpty() ? attempt.getSource() : own.getFirstHost()));
           if (row.hasDrainJourney()) {
             // A move back has undone the drain's move, and is not itself undone.
             boolean drained = attempt.getDrainsOnly() && !vm.request().hasUndo();
