@@ -1,22 +1,19 @@
 package waves.audit;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
-import waves.site.Vm;
 
 /**
  * Judges the images of guests' disks. A guest leaves its local disk only for a copy that was whole
@@ -34,50 +31,41 @@ final class DisksCheck {
 
   /** Adds the writes that were lost. */
   Findings keepsWrites(Findings findings) {
-    for (GuestHistory guest : night.guests()) {
-      if (guest.vm().disks().bytes() > 0) {
-        check(guest, findings);
-      }
-    }
+    night.disks.values().forEach(disk -> check(disk, findings));
     return findings;
   }
 
-  private void check(GuestHistory guest, Findings findings) {
+  private void check(DiskHistory disk, Findings findings) {
+    GuestHistory guest = disk.guest;
     String vm = guest.vm().name();
-    NavigableMap<Double, Long> usedSince = new TreeMap<>(Map.of(Double.NEGATIVE_INFINITY, 0L));
+    Set<Long> used = new HashSet<>(Set.of(0L));
     String diskHost = guest.vm().host();
     for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
-      Optional<Event.Image> copy =
-          byVm.get(vm).stream()
-              .filter(image ->
-                  image.state() == Event.ImageState.FLUSHED && image.host().equals(move.to()))
-              .filter(image -> image.atS() >= move.stopS() && image.atS() <= move.resumeS())
-              .findAny();
+      Optional<Event.Image> copy = disk.copyFor(move);
       if (copy.isPresent()) {
-        usedSince.put(copy.get().atS(), copy.get().transfer());
+        used.add(copy.get().transfer());
         diskHost = move.to();
         if (isDrained(copy.get().store(), move)) {
           findings.breach(
               "at %.3f s the disk of %s moved to %s, which a drain had taken down",
               night.since(move.resumeS()), vm, copy.get().store());
         }
-      } else if (guest.vm().disks().localBytes() > 0 && move.from().equals(diskHost)) {
+      } else if (disk.localBytes() > 0 && move.from().equals(diskHost)) {
         findings.lack(
             "at %.3f s %s ran on %s without a whole copy of its disk",
             night.since(move.resumeS()), vm, move.to());
       }
     }
-    for (Event.Image image : byVm.get(vm)) {
+    for (Event.Image image : disk.images) {
       boolean deleted = image.state() == Event.ImageState.DELETED;
-      boolean inUse =
-          requireNonNull(usedSince.floorEntry(image.atS())).getValue() == image.transfer();
+      boolean inUse = disk.inUseAt(image.atS()).transfer() == image.transfer();
       if (inUse
           && (deleted || image.state() == Event.ImageState.SET_ASIDE)
           && !guest.wasDead(night.startS, image.atS())) {
         findings.breach(
             "at %.3f s %s took away the disk that %s runs on",
             night.since(image.atS()), image.host(), vm);
-      } else if (deleted && usedSince.containsValue(image.transfer()) && !wasAskedToDelete(image)) {
+      } else if (deleted && used.contains(image.transfer()) && !wasAskedToDelete(image)) {
         findings.lack(
             "at %.3f s %s deleted a disk of %s unasked",
             night.since(image.atS()), image.host(), vm);
@@ -115,18 +103,22 @@ final class DisksCheck {
 
   /** By host, the local space that images take at the end. */
   Map<String, Long> usedBytes(Consumer<Event.Image> overdrawn) {
-    Map<String, Long> bytesByVm = new HashMap<>();
+    Map<List<String>, Long> bytesByDisk = new HashMap<>();
     Map<String, Long> usedBytes = new HashMap<>();
-    for (Vm vm : night.site.vms()) {
-      bytesByVm.put(vm.name(), vm.disks().bytes());
-      usedBytes.merge(vm.host(), vm.disks().localBytes(), Long::sum);
+    for (DiskHistory disk : night.disks.values()) {
+      bytesByDisk.put(List.of(disk.first.vm(), disk.first.disk()), disk.first.bytes());
+      usedBytes.merge(disk.guest.vm().host(), disk.localBytes(), Long::sum);
     }
-    Set<Long> made = new HashSet<>(Set.of(0L));
+    SetMultimap<Long, String> made = HashMultimap.create();
     for (Event.Image image : night.images) {
-      long bytes = image.store().isEmpty() ? bytesByVm.getOrDefault(image.vm(), 0L) : 0;
+      long bytes =
+          image.store().isEmpty()
+              ? bytesByDisk.getOrDefault(List.of(image.vm(), image.disk()), 0L)
+              : 0;
       if (image.state() == Event.ImageState.DELETED) {
         usedBytes.merge(image.host(), -bytes, Long::sum);
-      } else if (made.add(image.transfer())
+      } else if (image.transfer() != 0
+          && made.put(image.transfer(), image.disk())
           && bytes > 0
           && usedBytes.merge(image.host(), bytes, Long::sum)
               > night.host(image.host()).disks().spaceBytes()) {

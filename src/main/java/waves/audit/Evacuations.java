@@ -249,7 +249,8 @@ final class Evacuations {
   /** Whether the request may still be in force in the next evacuation. */
   private static boolean outlasts(Request request) {
     return switch (request.action()) {
-      case EVACUATE, EVACUATE_HOSTS, MOVE, MOVE_BACK, CANCEL, HALLS, DEADLINE -> false;
+      case EVACUATE, EVACUATE_HOSTS, MOVE, MOVE_BACK, CANCEL, END_EVACUATION, HALLS, DEADLINE ->
+          false;
       default -> true;
     };
   }

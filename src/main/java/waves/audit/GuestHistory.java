@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoublePredicate;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.site.Vm;
@@ -130,7 +131,15 @@ public final class GuestHistory {
 
   /** Throttle times time. */
   public double throttleS() {
-    return throttles.stream().mapToDouble(t -> t.throttle() * (t.toS() - t.fromS())).sum();
+    return throttleS(_ -> true);
+  }
+
+  /** The same, of the throttles that began at these times. */
+  public double throttleS(DoublePredicate beganS) {
+    return throttles.stream()
+        .filter(t -> beganS.test(t.fromS()))
+        .mapToDouble(t -> t.throttle() * (t.toS() - t.fromS()))
+        .sum();
   }
 
   /** Whether its tenant shut it down or deleted it, for good. */

@@ -181,11 +181,13 @@ final class Hindsight {
         .orElse(null);
   }
 
-  /**
-   * Whether its disks are on a store that may lose power, and has none with power to move them to.
-   */
+  /** Whether a disk is on a store that may lose power, and has none with power to move it to. */
   private boolean isStranded(Vm vm) {
-    Store own = store(vm.store());
+    return night.disks.get(vm.name()).stream()
+        .anyMatch(disk -> isStranded(vm, store(disk.inUseAt(night.endS).store())));
+  }
+
+  private boolean isStranded(Vm vm, @Nullable Store own) {
     if (own == null || !(store(own.movesTo()) instanceof Store next)) {
       return own != null && own.hall().equals(night.hall(vm.host()));
     }
@@ -219,7 +221,7 @@ final class Hindsight {
                           .map(night::host)
                           .anyMatch(host -> store.standsIn(host.hall(), host.rack()));
               case CANCEL -> evacuated && !one.names().isEmpty();
-              case RETURN -> false;
+              case RETURN, END_EVACUATION -> false;
               default -> evacuated;
             };
       }
@@ -247,17 +249,21 @@ final class Hindsight {
     return others.stream().mapToLong(Vm::memoryBytes).sum() + vm.memoryBytes() <= host.memoryBytes()
         && others.stream().mapToDouble(Vm::vcpus).sum() + vm.vcpus()
             <= host.cores() * limits.vcpusPerCore()
-        && (vm.disks().localBytes() == 0
+        && (localBytes(vm) == 0
             || hasSeedOn(host, vm)
             || diskBytes.getOrDefault(host.name(), 0L)
                     + placed.get(host.name()).stream()
-                        .mapToDouble(other -> (double) other.disks().localBytes())
+                        .mapToDouble(other -> (double) localBytes(other))
                         .sum()
-                    + vm.disks().localBytes()
+                    + localBytes(vm)
                 <= host.disks().spaceBytes())
         && host.labels().containsAll(vm.rules().needs())
         && !hasMateNear(host, vm, residents)
         && !hasMateNear(host, vm, placed);
+  }
+
+  private long localBytes(Vm vm) {
+    return night.disks.get(vm.name()).stream().mapToLong(DiskHistory::localBytes).sum();
   }
 
   /** A seed has taken its space already. */

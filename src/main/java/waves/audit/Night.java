@@ -49,6 +49,10 @@ public final class Night {
   final List<Event> interventions = new ArrayList<>();
   final List<Event.RacksRead> racksReads;
   final List<Event.Image> images;
+
+  /** By VM, and over the whole run. */
+  final ListMultimap<String, DiskHistory> disks;
+
   final List<Event.DiskSent> diskStreams;
   final List<Event.DiskRead> diskReads;
   final List<Event.Indexed> indexes;
@@ -116,7 +120,10 @@ public final class Night {
             .flatMap(asked -> Evacuations.spelledOut(this, asked))
             .toList();
     racksReads = only(Event.RacksRead.class, events);
-    images = only(Event.Image.class, events);
+    images =
+        run == null
+            ? only(Event.Image.class, events)
+            : run.images.stream().filter(image -> image.atS() <= events.getLast().atS()).toList();
     diskStreams = only(Event.DiskSent.class, events);
     diskReads = only(Event.DiskRead.class, events);
     indexes = only(Event.Indexed.class, events);
@@ -175,6 +182,7 @@ public final class Night {
                     link, share, steering.budgetBytesPerS(link), linkEvents.removeAll(link.name())))
             .toList();
     guests.values().forEach(guest -> guest.close(endS));
+    disks = run == null ? DiskHistory.of(this, only(Event.Attached.class, events)) : run.disks;
     List<Event.Request> changes =
         run == null ? Evacuations.changes(site, requests, gaps) : List.of();
     evacuations = changes.isEmpty() ? List.of(this) : Evacuations.of(this, events, changes);

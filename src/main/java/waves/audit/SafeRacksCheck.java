@@ -15,10 +15,11 @@ import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.RacksRead;
 import waves.audit.evidence.Event.Request;
 import waves.site.Host;
+import waves.site.Store;
 
 /**
  * A rack that is called safe, or a host that a drain calls empty, holds no guest, and nothing
- * already asked for puts one there.
+ * already asked for puts one there. Nor does such a rack serve a guest's disk.
  */
 final class SafeRacksCheck {
   private record Rack(String hall, String name) {}
@@ -30,6 +31,7 @@ final class SafeRacksCheck {
   private final ListMultimap<Rack, Copy> copies = ArrayListMultimap.create();
   private final Set<Copy> reported = new HashSet<>();
 
+  private final Set<DiskHistory> reportedDisks = new HashSet<>();
   private final ListMultimap<String, Copy> copiesByHost = ArrayListMultimap.create();
 
   private SafeRacksCheck(Night night, Findings findings) {
@@ -55,6 +57,7 @@ final class SafeRacksCheck {
     }
     for (RacksRead read : night.racksReads) {
       read.safe().forEach(rack -> check.checkAnswer(read, rack));
+      night.site.stores().forEach(store -> check.checkStore(read, store));
     }
     return check.findings;
   }
@@ -127,6 +130,26 @@ final class SafeRacksCheck {
         findings.lack(
             "at %.3f s %s was called safe, while %s held %s",
             night.since(read.sentS()), rack, stay.host, name(copy));
+      }
+    }
+  }
+
+  private void checkStore(RacksRead read, Store store) {
+    List<String> racks =
+        read.safe().stream().filter(rack -> store.standsIn(read.hall(), rack)).toList();
+    if (racks.isEmpty()) {
+      return;
+    }
+    for (DiskHistory disk : night.disks.values()) {
+      GuestHistory guest = disk.guest;
+      if (disk.inUseAt(read.sentS()).store().equals(store.name())
+          && disk.inUseAt(read.atS()).store().equals(store.name())
+          && !guest.runs.isEmpty()
+          && !guest.wasDead(read.sentS() - Night.REACTION_S, read.atS())
+          && reportedDisks.add(disk)) {
+        findings.lack(
+            "at %.3f s %s was called safe, while its store %s served a disk of %s",
+            night.since(read.sentS()), racks.getFirst(), store.name(), guest.vm().name());
       }
     }
   }

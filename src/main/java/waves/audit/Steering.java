@@ -259,13 +259,21 @@ final class Steering {
   Setting wanted(Vm vm) {
     List<Setting.Change> changes = new ArrayList<>();
     boolean cancelled = false;
-    for (Request request : bearingOn(vm)) {
+    List<Request> requests = bearingOn(vm);
+    for (Request request : requests) {
       boolean certain = request.outcome() == Outcome.ACKNOWLEDGED;
       switch (request.action()) {
         case EVACUATE, EVACUATE_HOSTS -> changes.add(change(request, certain && !cancelled, 1));
         case MOVE -> changes.add(change(request, certain, 1));
         case INCLUDE -> changes.add(change(request, false, 1));
         case HOST_OFF -> changes.add(change(request, false, 0));
+        case END_EVACUATION -> {
+          cancelled = true;
+          boolean named =
+              requests.stream()
+                  .anyMatch(move -> move.action() == Action.MOVE && move.sentS() <= request.atS());
+          changes.add(change(request, certain && !named, 0));
+        }
         case CANCEL, EXCLUDE, MOVE_BACK -> {
           cancelled = true;
           changes.add(change(request, certain, 0));

@@ -115,7 +115,7 @@ public final class Asks {
     return switch (asked.getChangeCase()) {
       case END ->
           asked.getName().equals(Goal.EVACUATION)
-              ? one(Action.CANCEL, List.of())
+              ? one(Action.END_EVACUATION, List.of())
               : one(Action.END_DRAIN, name);
       case DONE -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getDone()));
       case SKIP -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getSkip()));

@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import waves.control.flows.FlowKey;
+import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
+import waves.control.proto.Entry;
 import waves.control.proto.Progress;
 import waves.control.proto.Transfer;
 import waves.world.Fault;
@@ -51,6 +54,12 @@ final class Halls {
 
   /** Shared by the streams, since each is polled several times a second. */
   final Progress.Builder progress = Progress.newBuilder();
+
+  /** Hears of each attempt whose source begins to copy. */
+  Consumer<Attempt> copyWatcher = _ -> {};
+
+  /** Hears of each entry that any replica has applied. */
+  BiConsumer<Entry, Ledger> entryWatcher = (_, _) -> {};
 
   private final Map<Long, DiskCopyFlow> diskCopies = new HashMap<>();
   private BiConsumer<Fault.Step, Attempt> watcher = (_, _) -> {};

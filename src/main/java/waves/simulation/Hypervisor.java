@@ -145,6 +145,7 @@ final class Hypervisor {
   }
 
   void beginSending(Attempt attempt) {
+    halls.copyWatcher.accept(attempt);
     Copy copy = requireNonNull(copies.get(attempt.getVm()));
     copy.attempt = attempt.getId();
     copy.disks = attempt.hasDisks() ? attempt.getDisks() : null;

@@ -122,6 +122,9 @@ final class Replica implements SchedulerEffects, Node.Program {
     while (core != null && applied < index) {
       Log.Logged next = log.entry(applied++);
       core.applied(next.term(), next.entry(), node.nowS());
+      if (core != null) {
+        halls.entryWatcher.accept(next.entry(), core.ledger());
+      }
       int last = snapshots.isEmpty() ? 0 : snapshots.getLast().index();
       if (applied - last >= LEAST_ENTRIES_A_SNAPSHOT + ENTRIES_A_VM * vms) {
         takeSnapshot();

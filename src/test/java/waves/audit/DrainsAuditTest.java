@@ -240,6 +240,27 @@ class DrainsAuditTest {
   }
 
   @Test
+  void eachLocalDiskNeedsItsOwnCopy() {
+    History night = copied(hostDrained()).add(new Event.Attached(0, "solo", "vdb", "", 1));
+    breaks("one-host", "without a whole copy", night);
+    holds(night.add(new Event.Image(10.01, "solo", "vdb", "b1", "", 1, Event.ImageState.FLUSHED)));
+  }
+
+  @Test
+  void theEvacuationsEndStopsItsOwnMovesAndNoMoveBack() {
+    breaks(
+        "durable",
+        "cancelled or never asked for",
+        History.clean().ask(5, Action.END_EVACUATION, 0));
+    History back =
+        History.clean()
+            .ask(30, Action.MOVE_BACK, 0, "solo")
+            .add(new Event.Receiving(40, "solo", "a1"));
+    assertThat(back.ask(32, Action.END_EVACUATION, 0).failures()).doesNotContainKey("durable");
+    breaks("durable", "cancelled or never asked for", back.ask(33, Action.CANCEL, 0));
+  }
+
+  @Test
   void suchAStoreExcusesABlockOnlyUntilItsDrainEnds() {
     holds(storeDrained().read(700, "solo", "a1", Standing.BLOCKED));
     for (History night :
@@ -265,7 +286,7 @@ class DrainsAuditTest {
   private static History copied(History night) {
     return night
         .move("solo", "a1", "b1", 10, 0.05)
-        .add(new Event.Image(10.01, "solo", "b1", "new", 1, Event.ImageState.FLUSHED));
+        .add(new Event.Image(10.01, "solo", "", "b1", "new", 1, Event.ImageState.FLUSHED));
   }
 
   private static History entered(boolean unlisted, boolean ended) {

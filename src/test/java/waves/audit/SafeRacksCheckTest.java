@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
+import waves.site.Store;
 
 /** In a clean night, solo leaves a1 at 10 s, and web and db leave a1 and a2 at 20 s. */
 class SafeRacksCheckTest {
@@ -165,6 +166,22 @@ class SafeRacksCheckTest {
         .ask(40, Action.HOST_OFF, 0, "a2")
         .add(new Event.Created(51, "new", "a2", 1, 1, 0))
         .add(new Event.Running(51, "new", "a2", 0, 0));
+  }
+
+  @Test
+  void aRackIsNotSafeWhileItsStoreServesAnyDiskOfAGuest() {
+    assertThat(verdict(withSecondDisk().racks(30, "a1"))).isEqualTo(BROKEN);
+    assertThat(verdict(withSecondDisk().racks(30, "a2"))).isEqualTo(HELD);
+    var copy = new Event.Image(10.01, "solo", "vdb", "b1", "new", 1, Event.ImageState.FLUSHED);
+    assertThat(verdict(withSecondDisk().add(copy).racks(30, "a1"))).isEqualTo(HELD);
+  }
+
+  private static History withSecondDisk() {
+    return History.clean()
+        .without(Event.RacksRead.class::isInstance)
+        .stores(
+            new Store("new", "b", List.of(), 0, ""), new Store("old", "a", List.of("a1"), 0, "new"))
+        .add(new Event.Attached(0, "solo", "vdb", "old", 1));
   }
 
   @Test

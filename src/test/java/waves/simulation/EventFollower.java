@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -96,7 +97,7 @@ final class EventFollower {
 
   /** Where it differs from the hypervisors and from status, once the night is over. */
   List<String> errors() {
-    Set<String> before = safeRacks(status());
+    StatusSnapshot before = status();
     StatusSnapshot now = statusOnceAnnounced();
     Map<String, String> truth = new HashMap<>();
     simulation.halls.hosts.forEach((name, host) ->
@@ -104,25 +105,26 @@ final class EventFollower {
             .filter(guest -> guest.getState() == GuestState.RUNNING)
             .forEach(guest -> truth.put(guest.getVm(), name)));
     compare("hosts", hosts, truth);
-    compare(
-        "blocks",
-        blocked,
-        new TreeSet<>(now.vms(VmStatus.State.BLOCKED).stream().map(VmStatus::vm).toList()));
-    compareSafeRacks(before, safeRacks(now));
+    compareStates(before, now);
     return wrong;
   }
 
   /**
-   * The wait for a lost member may end after the night has, and make a rack safe at any moment.
-   * Only such a rack is given more time.
+   * A blocked VM may be tried again at any moment, and the wait for a lost member may end and make
+   * a rack safe. Only such a VM or rack is given more time.
    */
-  private void compareSafeRacks(Set<String> before, Set<String> now) {
-    if (now.size() > before.size()) {
-      compare("safe racks", Sets.intersection(safe, before), Sets.intersection(now, before));
-      compareSafeRacks(now, safeRacks(statusOnceAnnounced()));
-    } else {
-      compare("safe racks", safe, now);
+  private void compareStates(StatusSnapshot before, StatusSnapshot now) {
+    Set<String> retried = Sets.difference(blocks(before), blocks(now));
+    Set<String> freed = Sets.difference(safeRacks(now), safeRacks(before));
+    compare("blocks", Sets.difference(blocked, retried), blocks(now));
+    compare("safe racks", Sets.difference(safe, freed), Sets.difference(safeRacks(now), freed));
+    if (!freed.isEmpty() || !Collections.disjoint(blocked, retried)) {
+      compareStates(now, statusOnceAnnounced());
     }
+  }
+
+  private static Set<String> blocks(StatusSnapshot snapshot) {
+    return new TreeSet<>(snapshot.vms(VmStatus.State.BLOCKED).stream().map(VmStatus::vm).toList());
   }
 
   private static Set<String> safeRacks(StatusSnapshot snapshot) {

@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.audit.evidence.Event;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.VmState;
 import waves.control.proto.Cancel;
@@ -19,6 +23,7 @@ import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
 import waves.control.proto.SteerDrain;
+import waves.planner.Goal;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
@@ -29,6 +34,7 @@ final class Meddler {
   private static final double INSISTS_S = 300;
 
   private static final double WATCH_S = 20;
+  private static final int RECENT = 12;
 
   final Hearsay hearsay = new Hearsay();
 
@@ -130,6 +136,45 @@ final class Meddler {
       case 23, 24 -> regroup();
       default -> ask(rareCommand());
     }
+  }
+
+  /** Goes back on one of the latest moves or drains, or changes the files under it. */
+  void reconsider() {
+    Command.Builder command = Command.newBuilder();
+    String vm =
+        anyRecent(event -> event instanceof Event.Receiving move ? move.vm() : null, any(vms));
+    String drain =
+        anyRecent(
+            event ->
+                event instanceof Event.Request asked && asked.action() == Event.Action.DRAIN
+                    ? asked.names().getFirst()
+                    : null,
+            Goal.EVACUATION);
+    SteerDrain.Builder steer = SteerDrain.newBuilder().setName(drain);
+    switch (random.nextInt(16)) {
+      case 0, 1, 2, 3, 4, 5 -> command.setMove(MoveVms.newBuilder().addVms(vm).setBack(true));
+      case 6 -> command.setMove(MoveVms.newBuilder().addVms(vm));
+      case 7 -> command.setCancel(Cancel.newBuilder().addVms(vm));
+      case 8, 9 -> {
+        undo.add(Command.newBuilder().setSteerDrain(steer.setResume(true)));
+        command.setSteerDrain(steer.setPause("to think again"));
+      }
+      case 10, 11 -> command.setSteerDrain(steer.setResume(true));
+      case 12 ->
+          command.setSteerDrain(random.nextBoolean() ? steer.setEnd(true) : steer.setRetry(vm));
+      case 13 -> command.setSetPaused(random.nextInt(3) == 0);
+      default -> command.setSurvey(files.rewritten());
+    }
+    ask(command);
+  }
+
+  /** One of the names that the latest events give, or the other. */
+  private String anyRecent(Function<Event, @Nullable String> name, String other) {
+    Stream<String> recent =
+        simulation.evidence().reversed().stream()
+            .flatMap(event -> Stream.ofNullable(name.apply(event)))
+            .limit(RECENT);
+    return any(Stream.concat(recent, Stream.of(other)).toList());
   }
 
   /** Files of the old groups must not overtake these, so the operator waits for every answer. */

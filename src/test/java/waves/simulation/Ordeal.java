@@ -42,6 +42,8 @@ import waves.world.generate.Trait;
 final class Ordeal {
   private static final double TROUBLE_S = 60;
   private static final double ENDLESS_S = 20_000;
+  private static final double DISK_IS_SEEN_S = 3;
+  private static final double SECOND_THOUGHTS_PER_S = 0.5;
   private static final int RETRY_S = 60;
   private static final double MOST_ROUND_TRIP_S = 0.05;
   private static final List<Double> MEAN_FAULT_GAPS_S = List.of(1.5, 4.0, 10.0);
@@ -58,7 +60,12 @@ final class Ordeal {
     /** A night under a control plane that has mishaps of its own. */
     CLOUD,
     /** A prepared night with references, on a store or on disks that move. */
-    CACHED
+    CACHED,
+    /**
+     * Drains among three halls, under an operator who goes back on what has just happened. Half of
+     * them have guests with several disks, on several stores.
+     */
+    MIXED
   }
 
   /** How a trial went. */
@@ -75,13 +82,19 @@ final class Ordeal {
           .forEach((promise, grounds) ->
               all.add(promise + " " + summary.promises().get(promise) + ": " + grounds));
       leftovers.stream().limit(1).forEach(first -> all.add(first + ", of " + leftovers.size()));
+      costs.stream()
+          .filter(LoggedCosts.Figure::off)
+          .limit(1)
+          .forEach(off -> all.add("a figure is off: " + off));
       return all;
     }
   }
 
   final Simulation simulation;
 
+  private final Kind kind;
   private final SplittableRandom random;
+  private final LoggedCosts costs;
   private final World world;
   private final List<ScriptedCommand> drains;
 
@@ -90,8 +103,10 @@ final class Ordeal {
   }
 
   Ordeal(Kind kind, long seed, Parts parts) {
+    this.kind = kind;
     random = new SplittableRandom(seed);
     World hall = hall(kind, seed);
+    hall = hasSeveralDisks(kind, seed) ? new StorageDraw(random).withStores(hall) : hall;
     hall = random.nextInt(3) == 0 ? withGroupsToStage(hall) : hall;
     double gapS = MEAN_FAULT_GAPS_S.get(random.nextInt(MEAN_FAULT_GAPS_S.size()));
     world = hall.withFaults(FaultDraw.draw(hall.site(), seed, TROUBLE_S, gapS));
@@ -104,11 +119,17 @@ final class Ordeal {
             ? new DrainDraw(world.site(), random.split()).until(TROUBLE_S)
             : List.of();
     simulation.script(drains, _ -> {});
+    costs = new LoggedCosts(simulation);
+    if (hasSeveralDisks(kind, seed)) {
+      new StorageDraw(random).attachDisks(simulation.halls);
+      simulation.pass(DISK_IS_SEEN_S);
+    }
     if (kind == Kind.CLOUD) {
       simulation.halls.controlPlane.pace = random.nextDouble(1, 15) / 15;
       simulation.halls.controlPlane.mishapShare = random.nextInt(3) * 0.1;
     }
-    if (kind == Kind.CACHED || (kind == Kind.DISKS && random.nextInt(4) > 0)) {
+    if (kind == Kind.CACHED
+        || ((kind == Kind.DISKS || hasSeveralDisks(kind, seed)) && random.nextInt(4) > 0)) {
       prepare(random.nextDouble(TROUBLE_S), seed, gapS);
     }
   }
@@ -139,7 +160,9 @@ final class Ordeal {
     Stream.of(Trait.PLACEMENT_RULES, Trait.WINDOWS)
         .filter(_ -> dice.nextInt(3) == 0)
         .forEach(traits::add);
-    if (kind == Kind.DISKS || (kind == Kind.CLOUD && seed % 5 == 0)) {
+    if (kind == Kind.DISKS
+        || hasSeveralDisks(kind, seed)
+        || (kind == Kind.CLOUD && seed % 5 == 0)) {
       traits.add(Trait.DISKS);
     }
     if (kind == Kind.CACHED) {
@@ -148,7 +171,7 @@ final class Ordeal {
     if (hasDrains(kind, seed)) {
       traits.add(Trait.CHURN);
       Stream.of(Trait.MANY_HALLS, Trait.DRAINS)
-          .filter(_ -> dice.nextInt(4) > 0)
+          .filter(_ -> kind == Kind.MIXED || dice.nextInt(4) > 0)
           .forEach(traits::add);
     }
     World hall = Generator.small(seed, traits);
@@ -157,7 +180,11 @@ final class Ordeal {
   }
 
   private static boolean hasDrains(Kind kind, long seed) {
-    return kind == Kind.DRAINS || (kind != Kind.NIGHT && seed % 3 == 0);
+    return kind == Kind.DRAINS || kind == Kind.MIXED || (kind != Kind.NIGHT && seed % 3 == 0);
+  }
+
+  private static boolean hasSeveralDisks(Kind kind, long seed) {
+    return kind == Kind.MIXED && seed % 2 == 0;
   }
 
   /** Half of the halls stand side by side. */
@@ -179,6 +206,9 @@ final class Ordeal {
       if (random.nextDouble() < upsetsPerS * 0.25) {
         meddler.upset();
       }
+      if (kind == Kind.MIXED && random.nextDouble() < SECOND_THOUGHTS_PER_S * 0.25) {
+        meddler.reconsider();
+      }
       meddler.read();
       follower.poll();
       simulation.pass(0.25);
@@ -198,15 +228,14 @@ final class Ordeal {
     List<Event> evidence = meddler.hearsay.sift(simulation.close());
     var night = new Night(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
-    List<LoggedCosts.Figure> costs =
-        ledger == null ? List.of() : LoggedCosts.of(ledger, night.lastEvacuation());
+    List<LoggedCosts.Figure> figures = ledger == null ? List.of() : costs.of(ledger, night);
     List<String> leftovers = leftovers(simulation);
     return new Result(
         Audit.judge(night),
         leftovers.isEmpty() ? follower.errors() : leftovers,
         evidence,
         meddler.hearsay.repeats(),
-        costs);
+        figures);
   }
 
   /**

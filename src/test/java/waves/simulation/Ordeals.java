@@ -1,6 +1,7 @@
 package waves.simulation;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.site.Site;
 
 /** Runs many ordeals, or shows all that happened in one. {@code bench/faults} starts it. */
 final class Ordeals {
@@ -45,6 +47,9 @@ final class Ordeals {
     var transcript = new Transcript(Policies.waves(Order.GRAPH));
     var ordeal = new Ordeal(kind, seed, transcript);
     transcript.follow(ordeal.simulation);
+    Site site = ordeal.simulation.scene.world.site();
+    Iterables.concat(List.of(site.evacuation()), site.stores(), site.hosts(), site.vms())
+        .forEach(System.out::println);
     List<String> failures;
     try {
       failures = ordeal.run().failures();
@@ -63,7 +68,7 @@ final class Ordeals {
     List<String> failures;
     try {
       Ordeal.Result result = new Ordeal(kind, seed, Policies.waves(Order.GRAPH)).run();
-      tally(name, result);
+      tally(result);
       failures = result.failures();
     } catch (RuntimeException e) {
       failures = List.of(Throwables.getStackTraceAsString(e));
@@ -72,7 +77,7 @@ final class Ordeals {
     return failures.isEmpty();
   }
 
-  private void tally(String name, Ordeal.Result result) {
+  private void tally(Ordeal.Result result) {
     count("VMs moved", result.summary().moved());
     count("VMs left blocked, or killed by a fault", result.summary().blocked().size());
     count("attempts aborted", result.summary().aborts());
@@ -93,9 +98,6 @@ final class Ordeals {
       count(figure.what() + " in the log", 1);
       count(figure.what() + " in the log that are off", figure.off() ? 1 : 0);
       count(figure.what() + " in the log that are bounds", figure.bound() ? 1 : 0);
-      if (figure.off()) {
-        System.out.println(name + ", not a failure: " + figure);
-      }
     }
     for (Event event : result.evidence()) {
       switch (event) {

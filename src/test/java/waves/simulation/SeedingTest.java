@@ -142,6 +142,18 @@ final class SeedingTest {
   }
 
   @Test
+  void norIsItCompressedOnCoresThatAreSlowerThanTheLink() {
+    World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm0") ? vm.on("b0") : vm));
+    Site site = world.site();
+    Site slow =
+        site.withVms(List.of(site.vms().getFirst(), withLocalDisk(site.vms().getLast())))
+            .withLimits(site.limits().withCompression(true))
+            .withHosts(site.hosts().stream().map(host -> host.withMigrationCores(0.2)).toList());
+
+    assertThat(new Drill(world.withSite(slow)).evacuate().pass(40).runs("vm1")).hasSize(2);
+  }
+
+  @Test
   void aGroupThatWasFoundSplitTurnsBackToAHostThatMayTakeIt() {
     World world =
         Drill.hall(
@@ -628,6 +640,7 @@ final class SeedingTest {
                 new Event.Image(
                     flushed.atS(),
                     "vm0",
+                    "",
                     flushed.host(),
                     "",
                     flushed.transfer(),
@@ -638,7 +651,7 @@ final class SeedingTest {
                 hall(1),
                 drill,
                 aside,
-                new Event.Image(aside.atS(), "vm0", "a0", "", 0, Event.ImageState.DELETED)))
+                new Event.Image(aside.atS(), "vm0", "", "a0", "", 0, Event.ImageState.DELETED)))
         .contains("unasked");
     assertThat(
             findings(
@@ -648,6 +661,7 @@ final class SeedingTest {
                 new Event.Image(
                     aside.atS(),
                     "vm0",
+                    "",
                     flushed.host(),
                     "",
                     flushed.transfer(),

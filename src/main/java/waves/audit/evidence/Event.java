@@ -31,6 +31,7 @@ import java.util.Map;
   @Type(Event.Sending.class),
   @Type(Event.Sent.class),
   @Type(Event.Compared.class),
+  @Type(Event.Attached.class),
   @Type(Event.Image.class),
   @Type(Event.DiskSent.class),
   @Type(Event.DiskRead.class),
@@ -119,12 +120,27 @@ public sealed interface Event {
   record Sent(double atS, String vm, String host, double bytes) implements Event {}
 
   /**
+   * A guest has a disk beside the one that the site gives it.
+   *
+   * @param store empty for its host's local disks
+   */
+  record Attached(double atS, String vm, String disk, String store, long bytes) implements Event {}
+
+  /**
    * A disk image has been made, or has come to this state.
    *
+   * @param disk as in {@link Attached}, or empty for the one that the site gives the guest
    * @param store empty for the host's local disks
    * @param transfer the one that made it, or 0 for the image that the guest began with
    */
-  record Image(double atS, String vm, String host, String store, long transfer, ImageState state)
+  record Image(
+      double atS,
+      String vm,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String disk,
+      String host,
+      String store,
+      long transfer,
+      ImageState state)
       implements Event {}
 
   /**
@@ -284,6 +300,8 @@ public sealed interface Event {
     CANCEL,
     /** The same, and for later evacuations too. */
     EXCLUDE,
+    /** Cancel the evacuation's own VMs, and leave the moves that were asked for beside it. */
+    END_EVACUATION,
     PAUSE,
     RESUME,
     /** Set the named links' budget to the value, in bytes a second. */

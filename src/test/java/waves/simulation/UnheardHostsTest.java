@@ -1,0 +1,59 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import waves.audit.evidence.Event;
+import waves.control.proto.Attempt;
+import waves.control.proto.Command;
+import waves.world.Fault;
+import waves.world.World;
+
+/** What a leader says and does while it cannot hear a host, and once it can. */
+class UnheardHostsTest {
+  private final World world = Drill.hall(1);
+  private final Drill drill = new Drill(world);
+
+  @Test
+  void aGuestThatBootsOnACutOffHostThatWasDeclaredOffCountsOnceTheCutEnds() {
+    Runnable restorePower = drill.simulation.injector.cutPower("a0");
+    drill.evacuate().pass(15).ask(Command.newBuilder().setResolveHostOff("a0"));
+    restorePower.run();
+    drill.fault(Fault.Action.CUT, "a0", 10);
+    double healedS = drill.simulation.scene.nowS() + 10;
+    drill.simulation.halls.host("a0").hypervisor.boot(world.site().vms().getFirst());
+    assertThat(drill.lookAtRacks().status().racks().safeOnWord()).contains("r0");
+
+    drill.until(() -> drill.simulation.scene.nowS() > healedS);
+    assertThat(drill.lookAtRacks().status().racks().safe()).doesNotContain("r0");
+  }
+
+  @Test
+  void aGuestThatLivesAndDiesUnseenAtItsDestinationIsGoneFromItsSource() {
+    drill.at(
+        Fault.Step.RECEIVED, move -> drill.fault(Fault.Action.CUT_IN, move.getDestination(), 10));
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(0.1);
+    Attempt move = drill.ledger().attempts().ofVm("vm0").getFirst();
+    drill.fault(Fault.Action.CUT, move.getDestination(), 10).simulation.injector.killCopies(move);
+    SimulatedHost destination = drill.simulation.halls.host(move.getDestination());
+    destination.hypervisor.boot(world.site().vms().getFirst());
+    drill.pass(3);
+    destination.shutDown("vm0");
+
+    assertThat(drill.pass(30).ledger().fleet().get("vm0").present()).isFalse();
+    assertThat(drill.status().getFirst().host()).isEqualTo("a0");
+  }
+
+  @Test
+  void aRestartedSourceWaitsNoLongerThanTheRollCallForAnotherMovesDeadDestination() {
+    World two =
+        Drill.hall(2, vm -> vm.name().equals("vm0") ? vm : vm.on("a0").withMemory(61L << 30));
+    Drill night = Drill.losingSchedulersAtReady(two, 2).evacuate().untilSeen(Event.Stopped.class);
+    String other = night.ledger().attempts().ofVm("vm1").getFirst().getDestination();
+    night.pass(0.5).simulation.injector.cutPower(other);
+    night.fault(Fault.Action.KILL, "a0", 1).until(() -> night.simulation.ledger() != null);
+
+    assertThat(night.pass(4).runs("vm0")).hasSize(1);
+    assertThat(night.pass(2).runs("vm0")).hasSize(2);
+  }
+}
