@@ -21,6 +21,8 @@ guessed that such a guest would go back to its source. But a rebooted destinatio
 | upload it as a volume | libvirt's storage driver need not be installed. |
 | a proof of "never resumed" that outlasts a reboot | A restored disk would make it false, and stale memory would run on newer disks. |
 
+The first rerun on real programs found the variable before last. The destination had stopped reading at the end of memory, and so missed a flash that was sent again.
+
 **Cost.** A few syncs in the pause, and either one more definition or a write of about 0.5 MB, by `qemu-img` for a qcow2 NVRAM. Until the move is settled,
 libvirt's read-only clients can read the variables. A guest that is booted by hand before its host's agent has started still finds the template.
 

@@ -53,7 +53,7 @@ public final class QemuPages implements PageFinder {
   private long skippedBytes;
 
   private final boolean toTheEnd;
-  private Function<String, byte @Nullable []> keptBlocks = _ -> null;
+  private @Nullable Function<String, byte @Nullable []> keptBlocks;
   private byte @Nullable [] kept;
   private boolean inLastSection;
   private boolean found;
@@ -221,7 +221,7 @@ public final class QemuPages implements PageFinder {
       case PAGE, ZERO ->
           expectName(name -> {
             if (toTheEnd) {
-              kept = keptBlocks.apply(name);
+              kept = keptBlocks == null ? null : keptBlocks.apply(name);
               page(address, flags);
             } else if (unbegun.remove(name) instanceof Long size) {
               blockBytes = size;
@@ -232,7 +232,14 @@ public final class QemuPages implements PageFinder {
       case MULTIFD_FLUSH -> recordAfter(0);
       case END_OF_SECTION -> {
         if (inLastSection) {
-          expect(1 + Integer.BYTES, () -> found = field.get() == FOOTER);
+          expect(
+              1 + Integer.BYTES,
+              () -> {
+                found = field.get() == FOOTER;
+                if (keptBlocks != null) {
+                  sectionAfter(0); // A source's agent may have added one.
+                }
+              });
         } else {
           sectionAfter(0);
         }

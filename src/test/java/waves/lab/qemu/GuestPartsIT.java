@@ -79,6 +79,9 @@ final class GuestPartsIT extends OrdinaryQemus {
     storeVariable();
     assertThat(source.progress(VM).round()).isGreaterThan(1);
     finish(1);
+    assertThat(root.resolve("b.vars"))
+        .as("before the resume")
+        .hasSameBinaryContentAs(root.resolve("a.vars"));
     assertThat(memory("b")).hasSameBinaryContentAs(root.resolve("data"));
     assertLandsWithItsVariable(1);
   }
