@@ -22,6 +22,7 @@ import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.BlockGraph;
+import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
@@ -70,12 +71,7 @@ record OpenDisks(List<Drive> drives) {
     QemuProcess.of(Long.parseLong(process.getFileName().toString()))
         .namedFiles()
         .forEach(files::add);
-    for (JsonNode object : qmp.call("qom-list", Map.of("path", "/objects"))) {
-      if (object.path("type").asText().equals("child<memory-backend-file>")) {
-        String path = "/objects/" + object.path("name").asText();
-        files.add(qmp.call("qom-get", Map.of("path", path, "property", "mem-path")).asText());
-      }
-    }
+    files.addAll(MemoryBackend.paths(qmp));
     drives(qmp, process, true)
         .values()
         .forEach(flash -> flash.forEach(one -> files.add(one.words())));

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -39,6 +40,10 @@ public final class BootFiles {
           block.matches(BlockGraph.FLASH) && nvrams.get(chip(block)) instanceof Nvram nvram
               ? nvram.arrived
               : null);
+
+  /** By the folder of a TPM's state, its {@link #savedState} before the copy. */
+  private final Map<Path, List<Object>> tpms = new HashMap<>();
+
   private boolean memoryEnded;
 
   /**
@@ -56,6 +61,13 @@ public final class BootFiles {
     }
     for (String name : others) {
       sync(name, true);
+      if (name.startsWith("/") && Files.isDirectory(RealPath.parse(name))) {
+        try {
+          tpms.put(RealPath.parse(name), savedState(RealPath.parse(name)));
+        } catch (AccessDeniedException hidden) {
+          // The sync has logged that.
+        }
+      }
     }
   }
 
@@ -74,6 +86,17 @@ public final class BootFiles {
         || !qmp.call("query-tpm").isEmpty()
         || qmp.call("query-memory-devices").findValuesAsText("type").stream()
             .anyMatch(type -> type.matches(PERSISTENT));
+  }
+
+  /** swtpm replaces this file as it takes a state over, and tells nobody if that fails. */
+  private static List<Object> savedState(Path folder) throws IOException {
+    List<Object> versions = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "tpm*.permall")) {
+      for (Path file : files) {
+        versions.add(Files.readAttributes(file, "fileKey,lastModifiedTime"));
+      }
+    }
+    return versions;
   }
 
   /** What a flash's device and its block of memory have in common, such as {@code flash1}. */
@@ -95,7 +118,15 @@ public final class BootFiles {
 
   /** For a guest whose whole state has arrived, before that is confirmed. */
   public synchronized void store(Keeper keeper) throws IOException {
+    for (Map.Entry<Path, List<Object>> tpm : tpms.entrySet()) {
+      if (savedState(tpm.getKey()).equals(tpm.getValue())) {
+        throw new IOException(
+            "swtpm could not store the guest's TPM state in %s, which may be full"
+                .formatted(tpm.getKey()));
+      }
+    }
     for (Nvram nvram : nvrams.values()) {
+      nvram.requireRoom();
       if (memoryEnded && nvram.isStale()) {
         keeper.keep(nvram);
       }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -88,6 +89,13 @@ public final class Nvram {
    */
   boolean isStale() throws IOException {
     return !Arrays.equals(arrived, before) && Arrays.equals(read(image), before);
+  }
+
+  /** An image may grow as QEMU writes it at the resume, and QEMU tells nobody if that fails. */
+  void requireRoom() throws IOException {
+    if (Files.getFileStore(Path.of(image.name())).getUsableSpace() < 2L * arrived.length) {
+      throw new IOException("there is no space left for the NVRAM " + image.name());
+    }
   }
 
   /** Whether QEMU has written less than all of it, and nobody has written anything else. */

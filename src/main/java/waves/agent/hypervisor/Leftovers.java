@@ -16,4 +16,10 @@ public interface Leftovers extends Capability {
    * @return false if it is kept for want of either proof
    */
   boolean dropUnused(String vm, String runsElsewhereAs) throws IOException;
+
+  /**
+   * For an agent that is told to end. It drops the definitions of copies that can no longer be
+   * confirmed, and does not wait for long.
+   */
+  default void dropUnconfirmed() {}
 }

@@ -65,6 +65,11 @@ final class Arrival implements WritableByteChannel {
     var _ = libvirt.connection.ended().thenRun(this::close);
   }
 
+  /** Sees to it that the copy is never whole, or else returns false. */
+  boolean giveUp() {
+    return cookie.cancel(false);
+  }
+
   boolean isWhole() {
     return loaded.getNow(false) && cookie.state() == Future.State.SUCCESS;
   }

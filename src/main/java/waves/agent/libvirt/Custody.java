@@ -258,6 +258,11 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     }
     if (own || !owed.starts() || !libvirt.isStored(domain)) {
       definitions.keep(domain, owed);
+      // Without a note the label proves nothing: an earlier release left it in what `virsh edit`
+      // saves.
+      if (note != null && label != null && label.origin() == Origin.STAND_IN) {
+        libvirt.undefine(domain);
+      }
       return;
     }
     definitions.withhold(domain, attempt, owed);

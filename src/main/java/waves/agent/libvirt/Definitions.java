@@ -165,16 +165,13 @@ record Definitions(Libvirt libvirt) {
     return label(domain).filter(label -> label.origin() == Origin.WITHHELD).map(Label::owed);
   }
 
-  /** The guest is this host's. */
+  /** The guest is this host's. A stand-in stays too, for the caller to undefine. */
   void keep(Domain domain, Autostart owed) throws IOException {
     if (!libvirt.isStored(domain)) {
       return;
     }
     Label label = label(domain).orElse(null);
-    if (label != null && label.origin() == Origin.STAND_IN) {
-      libvirt.undefine(domain);
-      return;
-    }
+
     owed.turn(libvirt, domain, true);
     if (label != null) {
       Mark.MOVE.write(libvirt, domain, null);

@@ -51,11 +51,12 @@ final class DomainDisks {
       paths.add(Xml.attribute(device, "source", "dir"));
       paths.add(Xml.attribute(device, "log", "file"));
       paths.add(Xml.text(child(device, "source"), "path"));
-      paths.add(Xml.attribute(child(device, "backend"), "source", "path"));
+
       if (device.getAttribute("type").equals("file")) {
         paths.add(Xml.attribute(device, "source", "path"));
       }
     }
+    paths.addAll(SharedFiles.tpmStates(domain));
     return paths.stream().filter(path -> path.startsWith("/")).distinct().toList();
   }
 

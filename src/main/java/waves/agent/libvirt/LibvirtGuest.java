@@ -36,6 +36,7 @@ import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.FlashWatch;
+import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
@@ -91,6 +92,7 @@ final class LibvirtGuest implements DrivenGuest {
   private volatile Fitting fitting = new Fitting(List.of(), Map.of());
   private volatile Relocation relocation = Relocation.NONE;
   private volatile boolean preparing;
+  private volatile Map<Domain, List<String>> memoryPaths = Map.of();
   private volatile @Nullable Instant turnedAt;
 
   LibvirtGuest(String vm, Attachment attachment, QemuDiskMoves diskMoves) {
@@ -133,6 +135,25 @@ final class LibvirtGuest implements DrivenGuest {
       }
     } catch (IOException e) {
       LOG.warn("cannot write the NVRAM of vm={} cause=\"{}\"", vm, e.toString());
+    }
+  }
+
+  /**
+   * For an agent that is told to end, whose unfinished copies end with it. Its host may be shutting
+   * down, and {@code libvirt-guests} would then start the copy's definition at the next boot.
+   */
+  void dropUnconfirmed() {
+    try {
+      if (arrival instanceof Arrival under
+          && under.giveUp()
+          && notes.read(vm).filter(Note::neverRan).orElse(null) instanceof Note note) {
+        destroy(note.attempt());
+        if (client().find(vm).orElse(null) instanceof Domain domain) {
+          new Definitions(client()).drop(domain, note.attempt());
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot drop the unfinished copy of vm={} cause=\"{}\"", vm, e.toString());
     }
   }
 
@@ -288,10 +309,30 @@ final class LibvirtGuest implements DrivenGuest {
     }
     Element xml = Xml.parse(client().xml(domain, 0));
     List<Disk> disks = disksOf(xml);
-    // Its next boot needs the disks of its stored definition.
-    disks.addAll(
-        DomainDisks.asFarAsKnown(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)), client()));
-    return new Storage.Opened(disks.stream().distinct().toList(), DomainDisks.otherFiles(xml));
+    // Its next boot needs the disks of its stored definition, which does not name their backing
+    // images.
+    Set<Disk> open = Set.copyOf(disks);
+    for (Disk disk :
+        DomainDisks.asFarAsKnown(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)), client())) {
+      if (!open.contains(disk)) {
+        disks.addAll(BackingFiles.chainOf(disk));
+      }
+    }
+    List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
+    if (Xml.child(xml, "memoryBacking") != null) {
+      files.addAll(memoryPaths(domain));
+    }
+    return new Storage.Opened(disks.stream().distinct().toList(), files);
+  }
+
+  /** libvirt chooses them. A QEMU is asked only once, since it may not answer later. */
+  private List<String> memoryPaths(Domain domain) throws IOException {
+    List<String> paths = memoryPaths.get(domain);
+    if (paths == null) {
+      paths = MemoryBackend.paths(client().monitor(domain));
+      memoryPaths = Map.of(domain, paths);
+    }
+    return paths;
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -62,11 +65,15 @@ final class LibvirtHost extends DrivenHost
         QemuDiskMoves.Qemus {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
+  /** Other guests may be stopped, and wait for the next agent. */
+  private static final Duration EXIT_PATIENCE = Duration.ofSeconds(2);
+
   private final Attachment attachment;
   private final UndrivenGuests undriven;
   private final QemuDiskMoves diskMoves;
   private final References references;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
+  private final Thread atExit = new Thread(this::dropUnconfirmed);
   private volatile Set<Domain> started = Set.of();
 
   private LibvirtHost(Attachment attachment, Folders diskFolders, UndrivenGuests undriven) {
@@ -95,6 +102,7 @@ final class LibvirtHost extends DrivenHost
         }
       }
       host.labels(label -> label.flash() != null).keySet().forEach(vm -> host.of(vm).finishNvram());
+      Runtime.getRuntime().addShutdownHook(host.atExit);
       return host;
     } catch (IOException e) {
       host.close();
@@ -432,8 +440,24 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public void dropUnconfirmed() {
+    CompletableFuture.allOf(
+            guests.values().stream()
+                .map(guest ->
+                    CompletableFuture.runAsync(guest::dropUnconfirmed, Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, EXIT_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  @Override
   public void close() {
     attachment.close();
+    try {
+      Runtime.getRuntime().removeShutdownHook(atExit);
+    } catch (IllegalStateException exiting) {
+      // It is running.
+    }
   }
 
   @Override

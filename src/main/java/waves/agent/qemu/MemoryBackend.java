@@ -36,6 +36,17 @@ public record MemoryBackend(String id, String type, String file) {
     return all(qmp).stream().filter(backend -> !backend.file.isEmpty()).toList();
   }
 
+  /** The files and folders of all memory that is mapped from one, even privately. */
+  public static List<String> paths(QemuCommands qmp) throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (JsonNode object : qmp.call("qom-list", Map.of("path", "/objects"))) {
+      if (object.path("type").asText().equals("child<memory-backend-file>")) {
+        paths.add(property(qmp, object.path("name").asText(), "mem-path"));
+      }
+    }
+    return paths;
+  }
+
   /** Keeps this QEMU from emptying the file when it ends. */
   public void keepData(QemuCommands qmp) throws IOException {
     qmp.call("qom-set", Map.of("path", object(), "property", "discard-data", "value", false));

@@ -1,9 +1,15 @@
 package waves.agent.libvirt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import waves.agent.storage.Disk;
 
 class DomainDisksTest {
   @Test
@@ -24,5 +30,28 @@ class DomainDisksTest {
         """;
     assertThat(DomainDisks.otherFiles(Xml.parse(xml)))
         .containsExactly("/code.fd", "/vars.fd", "/share", "/console", "/dimm", "/tpm");
+  }
+
+  @Test
+  void aTpmWithNoPathIsInLibvirtsFolder() throws IOException {
+    assertThat(
+            DomainDisks.otherFiles(
+                Xml.parse(
+                    "<domain><uuid>u</uuid><devices><tpm><backend/></tpm></devices></domain>")))
+        .containsExactly("/var/lib/libvirt/swtpm/u");
+  }
+
+  @Test
+  void theBackingFilesOfAClosedImageAreReadFromItsHeader(@TempDir Path folder) throws IOException {
+    Files.write(
+        folder.resolve("top"),
+        ByteBuffer.allocate(512)
+            .putInt(0, 0x514649fb)
+            .putLong(8, 200)
+            .putInt(16, 4)
+            .put(200, "base".getBytes(UTF_8))
+            .array());
+    assertThat(BackingFiles.chainOf(Disk.file(folder + "/top", false)))
+        .containsExactly(Disk.file(folder + "/top", false), Disk.file(folder + "/base", true));
   }
 }

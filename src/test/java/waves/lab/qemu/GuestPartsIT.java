@@ -29,6 +29,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.hypervisor.ChangeCheck;
@@ -41,6 +42,8 @@ final class GuestPartsIT extends OrdinaryQemus {
   private static final long MEMORY_BYTES = 16 * MIB;
   private static final int FLASH_BYTES = 64 << 10;
   private static final String BUS = " -accel tcg -qtest unix:HOST.bus,server=on,wait=off";
+  private static final String TPM =
+      "-chardev socket,id=c,path=HOST.tpm -tpmdev emulator,id=t,chardev=c -device tpm-tis,tpmdev=t";
   private static final byte HALT = (byte) 0xf4;
   private static final String MAIN_MEMORY =
       "-machine memory-backend=m -object memory-backend-%s,id=m,size=16M";
@@ -126,18 +129,43 @@ final class GuestPartsIT extends OrdinaryQemus {
   @Test
   @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
   void theStateOfATpmIsSyncedAtItsLanding() throws IOException {
-    Process there = startTpm("a");
-    Process here = startTpm("b");
+    Process there = startTpm("a", true);
+    Process here = startTpm("b", true);
     try {
-      bootWith(
-          "-chardev socket,id=c,path=HOST.tpm -tpmdev emulator,id=t,chardev=c -device"
-              + " tpm-tis,tpmdev=t");
+      bootWith(TPM);
       open(1).relay();
       assertThat(Syncs.during(() -> finish(1)))
           .as("before the confirmation")
           .contains(root.resolve("b.state/tpm2-00.permall"), root.resolve("b.state"));
       assertThat(Syncs.during(() -> destination.resume(VM, 1)))
           .contains(root.resolve("b.state/tpm2-00.permall"), root.resolve("b.state"), root);
+    } finally {
+      there.destroyForcibly();
+      here.destroyForcibly();
+    }
+  }
+
+  /** A folder in the place of its temporary file fails swtpm's write, as a full disk does. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
+  void aGuestIsConfirmedOnlyIfSwtpmHasStoredItsState(boolean version2, boolean stored)
+      throws IOException {
+    Process there = startTpm("a", version2);
+    Process here = startTpm("b", version2);
+    try {
+      bootWith(TPM);
+      Copy copy = open(1);
+      if (!stored) {
+        Files.createDirectory(
+            root.resolve(version2 ? "b.state/TMP2-00.permall" : "b.state/TMP-00.permall"));
+      }
+      copy.relay();
+      if (stored) {
+        finish(1);
+      } else {
+        assertThatIOException().isThrownBy(() -> finish(1));
+      }
     } finally {
       there.destroyForcibly();
       here.destroyForcibly();
@@ -291,14 +319,14 @@ final class GuestPartsIT extends OrdinaryQemus {
     }
   }
 
-  private Process startTpm(String host) throws IOException {
+  private Process startTpm(String host, boolean version2) throws IOException {
     Path socket = root.resolve(host + ".tpm");
     Path state = Files.createDirectory(root.resolve(host + ".state"));
     Process tpm =
         new ProcessBuilder(
                 "swtpm",
                 "socket",
-                "--tpm2",
+                version2 ? "--tpm2" : "--terminate",
                 "--ctrl",
                 "type=unixio,path=" + socket,
                 "--tpmstate",

@@ -814,6 +814,52 @@ final class LibvirtDriverIT extends HypervisorContract {
     land();
     administer(DESTINATION, (libvirt, domain) -> assertThat(libvirt.isStored(domain)).isFalse());
     assertThat(definition(SOURCE)).isEqualTo("none");
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).doesNotContain("urn:waves:move");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aDefinitionThatHasInheritedTheLabelOfAStandInIsKept() throws IOException {
+    edit(
+        SOURCE,
+        "</uuid>",
+        """
+        </uuid><metadata><waves:mark xmlns:waves="urn:waves:move">{"attempt":9,"origin":"STAND_IN",
+        "owed":{"always":false,"once":false},"digest":"","resumed":true}</waves:mark></metadata>
+        """);
+    copyWhole(source, destination);
+    destination.resume(VM, 1);
+    land();
+    administer(DESTINATION, (libvirt, domain) -> assertThat(libvirt.isStored(domain)).isTrue());
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anAgentThatIsToldToEndLeavesNoDefinitionOfAnUnfinishedCopy() throws IOException {
+    var _ = copyAndHold(source, destination);
+    destination.capability(Leftovers.class).orElseThrow().dropUnconfirmed();
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+    assertThatIOException().isThrownBy(() -> destination.awaitFullState(VM));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void libvirtGuestsStartsNeitherCopyOfASwitchover() throws IOException {
+    copyWhole(source, destination);
+    leftovers(destination).dropUnconfirmed();
+    String step =
+        Files.readString(Path.of("packaging/libvirt/waves-libvirt-guests.conf"))
+            .replaceFirst("(?s).* -c \"(.*)\".*", "$1");
+    for (String host : List.of(SOURCE, DESTINATION)) {
+      Path list = root.resolve("libvirt-guests");
+      administer(host, (_, domain) -> Files.writeString(list, "default other " + domain.uuid()));
+      OrdinaryQemus.run(
+          "sh",
+          "-c",
+          step.replace("/etc/", hosts.daemon(host).home + "/etc/")
+              .replace("/var/lib/libvirt", root.toString()));
+      assertThat(list).hasContent("default other ");
+    }
   }
 
   @Test
