@@ -116,9 +116,26 @@ final class Placement {
     BiFunction<String, List<Job>, Map<Job, Vm>> inHall =
         (hall, jobs) -> place(backlog, book, hall, jobs);
     Map<Job, Vm> homeless = inSomeHall(byEnd, inHall);
-    return otherHallsMayHelp(book, byEnd, homeless.keySet())
-        ? homelessFirst(book, byEnd, homeless, inHall)
+    if (otherHallsMayHelp(book, byEnd, homeless.keySet())) {
+      homeless = homelessFirst(book, byEnd, homeless, inHall);
+    }
+    return !homeless.isEmpty() && PlacementSearch.suits(book, byEnd)
+        ? searched(book, byEnd, homeless)
         : homeless;
+  }
+
+  /** Places all but those that fit nowhere even alone, if a search finds a way. */
+  private static Map<Job, Vm> searched(Destinations book, List<Job> all, Map<Job, Vm> homeless) {
+    Runnable restore = takeBack(book, all);
+    Map<Job, Vm> hopeless = new LinkedHashMap<>(homeless);
+    hopeless.keySet().removeIf(job -> PlacementSearch.mayFit(book, job));
+    if (hopeless.size() < homeless.size()
+        && PlacementSearch.place(
+            book, all.stream().filter(job -> !hopeless.containsKey(job)).toList())) {
+      return hopeless;
+    }
+    restore.run();
+    return homeless;
   }
 
   private static boolean otherHallsMayHelp(Destinations book, List<Job> all, Set<Job> homeless) {
@@ -344,12 +361,17 @@ final class Placement {
     var rates = hall.stream().mapToDouble(b -> b.host.migrationBytesPerS()).summaryStatistics();
     for (Job job : jobs) {
       for (PlannedMove move : waiting(job)) {
-        double needed = Math.max(move.neededBytesPerS, inTimeBytesPerS(job, move));
+        double needed = neededBytesPerS(job, move);
         if (needed > rates.getMin() && needed <= rates.getMax()) {
           neededBytesPerS.put(move.vm.name(), needed);
         }
       }
     }
+  }
+
+  /** The rate without which the move cannot cross. */
+  static double neededBytesPerS(Job job, PlannedMove move) {
+    return Math.max(move.neededBytesPerS, inTimeBytesPerS(job, move));
   }
 
   /** The rate at which the move just ends before its window does. */
