@@ -36,15 +36,20 @@ final class PrepareCommand extends SteeringCommand {
       description = "Stop, and delete the seeds of the VMs that have not been asked to move.")
   boolean end;
 
+  @Option(
+      names = "--reindex",
+      description = "Make the indexes of the disks that stay again. The seeds are kept.")
+  boolean reindex;
+
   @Override
   void ask(Builder command, ApiClient client) {
-    command.setSetPreparing(!end);
+    command.setSetPreparing(!end).setReindex(reindex);
   }
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
-    if (end && (watch || siteDir != null)) {
-      throw new BadInput("--end takes no site, and no --watch.");
+    if (end && (watch || reindex || siteDir != null)) {
+      throw new BadInput("--end takes no site, and no --watch or --reindex.");
     }
     Ack ack = siteDir == null ? send(client) : surveyAndSend(siteDir, client);
     if (!watch || !ack.accepted()) {

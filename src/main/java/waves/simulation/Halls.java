@@ -36,6 +36,9 @@ final class Halls {
   /** The VMs whose disks have an index. */
   final Set<String> indexed = new HashSet<>();
 
+  /** By VM, the preparation for which its disks were last read. A seed's index has none. */
+  final Map<String, Long> indexedFor = new HashMap<>();
+
   /** Those whose index was made in another hall, and lies on their store. */
   final Set<String> stored = new HashSet<>();
 

@@ -288,6 +288,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
               OnDisk truth = memory.onDisk();
               figures
                   .getDiskMatchBuilder()
+                  .setPreparation(halls.indexedFor.getOrDefault(vm, 0L))
                   .setOnDisk(
                       sampled(
                           truth.share(), scene.random.nextGaussian(0, COMPRESSION_SAMPLE_ERROR)))

@@ -17,6 +17,7 @@ final class SimulatedIndexes {
     final String vm;
     final GuestDisk disk;
     final boolean fetches;
+    final long preparation;
     final double allBytes;
 
     /** Where the VM is entered once all is read. */
@@ -30,6 +31,7 @@ final class SimulatedIndexes {
     Reading(IndexDisks order, GuestDisk disk) {
       vm = order.getVm();
       fetches = order.getFetch();
+      preparation = order.getPreparation();
       allBytes = (double) disk.getDataBytes() * (fetches ? Indexing.INDEX_SHARE : 1);
       done = order.getDisksCount() > 0 && !fetches ? halls.stored : halls.indexed;
       this.disk = disk;
@@ -97,6 +99,9 @@ final class SimulatedIndexes {
       host.tell(agent -> agent.indexed(IndexState.newBuilder().setVm(vm).setFailure(why).build()));
       return;
     }
+    if (order.getBytesPerS() > 0) {
+      forgetEarlier(vm, order.getPreparation());
+    }
     Reading reading = readings.computeIfAbsent(vm, _ -> new Reading(order, disks.getFirst()));
     reading.setRate(reading.done.contains(vm) ? 0 : order.getBytesPerS());
     if (reading.bytesPerS > 0) {
@@ -104,5 +109,17 @@ final class SimulatedIndexes {
       reading.alarm.set(halls.scene.nowS() + Math.clamp(leftS + 1e-6, 0, order.getForS()));
     }
     reading.answer();
+  }
+
+  /** As a real host does, each preparation reads the disks afresh. */
+  private void forgetEarlier(String vm, long preparation) {
+    if (readings.get(vm) instanceof Reading old && old.preparation != preparation) {
+      old.setRate(0);
+      readings.remove(vm);
+    }
+    if (halls.indexedFor.put(vm, preparation) instanceof Long earlier && earlier != preparation) {
+      halls.indexed.remove(vm);
+      halls.stored.remove(vm);
+    }
   }
 }

@@ -104,6 +104,17 @@ final class ReferencesTest {
   }
 
   @Test
+  void indexesAreMadeAgainOnlyIfThatIsAskedFor() {
+    Drill drill = prepared(hall(2, 20_000), 40);
+    int once = drill.events(Event.Indexed.class).size();
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertThat(drill.pass(40).events(Event.Indexed.class)).hasSize(once);
+    drill.ask(Command.newBuilder().setSetPreparing(true).setReindex(true));
+    assertThat(drill.pass(40).events(Event.Indexed.class)).hasSize(2 * once);
+    assertThat(indexes(drill).indexed()).isEqualTo(2);
+  }
+
+  @Test
   void seedingIndexesOnTheWay() {
     Drill drill = new Drill(hall(4, 0, vm -> vm.withStore(""))).evacuate();
     assertThat(drill.finish().referredShare()).isGreaterThan(0.45);

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -293,11 +292,10 @@ final class SeedingTest {
   }
 
   @Test
-  @KnownBug("renewing-indexes-deletes-the-seeds")
   void theStepsThatRenewIndexesKeepTheSeeds() {
     Drill drill = preparing(hall(1)).pass(60);
-    drill.ask(Command.newBuilder().setSetPreparing(false));
-    drill.pass(10).simulation.prepare(2, _ -> {});
+    drill.ask(Command.newBuilder().setSetPreparing(true).setReindex(true));
+    assertThat(transfers(drill.pass(12)).all()).hasSize(1);
     assertThat(images(drill, Event.ImageState.DELETED)).isEmpty();
   }
 

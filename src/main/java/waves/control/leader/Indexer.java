@@ -117,6 +117,9 @@ final class Indexer {
     /** The reader's latest answer, which shows its clock. */
     Session.Ask answer = Session.Ask.NONE;
 
+    /** The preparation that its index will be stamped with. */
+    long preparation;
+
     double heardAtS;
     double orderedAtS;
     double bytesPerS;
@@ -372,6 +375,7 @@ final class Indexer {
 
   /** Returns whether the reading has ended, and holds nothing any more. */
   private boolean renew(String name, Reading reading, boolean wanted, double nowS) {
+    reading.over |= reading.preparation != ledger.transfers().preparingSinceEpochMs();
     reading.over |=
         !(wanted && due(name, nowS) instanceof VmState vm && supplyOf(vm).equals(reading.supply));
     if (!reading.over && nowS - reading.heardAtS > SILENT_S) {
@@ -542,6 +546,7 @@ final class Indexer {
                 host -> HashCommon.murmurHash3(Objects.hash(vm.name(), host.name(), failures))));
     var reading = new Reading(reader, vm, supply, atHome ? List.of() : listedDisks(vm), nowS);
     reading.links = linksOf(supply);
+    reading.preparation = ledger.transfers().preparingSinceEpochMs();
     readings.put(vm.name(), reading);
     busyHosts.add(reader.name());
     order(vm.name(), reading, rate(reading), nowS);

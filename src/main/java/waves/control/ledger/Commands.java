@@ -210,7 +210,8 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         }
       }
       case SET_PREPARING -> {
-        return new TransferRecords(ledger, epochMs).prepare(command.getSetPreparing());
+        return new TransferRecords(ledger, epochMs)
+            .prepare(command.getSetPreparing(), command.getReindex());
       }
       case DELETE_SET_ASIDE -> {
         return new TransferRecords(ledger, epochMs).delete(command.getDeleteSetAside());

@@ -76,7 +76,10 @@ final class Details {
       case EVACUATE -> evacuate(command.getEvacuate());
       case MOVE -> move(command.getMove());
       case DRAIN -> drain(command.getDrain());
-      case SET_PREPARING -> "prepare" + only(!command.getSetPreparing(), " --end");
+      case SET_PREPARING ->
+          "prepare"
+              + only(!command.getSetPreparing(), " --end")
+              + only(command.getReindex(), " --reindex");
       case DELETE_SET_ASIDE ->
           "disks"
               + only(command.getDeleteSetAside().getEverything(), " --delete-all")

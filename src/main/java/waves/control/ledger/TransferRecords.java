@@ -145,12 +145,12 @@ record TransferRecords(Ledger ledger, long epochMs) {
                     .setSeedWireBytes(journey.getSeedWireBytes() + seed.getWireBytes()));
   }
 
-  Reply.Builder prepare(boolean on) throws Refusal {
+  Reply.Builder prepare(boolean on, boolean reindex) throws Refusal {
     Transfers transfers = ledger.transfers();
     if (on) {
       Evacuations.requireOne(ledger.fleet().files());
     }
-    if (on != transfers.isPreparing()) {
+    if (on != transfers.isPreparing() || reindex) {
       transfers.setPreparingSince(on ? epochMs : 0);
       ledger.revise();
     }

@@ -99,6 +99,8 @@ final class CommandReader {
           "The way back takes no inventory, racks, hosts or plan. Survey new files first.");
     } else if (command.getAnyway() && !command.hasResolveHostOff()) {
       throw new BadInput("Here \"anyway\" goes only with resolve_host_off. Evacuate has its own.");
+    } else if (command.getReindex() && !command.getSetPreparing()) {
+      throw new BadInput("\"reindex\" goes only with \"set_preparing\": true.");
     } else if (command.hasSetSchedule() && schedule.getAllFields().isEmpty()) {
       throw new BadInput("Give start_epoch_ms, deadline_epoch_ms or both.");
     } else if (command.hasSetVmLimits() && !limits.hasMaxDowntimeS() && !limits.hasMaxThrottle()) {
