@@ -21,6 +21,7 @@ import waves.planner.Backlog;
 import waves.scheduler.api.Status;
 import waves.site.CompressionPolicy;
 import waves.site.Evacuation;
+import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
@@ -248,5 +249,15 @@ class CompressedNightsTest {
     night(
         writing(world, 312, 3500)
             .withDisks(Map.of("vm0", unstated, "vm1", unstated, "vm2", unstated)));
+  }
+
+  @Test
+  void aGuestWithAFullHotSetIsNotStoppedWithMoreThanALongPathLeavesTimeFor() {
+    World hall = Drill.hall(1, vm -> vm.withMemory(1L << 30).withGuesses(1600e6, 256L << 20));
+    World world =
+        hall.withSite(hall.site().withLinks(List.of(new Link("link", "a", "b", 615e6, 0))))
+            .withMemories(Map.of("vm0", Steps.constant(new GuestMemory(0.375, 287e6))));
+    assertThat(new Drill(world, Policies.waves(Order.GRAPH), 0.043).evacuate().finish().aborts())
+        .isZero();
   }
 }

@@ -37,7 +37,14 @@ final class FailingGuests {
     DESTINATION
   }
 
-  private record Failure(String destination, End end) {}
+  /** How far a move had come when it failed. */
+  enum Reached {
+    FIRST_ROUND,
+    WHOLE_COPY,
+    COMMIT
+  }
+
+  private record Failure(String destination, End end, Reached reached) {}
 
   private static final class Streak {
     final List<Failure> latest = new ArrayList<>();
@@ -64,18 +71,14 @@ final class FailingGuests {
     this.onChange = onChange;
   }
 
-  /**
-   * Notes a failure.
-   *
-   * @param copied it came after a whole copy, so that trying again is dear
-   */
-  void failed(String vm, String destination, End end, String reason, boolean copied, double nowS) {
+  /** Notes a failure. One that came after a whole copy is dear to try again. */
+  void failed(String vm, String destination, End end, String reason, Reached reached, double nowS) {
     Streak streak = streaks.computeIfAbsent(vm, _ -> new Streak());
     streak.failures++;
     if (streak.latest.size() == MOST_FAILURES) {
       streak.latest.removeFirst();
     }
-    streak.latest.add(new Failure(destination, end));
+    streak.latest.add(new Failure(destination, end, reached));
     if (end == End.DESTINATION) {
       streak.refusers.add(destination);
     }
@@ -85,9 +88,13 @@ final class FailingGuests {
     boolean diverted = divert(vm, streak, nowS);
     List<Failure> own =
         streak.latest.stream().filter(one -> !hosts.takesTheBlame(one.destination)).toList();
-    // A guest's own fault shows at the same end each time, and unrelated faults seldom do.
+    // A guest's own fault shows at the same end and stage each time, and unrelated faults seldom
+    // do.
     List<String> alike =
-        own.stream().filter(one -> one.end == end).map(Failure::destination).toList();
+        own.stream()
+            .filter(one -> one.end == end && one.reached == reached)
+            .map(Failure::destination)
+            .toList();
     if (streak.probation.onTrial()
         || own.size() == MOST_FAILURES
         || Set.copyOf(alike).size() >= MOST_DESTINATIONS
@@ -97,7 +104,7 @@ final class FailingGuests {
               .formatted(streak.failures, destination, reason, GuestCheck.REMEDY);
       streak.probation.impose(
           new Obstacle(why, Shell.command("waves move", vm)),
-          copied ? Probation.LONGEST_S : Probation.SHORTEST_S,
+          reached == Reached.FIRST_ROUND ? Probation.SHORTEST_S : Probation.LONGEST_S,
           nowS);
       onChange.run();
     }

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.leader.FailingGuests.End;
+import waves.control.leader.FailingGuests.Reached;
 import waves.control.leader.FailingHosts.Failure;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Attempts;
@@ -218,16 +219,15 @@ final class ImpedimentTracker implements FailingHosts.Records {
       if (flight.reports.destination().getRefusedGuest()) {
         misfits.review();
       }
-      guests.failed(vm, to, End.DESTINATION, reason, wasCopied(flight), nowS);
+      guests.failed(vm, to, End.DESTINATION, reason, reached(flight), nowS);
 
     } else if (flight.reports.sourceStep() == Step.FAILED
         && !flight.reports.source().getOverran()
         && !flight.reports.source().getHeldBack()) {
       guests.failed(
-          vm, to, End.SOURCE, flight.reports.source().getFailure(), wasCopied(flight), nowS);
+          vm, to, End.SOURCE, flight.reports.source().getFailure(), reached(flight), nowS);
     } else if (flight.delivery.failedAt(nowS) == Delivery.Layer.SOURCE) {
-      guests.failed(
-          vm, to, End.SOURCE, Delivery.Layer.SOURCE.words(flight), wasCopied(flight), nowS);
+      guests.failed(vm, to, End.SOURCE, Delivery.Layer.SOURCE.words(flight), reached(flight), nowS);
     }
   }
 
@@ -246,7 +246,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
       if (!guests.isSuspect(vm)) {
         hosts.failed(to, vm, reason, Failure.RESUME, false, nowS);
       }
-      guests.failed(vm, to, End.DESTINATION, reason, true, nowS);
+      guests.failed(vm, to, End.DESTINATION, reason, Reached.COMMIT, nowS);
     }
   }
 
@@ -265,8 +265,10 @@ final class ImpedimentTracker implements FailingHosts.Records {
     return null;
   }
 
-  private static boolean wasCopied(Flight flight) {
-    return flight.round() > 1 || flight.switchover.firstOrderedAtS() < Flight.NEVER;
+  private static Reached reached(Flight flight) {
+    return flight.round() > 1 || flight.switchover.firstOrderedAtS() < Flight.NEVER
+        ? Reached.WHOLE_COPY
+        : Reached.FIRST_ROUND;
   }
 
   private boolean hasAlternative(String vm, Predicate<String> untried) {

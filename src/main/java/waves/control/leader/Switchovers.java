@@ -243,7 +243,7 @@ final class Switchovers {
     double travelS =
         unit.stream().mapToDouble(flight -> flight.distances().travelS()).max().orElseThrow();
     double giveUpS = giveUpS(unit, nowS);
-    double longestS = Math.min(gate.copyS(limitS, nowS), giveUpS - travelS);
+    double longestS = Math.min(gate.copyS(limitS, nowS), withMarginS(unit, giveUpS - travelS));
     if (!whole || longestS <= 0 || !isFitToStop(unit, longestS, nowS)) {
       return Flight.NEVER;
     }
@@ -278,6 +278,15 @@ final class Switchovers {
     }
     rightOfWay.stopping(unit, nowS);
     return nowS + allowedS;
+  }
+
+  /**
+   * On a long path the last report is old, and its guest may gain less meanwhile than it has so
+   * far. So the final copy gets less than all the time left, though never less than plans count on.
+   */
+  private static double withMarginS(List<Flight> unit, double leftS) {
+    double pathS = unit.getFirst().distances().pathS();
+    return Math.clamp(PauseBudget.copyS(limitS(unit), pathS), leftS - pathS / 2, leftS);
   }
 
   /** With disks, a round ends before the guest stops, and another follows its memory. */

@@ -3,6 +3,7 @@ package waves.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,5 +49,21 @@ final class ImpedimentTrackerTest {
       tracker.decided(flight, List.of(), 0);
     }
     assertThat(tracker.current().guests()).hasSize(givenUp ? 1 : 0);
+  }
+
+  @Test
+  void failuresAtDifferentStagesAreNotTakenForTheGuestsOwn() {
+    var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
+    for (int i = 0; i < 2; i++) {
+      Flight flight = FlightTest.flight();
+      flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
+      flight.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.FAILED).build());
+      tracker.decided(flight, List.of(), 0);
+    }
+    Flight lost = FlightTest.flight();
+    lost.attempt = Attempt.newBuilder().setOutcome(Outcome.REVERTED).build();
+    lost.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.LOST).build());
+    tracker.concluded(lost, 0);
+    assertThat(tracker.current().guests()).isEmpty();
   }
 }
