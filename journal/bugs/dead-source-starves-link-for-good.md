@@ -19,3 +19,7 @@ second's room still shut the link, with the warning.
 burst, so no second passes the room unless those bytes alone do, and nobody can recall them. Only the quarter second in
 which they land can be fuller. `LinkAccountTest.strandedBytesAndASecondOfTheRatesFitInTheRoomAndItsUsualBurst` tries
 every size against every room.
+
+**Why the rest has no fix.** A silent source may be frozen, with its allowance in its kernel's buffers, and nothing that the leader hears tells that from a dead one.
+Those bytes cross whenever it wakes or its cut heals. If they are a whole second of the budget, any other byte in that second breaks the budget, and no second is known to be
+safe. So either the link waits or the promise goes. `LinkLimitsTest.aLinkWithLessRoomThanADeadSourceMayStillLandCarriesOthers` is expected to fail.

@@ -10,13 +10,17 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
 import waves.scheduler.view.StatusReader;
+import waves.site.Limits;
+import waves.site.Site;
 import waves.site.Units;
 import waves.world.Fault;
 import waves.world.GuestLoad;
@@ -265,5 +269,28 @@ class LinkLimitsTest {
     assertThat(carriedGbps(drill.pass(5), 5)).isBetween(0.3, 1.0);
     assertThat(drill.look(StatusReader::snapshot).status().warnings())
         .anyMatch(warning -> warning.contains("waves resolve --host-off a0"));
+  }
+
+  @Test
+  @KnownBug(value = "dead-source-starves-link-for-good", failsWith = "what the link carries")
+  void aLinkWithLessRoomThanADeadSourceMayStillLandCarriesOthers() {
+    Drill drill = new Drill(ofLargeGuests(2), Policies.waves(Order.GRAPH), 0.03);
+    drill.evacuate().pass(5).fault(Fault.Action.KILL, "a0", 500).pass(5);
+    drill.simulation.operator.ask(setBudget(0.2), _ -> {});
+    assertThat(carriedGbps(drill.pass(60), 5)).as("what the link carries").isPositive();
+  }
+
+  @Test
+  void aStreamRateThatNoStreamReachesCostsTheirHostLittle() {
+    Site site = Drill.hall(12, vm -> vm.on("a0")).site();
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.halls.host("a0").brake.apply(1);
+    Site hopeful =
+        site.withLimits(
+            new Limits(0.7, 100 * Units.GBPS, 45 * Units.GBPS, 0.3, 0.99, 600, 4, false));
+    drill.simulation.begin(
+        Command.newBuilder()
+            .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(hopeful))));
+    assertThat(carriedGbps(drill.pass(3), 10)).isGreaterThan(20);
   }
 }

@@ -104,6 +104,10 @@ final class Bandwidth implements StartRule {
     return true;
   }
 
+  double streamCeilingBytesPerS() {
+    return cluster.streamCeilingBytesPerS();
+  }
+
   /** The host at the rate that it carries now. */
   Host measured(Host host) {
     return host.slowedTo(slowHosts);

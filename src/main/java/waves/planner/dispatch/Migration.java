@@ -370,7 +370,8 @@ final class Migration {
 
   /** So much of a rate as it should have, which is a trickle while it is unanswered. */
   double usable(double bytesPerS) {
-    return move() instanceof Move move ? Math.min(bytesPerS, move.probeBytesPerS()) : bytesPerS;
+    double carried = Math.min(bytesPerS, bandwidth.streamCeilingBytesPerS());
+    return move() instanceof Move move ? Math.min(carried, move.probeBytesPerS()) : carried;
   }
 
   /** Whether a rate would be of use to it now. */
