@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,16 +31,20 @@ class RegionNightsTest {
   }
 
   private static Drill surveyed(Site small) {
+    return surveyed(small, 15_000, Policies.waves(Order.GRAPH));
+  }
+
+  private static Drill surveyed(Site small, int idleVms, Parts parts) {
     List<Host> hosts = new ArrayList<>(small.hosts());
     List<Vm> all = new ArrayList<>(small.vms());
-    IntStream.range(0, 300)
+    IntStream.range(0, idleVms / 50)
         .forEach(i -> hosts.add(new Host("c" + i, "c", "r" + i / 10, 64L << 30, 16, 3e9)));
-    IntStream.range(0, 15_000)
+    IntStream.range(0, idleVms)
         .forEach(i ->
             all.add(
                 new Vm(
                     "idle" + i,
-                    "c" + i % 300,
+                    "c" + i % (idleVms / 50),
                     1L << 30,
                     1,
                     "",
@@ -50,7 +56,7 @@ class RegionNightsTest {
                     null,
                     List.of())));
     Site site = small.withHosts(hosts).withVms(all);
-    var drill = new Drill(World.asGuessed(site));
+    var drill = new Drill(World.asGuessed(site), parts);
     drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
     return drill.pass(5);
   }
@@ -156,5 +162,25 @@ class RegionNightsTest {
     drill.pass(3).ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
     assertThat(drill.pass(10).runs("vm0")).hasSize(1);
     assertThat(drill.runs("vm1")).hasSize(2);
+  }
+
+  @Test
+  void anUrgentDrainInASmallerClusterDoesNotWaitForThePlanThatIsBeingMade() {
+    var holdsNextPlan = new AtomicBoolean();
+    List<Supplier<?>> held = new ArrayList<>();
+    Tap slow =
+        (method, _, passOn) ->
+            method.equals("background") && holdsNextPlan.getAndSet(false)
+                ? held.add(passOn)
+                : passOn.get();
+    Drill drill = surveyed(Drill.hall(4).site(), 1_000, Spoilt.schedulers(_ -> slow));
+    holdsNextPlan.set(true);
+    drill.ask(drain(AskDrain.newBuilder().addHosts("a1").addToHalls("b")));
+    drill.pass(1).ask(drain(AskDrain.newBuilder().addHosts("a0").setPriority(1)));
+    assertThat(drill.pass(8).runs("vm0")).hasSize(2);
+    assertThat(drill.runs("vm1")).hasSize(1);
+    var _ = held.getFirst().get();
+    assertThat(drill.pass(8).runs("vm1")).hasSize(2);
+    assertThat(drill.runs("vm0")).hasSize(2);
   }
 }

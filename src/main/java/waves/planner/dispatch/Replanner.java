@@ -49,6 +49,9 @@ final class Replanner {
   private static final double LEAST_REST_S = 5;
   private static final int VERY_LARGE_VMS = 15_000;
 
+  /** A smaller cluster's plan is made too quickly for a drain to notice. */
+  private static final int LARGE_VMS = 1_000;
+
   /**
    * A plan, with its books as they stand now.
    *
@@ -96,6 +99,10 @@ final class Replanner {
   private boolean completing;
 
   private long sideRevision = -1;
+
+  /** That of the work which the plan in force knows. */
+  private long adoptedRevision = -1;
+
   private double startedS;
   private int plannedCompressible;
 
@@ -161,6 +168,7 @@ final class Replanner {
       arrived = null;
 
       current = fresh;
+      adoptedRevision = workRevision;
       running = false;
       completing = false;
       List<SidePlans.Planned> beside = sidePlans.lackedBy(fresh.plan, fresh.draft);
@@ -186,26 +194,49 @@ final class Replanner {
 
   /** Queues the units of a side plan that has just been made, and returns them. */
   List<QueueEntry> reviewSidePlans(double nowS) {
-    if (current == null || !isVeryLarge()) {
+    if (current == null || cluster.inventory().vms().size() < LARGE_VMS) {
       return List.of();
+    } else if (!isVeryLarge()) {
+      return reviewUrgentDrains(current);
     }
     List<QueueEntry> entries = new ArrayList<>();
     for (SidePlans.Planned side : sidePlans.takeArrived()) {
-      current.book.add(side.unit(), side.part().book());
-      entries.add(queue.add(side));
+      entries.add(enqueue(side, current));
       // The links' forecast and their chatter need a main plan that has some work.
       lacking |=
           !side.unit().halls().isLocal() && !completing && current.plan.backlog().goals().isEmpty();
     }
     if (sideRevision != cluster.workRevision()) {
       sideRevision = cluster.workRevision();
-      sidePlans.follow();
+      sidePlans.follow(_ -> true);
       sampler.watch();
     }
     sidePlans.begin(() -> rooms.states(chatter.byPair()));
     sidePlans.giveUpBlocked(queue, nowS);
     lacking |= sidePlans.takeOverflow();
     return entries;
+  }
+
+  /** Plans at once for a drain that outranks the night, if a plan without it is being made. */
+  private List<QueueEntry> reviewUrgentDrains(Current main) {
+    List<QueueEntry> entries = new ArrayList<>();
+    for (SidePlans.Planned side : sidePlans.takeArrived()) {
+      if (adoptedRevision < sideRevision) {
+        entries.add(enqueue(side, main));
+      }
+    }
+    if (sideRevision != cluster.workRevision()) {
+      sideRevision = cluster.workRevision();
+      boolean waits = running && workRevision != sideRevision;
+      sidePlans.follow(goal -> waits && cluster.controls().termsOf(goal).priority() > 0);
+    }
+    sidePlans.begin(() -> rooms.states(chatter.byPair()));
+    return entries;
+  }
+
+  private QueueEntry enqueue(SidePlans.Planned side, Current main) {
+    main.book.add(side.unit(), side.part().book());
+    return queue.add(side);
   }
 
   /**

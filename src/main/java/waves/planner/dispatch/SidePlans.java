@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +90,14 @@ final class SidePlans {
     this.sampler = sampler;
   }
 
-  /** Takes in what the ledger has asked for since the last call. */
-  void follow() {
-    cluster.takeNewWork(this::ask);
+  /** Takes in these of the goals that the ledger has set since the last call. */
+  void follow(Predicate<Goal> wanted) {
+    cluster.takeNewWork((vm, goal) -> {
+      planned.remove(vm);
+      if (wanted.test(goal)) {
+        ask(vm, goal);
+      }
+    });
   }
 
   void ask(String vm, Goal goal) {
