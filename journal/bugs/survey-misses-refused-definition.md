@@ -13,3 +13,7 @@ guests of one kind still make one question. Sending whole definitions would have
 
 **Cost.** The question's text has changed, so a survey has no word from a host of another release. A guest with a block device of its own is a question of its own.
 A storage pool is taken to be of the same kind at both ends. A namesake or a saved image at the destination still shows only at the attempt.
+
+**What was not checked is named.** A plan's `unchecked` lists the hosts that were asked nothing, pinned CPUs and huge pages if the files state none, and what only an
+attempt can find. `plan`, `survey`, `evacuate` and the plan's page show it (`TrueFitTest.aPlanNamesWhatItCouldNotCheck`). It does not keep a hall from
+fitting, or none would ever fit from files or under bare QEMU.

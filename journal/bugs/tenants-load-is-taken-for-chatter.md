@@ -47,3 +47,6 @@ assumptions. A test had asked the counters alone to find no chatter in the very 
 
 **Also tried:** the lone commits with no samples at all, so that any stopped night tries one more move, and three quiet ones give the load back. Where the chatter is real, that
 move spends the reserve that the night needs to go on. One of three such halls, which had stopped and was then told who talks to whom, ended with 18 of 96 VMs moved instead of all. It was dropped.
+
+**Why the rest has no fix.** Take one night in which each crossing adds chatter, and another in which tenants rise by the same amounts at the same moments. With no samples the
+leader hears the same in both, so it does the same in both. In the first it must stop before the links are full. `RoomNightsTest.norDoTheyStopOneThatIsNot` is expected to fail.

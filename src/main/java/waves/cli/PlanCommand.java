@@ -94,6 +94,7 @@ final class PlanCommand implements Callable<Integer> {
                 Map.of(),
                 Map.of(),
                 PastMoves.NONE,
+                _ -> false,
                 new OnOtherCores())
             : whatIf.evacuate(site, request.build()).plan(prepare.seconds(site));
     List<String> doubts =

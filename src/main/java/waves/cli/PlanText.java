@@ -105,6 +105,7 @@ final class PlanText {
     printPrecedent(plan, out);
     printStaying(plan, out);
     plan.binds().forEach(bind -> out.println("  bound by  " + bind));
+    plan.unchecked().forEach(what -> out.println("  unchecked " + what));
     printBlocked(plan.blocked(), out);
     if (!plan.remedies().isEmpty()) {
       out.printf("%nTo make it fit:%n");

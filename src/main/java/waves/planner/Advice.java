@@ -418,7 +418,11 @@ final class Advice {
             / links.usable().timeS(bytes);
     return forecast.bounds().stream()
         .filter(bound -> bound.kind() == Forecast.Kind.LINKS)
-        .mapToDouble(bound -> 1 - bound.bytes() / bound.timeS() / quietBytesPerS)
+        .mapToDouble(bound ->
+            (bound.bytes() - forecast.seeding().wireBytes())
+                / (bound.timeS() - forecast.seeding().linksS()))
+        .map(bytesPerS ->
+            Math.min(quietBytesPerS - bytesPerS, forecast.peakChatterBytesPerS()) / quietBytesPerS)
         .sum();
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.site.Hop;
@@ -35,6 +36,7 @@ import waves.site.Vm;
  * @param emptyShare of memory, as the first rounds of earlier moves found it
  * @param binds what sets the end, or keeps VMs from moving
  * @param remedies what would make it fit
+ * @param unchecked what no plan could check, so that a destination may still refuse a guest for it
  * @param contested the VMs that compete for crowded windows. About as many of them will be left as
  *     are blocked, but not surely the same ones
  * @param throttled the declared groups and lone VMs that converge only under a throttle
@@ -66,6 +68,7 @@ public record Assessment(
     double emptyShare,
     List<String> binds,
     List<String> remedies,
+    List<String> unchecked,
     List<Blocked> blocked,
     List<String> contested,
     List<String> splitGroups,
@@ -116,14 +119,16 @@ public record Assessment(
       Map<String, Writes> measured,
       Map<Hop, LinkState> links,
       PastMoves pastMoves) {
-    return of(backlog, measured, links, pastMoves, SideWork.IN_TURN);
+    return of(backlog, measured, links, pastMoves, _ -> false, SideWork.IN_TURN);
   }
 
+  /** {@code asked} says whether a host is asked what guests need, and what it can give them. */
   public static Assessment of(
       Backlog backlog,
       Map<String, Writes> measured,
       Map<Hop, LinkState> links,
       PastMoves pastMoves,
+      Predicate<String> asked,
       SideWork side) {
     Planner.Ranged ranged =
         Planner.planRanged(backlog.atStart().narrowed(), measured, links, pastMoves, side);
@@ -173,6 +178,7 @@ public record Assessment(
         pastMoves.emptyShare(),
         fit.binds(),
         fit.remedies(),
+        Unchecked.of(backlog, moving, asked),
         plan.blocked(),
         plan.contested(),
         plan.units().stream().filter(Unit::split).map(Unit::name).toList(),

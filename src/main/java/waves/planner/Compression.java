@@ -29,7 +29,7 @@ public record Compression(double packed, double coreBytesPerS, @Nullable OnDisk 
   private static final double ALIKE = 0.005;
 
   /** zstd's speed on ordinary memory, for a guest whose share is stated and not measured. */
-  private static final double USUAL_CORE_BYTES_PER_S = 250 * Units.MB;
+  static final double USUAL_CORE_BYTES_PER_S = 250 * Units.MB;
 
   public Compression(double packed, double coreBytesPerS) {
     this(packed, coreBytesPerS, null);

@@ -19,6 +19,7 @@ import waves.site.Vm;
  * @param seeded the copies lack only what the guest has written lately
  * @param leftBytes what the copies lack
  * @param packed the share that compression has been measured to leave, or 1
+ * @param waitS how long the night will keep a seed that is in its way, before this copy begins
  * @param obstacle why they cannot go, if they cannot
  */
 public record DiskMove(
@@ -29,16 +30,30 @@ public record DiskMove(
     boolean seeded,
     double leftBytes,
     double packed,
+    double waitS,
     @Nullable Obstacle obstacle) {
   /** Disks of which nothing has been copied. */
   public DiskMove(long bytes, String fromStore, String toStore, @Nullable Obstacle obstacle) {
-    this(bytes, fromStore, toStore, "", false, (double) bytes, 1, obstacle);
+    this(bytes, fromStore, toStore, "", false, (double) bytes, 1, 0, obstacle);
   }
 
   public DiskMove seedingOn(
       String destination, boolean whole, double lackingBytes, double measuredPacked) {
     return new DiskMove(
-        bytes, fromStore, toStore, destination, whole, lackingBytes, measuredPacked, obstacle);
+        bytes,
+        fromStore,
+        toStore,
+        destination,
+        whole,
+        lackingBytes,
+        measuredPacked,
+        waitS,
+        obstacle);
+  }
+
+  DiskMove after(double seconds) {
+    return new DiskMove(
+        bytes, fromStore, toStore, host, seeded, leftBytes, packed, seconds, obstacle);
   }
 
   double copiedBytes() {

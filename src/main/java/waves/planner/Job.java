@@ -412,4 +412,13 @@ final class Job {
   List<Vm> vms() {
     return moves.stream().map(move -> move.vm).toList();
   }
+
+  /**
+   * Whether it is one guest that writes half its top rate or more, and gains little on any less.
+   */
+  boolean isBusy() {
+    return !throttled
+        && moves.size() == 1
+        && 2 * moves.getFirst().writesBytesPerS > moves.getFirst().topBytesPerS;
+  }
 }

@@ -54,9 +54,11 @@ public final class NightEnd {
       idleS += Math.max(0, spell.untilS() - Math.max(sinceS, fromS)) * (1 - spell.usedShare());
       sinceS = spell.untilS();
     }
-    // No long move can be begun sooner while a staged group has first call on the links.
+    // No long move can be begun sooner while a staged group or a busy guest has first call on the
+    // links.
     double barredS = fromS - (endS - fromS);
-    boolean barred = jobs.stream().anyMatch(job -> job.staged && job.endS > barredS);
+    boolean barred =
+        jobs.stream().anyMatch(job -> (job.staged || job.isBusy()) && job.endS > barredS);
     List<Job> last = jobs.stream().filter(job -> job.endS > barredS).toList();
     boolean oneGroup = last.size() == 1 && last.getFirst().moves.size() > 1;
     double savedS =

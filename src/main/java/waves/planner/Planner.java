@@ -36,6 +36,8 @@ public final class Planner {
   /** Earlier hosts are kept if the night then takes less than this share of its time. */
   private static final double KEPT_TIME_SHARE = 0.95;
 
+  private static final double NOTABLE_MOVE_SHARE = 0.02;
+
   /** Copies that share a window are taken to need this many times their time, the least first. */
   private static final double[] STRETCHES = {1.25, 1.6, 2.5};
 
@@ -333,11 +335,15 @@ public final class Planner {
         .toPlan();
   }
 
-  /** Whether it misses a window, or a host takes longer than the links do. */
+  /**
+   * Whether it misses a window, a host takes longer than the links do, or one VM's hall can make a
+   * difference.
+   */
   private boolean mayHaveWorseHosts(Plan plan) {
     Map<Kind, Double> boundsS = new EnumMap<>(Kind.class);
     plan.forecast().bounds().forEach(bound -> boundsS.put(bound.kind(), bound.timeS()));
-    return jobs.stream().anyMatch(job -> job.late)
+    double notableS = NOTABLE_MOVE_SHARE * plan.forecast().timeS();
+    return jobs.stream().anyMatch(job -> job.late || (job.halls.size() > 1 && job.timeS > notableS))
         || boundsS.getOrDefault(Kind.HOST, 0.0) > boundsS.getOrDefault(Kind.LINKS, 0.0);
   }
 

@@ -212,8 +212,13 @@ final class Predictor {
     return withDisks(vm, rates.known(vm));
   }
 
+  /** The disks count as the memory that would take as much of the wire: they compress otherwise. */
   private Writes withDisks(Vm vm, Writes memory) {
-    return memory.withDisks(diskBytesPerS(vm), vm.disks().bytes());
+    if (!(backlog.disks().get(vm.name()) instanceof DiskMove disks)) {
+      return memory;
+    }
+    double times = Math.max(1, disks.packed() / backlog.compression(vm).packed());
+    return memory.withDisks(times * diskBytesPerS(vm), (long) (times * vm.disks().bytes()));
   }
 
   private double diskBytesPerS(Vm vm) {

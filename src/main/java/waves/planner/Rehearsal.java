@@ -382,8 +382,8 @@ final class Rehearsal implements StartRule {
     setRate(stream, 0);
     hungry.remove(stream);
     Job job = stream.job;
-    // A delay matters by itself only to a window. What delays cost the night is in every price.
-    if (forwards && Double.isFinite(job.closesS) && stream.fallsBehind(nowS)) {
+    // What delays cost a calm guest is in its price, and matters by itself only to a window.
+    if (forwards && (Double.isFinite(job.closesS) || job.isBusy()) && stream.fallsBehind(nowS)) {
       hungry.addFirst(stream);
       return;
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,7 +54,7 @@ public record SeedForecast(
     if (backlog.disks().isEmpty()) {
       return night;
     }
-    var tally = new Tally(backlog);
+    var tally = new Tally(backlog, links.usable(), Lists.transform(order, Job::pair));
     Map<Job, Double> boundS = new LinkedHashMap<>();
     Map<Job, Double> wireBytesUpTo = new HashMap<>();
     Map<Job, Double> portsS = new HashMap<>();
@@ -93,9 +94,10 @@ public record SeedForecast(
       if (Double.isInfinite(job.closesS)) {
         delayS = Math.max(delayS, portsS.getOrDefault(job, 0.0) - job.endS);
       }
-      job.startS += Math.max(0, delayS);
-      job.dueS += Math.max(0, delayS);
-      job.endS += Math.max(0, delayS);
+      delayS = Math.max(0, delayS) + waitS(job, backlog);
+      job.startS += delayS;
+      job.dueS += delayS;
+      job.endS += delayS;
       timeS = Math.max(timeS, job.endS);
     }
     List<Forecast.Bound> own =
@@ -124,24 +126,45 @@ public record SeedForecast(
                         bound.timeS() + linksS)
                     : bound));
     all.sort(longestFirst);
+    // Whichever seed ends last, its VM has yet to move.
+    double lastS = boundS.keySet().stream().mapToDouble(job -> job.timeS).max().orElse(0);
+    double orderS =
+        boundS.isEmpty() ? 0 : all.getFirst().timeS() + tally.bottlenecks.delayS() + lastS - timeS;
     return night.with(
-        new SeedForecast(tally.bytes, tally.wireBytes, linksS, own), timeS, idleS, all);
+        new SeedForecast(tally.bytes, tally.wireBytes, linksS, own),
+        timeS,
+        Math.max(idleS, orderS),
+        all);
   }
 
-  /** A host's port or a rack's uplink, which disks and memory share. */
-  private record Port(String name, double bytesPerS) {}
+  private static double waitS(Job job, Backlog backlog) {
+    return job.vms().stream()
+        .mapToDouble(
+            vm -> backlog.disks().get(vm.name()) instanceof DiskMove move ? move.waitS() : 0)
+        .max()
+        .orElseThrow();
+  }
+
+  /** What copies share: a host's port or its disks, a rack's uplink, a store or a stream. */
+  private record Limit(String name, double bytesPerS) {}
 
   /** The work of the links and of each host, store and disk, as the moves are added. */
   private static final class Tally {
     final Map<HallPair, Double> byHalls = new HashMap<>();
     final Map<String, Forecast.Bound> loads = new HashMap<>();
-    final Map<Port, Double> memoryBytes = new LinkedHashMap<>();
+    final Map<Limit, Double> memoryBytes = new LinkedHashMap<>();
+    final Bottlenecks bottlenecks = new Bottlenecks();
     double bytes;
     double wireBytes;
     private final Backlog backlog;
     private final double payloadShare;
 
-    Tally(Backlog backlog) {
+    private final LinkRates usable;
+    private final double allLinksBytesPerS;
+
+    Tally(Backlog backlog, LinkRates usable, List<HallPair> pairs) {
+      this.usable = usable;
+      allLinksBytesPerS = usable.together(new LinkedHashSet<>(pairs));
       this.backlog = backlog;
       payloadShare = backlog.site().payloadShare();
     }
@@ -163,55 +186,90 @@ public record SeedForecast(
       bytes += ownBytes;
       wireBytes += halls.isLocal() ? 0 : onWire;
       byHalls.merge(halls, onWire, Double::sum);
-      double longestS =
-          load("the disks of " + move.vm.name(), ownBytes, site.limits().streamBytesPerS());
-      for (Port port : ports(move)) {
-        longestS = Math.max(longestS, load(port.name, onWire, port.bytesPerS));
+      // A lease counts on the wire, so headers take their share of a disk's rate too.
+      double leasedBytes = halls.isLocal() ? ownBytes : ownBytes / payloadShare;
+      Map<String, Double> seconds = onLinksS(halls, onWire);
+      double longestS = 0;
+      for (Limit port : ports(move)) {
+        longestS = Math.max(longestS, load(port, onWire));
+        seconds.put(port.name, onWire / port.bytesPerS);
       }
-      for (Host host : hosts(move)) {
-        if (move.vm.disks().localBytes() > 0) {
-          longestS =
-              Math.max(
-                  longestS,
-                  load("the disks of host " + host.name(), ownBytes, host.disks().mostBytesPerS()));
-        }
+      for (Limit storage : storage(move, disks)) {
+        longestS = Math.max(longestS, load(storage, leasedBytes));
+        seconds.put(storage.name, leasedBytes / storage.bytesPerS);
+      }
+      if (disks.host().isEmpty() && !disks.seeded() && ownBytes > 0) {
+        // A preparation that is yet to come may leave any of the disks, and not a share of each.
+        seconds.replaceAll((_, own) -> own * (1 + disks.copiedBytes() / ownBytes));
+      }
+      bottlenecks.add(seconds);
+      return longestS;
+    }
+
+    private List<Limit> storage(Job.PlannedMove move, DiskMove disks) {
+      Site site = backlog.site();
+      List<Limit> all = new ArrayList<>();
+      all.add(new Limit("the disks of " + move.vm.name(), site.limits().streamBytesPerS()));
+      for (Host host : move.vm.disks().localBytes() > 0 ? hosts(move) : List.<Host>of()) {
+        all.add(new Limit("the disks of host " + host.name(), host.disks().mostBytesPerS()));
+      }
+      if (site.limits().compression()
+          && move.from.migrationCores() > 0
+          && !move.ports.halls().isLocal()) {
+        all.add(
+            new Limit(
+                "the migration_cores of " + move.from.name(),
+                move.from.migrationCores() * Compression.USUAL_CORE_BYTES_PER_S));
       }
       for (Store store : site.stores()) {
         if (store.bytesPerS() > 0
             && (store.name().equals(disks.fromStore()) || store.name().equals(disks.toStore()))) {
-          longestS = Math.max(longestS, load("store " + store.name(), ownBytes, store.bytesPerS()));
+          all.add(new Limit("store " + store.name(), store.bytesPerS()));
         }
       }
-      return longestS;
+      return all;
+    }
+
+    private Map<String, Double> onLinksS(HallPair halls, double onWire) {
+      Map<String, Double> seconds = new LinkedHashMap<>();
+      if (!halls.isLocal()) {
+        seconds.put("the links", onWire / allLinksBytesPerS);
+        seconds.put("the paths " + halls, onWire / usable.between(halls));
+      }
+      return seconds;
     }
 
     /** Returns how long the busiest of the job's ports that carry disks has to work so far. */
     double addMemory(Job job) {
       double longestS = 0;
       for (Job.PlannedMove move : job.moves) {
-        for (Port port : ports(move)) {
-          memoryBytes.merge(port, move.leftShare * move.bytes, Double::sum);
+        double onWire = move.leftShare * move.bytes;
+        Map<String, Double> seconds = onLinksS(move.ports.halls(), onWire);
+        for (Limit port : ports(move)) {
+          memoryBytes.merge(port, onWire, Double::sum);
           longestS = Math.max(longestS, shared(port).map(Forecast.Bound::timeS).orElse(0.0));
+          seconds.put(port.name, onWire / port.bytesPerS);
         }
+        bottlenecks.add(seconds);
       }
       return longestS;
     }
 
     /** The disks and the memory that cross the port, if any disks do. */
-    Optional<Forecast.Bound> shared(Port port) {
+    Optional<Forecast.Bound> shared(Limit port) {
       return Optional.ofNullable(loads.get(port.name))
           .map(disks -> disks.bytes() + memoryBytes.getOrDefault(port, 0.0))
           .map(
               sum -> new Forecast.Bound(Forecast.Kind.DISKS, port.name, sum, sum / port.bytesPerS));
     }
 
-    private List<Port> ports(Job.PlannedMove move) {
-      List<Port> ports = new ArrayList<>();
+    private List<Limit> ports(Job.PlannedMove move) {
+      List<Limit> ports = new ArrayList<>();
       for (Host host : hosts(move)) {
-        ports.add(new Port("the port of " + host.name(), host.migrationBytesPerS()));
+        ports.add(new Limit("the port of " + host.name(), host.migrationBytesPerS()));
         if (move.to == null || !move.to.rackKey().equals(move.from.rackKey())) {
           ports.add(
-              new Port(
+              new Limit(
                   "the uplink of " + host.rackKey(),
                   backlog.site().limits().rackBudgetBytesPerS()));
         }
@@ -223,11 +281,13 @@ public record SeedForecast(
       return move.to == null ? List.of(move.from) : List.of(move.from, move.to);
     }
 
-    private double load(String name, double moreBytes, double bytesPerS) {
+    private double load(Limit limit, double moreBytes) {
       double sum =
-          moreBytes + (loads.get(name) instanceof Forecast.Bound bound ? bound.bytes() : 0);
-      loads.put(name, new Forecast.Bound(Forecast.Kind.DISKS, name, sum, sum / bytesPerS));
-      return sum / bytesPerS;
+          moreBytes + (loads.get(limit.name) instanceof Forecast.Bound bound ? bound.bytes() : 0);
+      loads.put(
+          limit.name,
+          new Forecast.Bound(Forecast.Kind.DISKS, limit.name, sum, sum / limit.bytesPerS));
+      return sum / limit.bytesPerS;
     }
   }
 }

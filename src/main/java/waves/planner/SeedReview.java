@@ -3,13 +3,18 @@ package waves.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.site.Constraint;
 import waves.site.HallPair;
+import waves.site.Host;
 import waves.site.Vm;
 
 /**
@@ -21,6 +26,12 @@ import waves.site.Vm;
  *     need to make up for all the seeds that are given up with its own
  */
 public record SeedReview(Plan plan, Set<String> yielding, Map<String, Double> misplaced) {
+  /** How long a VM that is due waits for a destination that holds none of its data. */
+  public static final double DUE_PATIENCE_S = 30;
+
+  /** The leader takes up to this long to find such a seed, and then to act on that. */
+  private static final double NOTICE_S = 20;
+
   /** A hall is left if the rest of its work takes so many times as long as all of it elsewhere, */
   private static final double STARVED_TIMES = 2;
 
@@ -58,14 +69,42 @@ public record SeedReview(Plan plan, Set<String> yielding, Map<String, Double> mi
     return new SeedReview(plan, Set.of(), misplaced);
   }
 
-  /** The work as it will stand once the night has given up the seeds that are in its way. */
-  public static Backlog outcome(PlanInput input) {
-    Backlog backlog = input.backlog();
-    if (seeded(backlog.disks().keySet().stream(), backlog).isEmpty()) {
-      return backlog;
+  /**
+   * The work as it will stand once the night has given up the seeds that are in its way.
+   *
+   * @param refused the VMs that the ledger would not admit to their seeds' hosts
+   */
+  public static Backlog outcome(PlanInput input, Set<String> refused) {
+    Backlog all = input.backlog();
+    if (seeded(all.disks().keySet().stream(), all).isEmpty()) {
+      return all;
     }
-    SeedReview review = of(input);
-    return backlog.withoutSeeds(Sets.union(review.yielding, review.misplaced.keySet()));
+    Set<String> unwelcome = unwelcome(all);
+    Backlog backlog = all.withoutSeeds(Sets.union(refused, unwelcome));
+    SeedReview review = of(input.with(backlog));
+    Map<String, Double> waitsS = new HashMap<>(review.misplaced);
+    for (String vm : Sets.difference(unwelcome, refused)) {
+      double copiedBytes = requireNonNull(all.disks().get(vm)).copiedBytes();
+      waitsS.put(vm, copiedBytes / all.site().limits().streamBytesPerS());
+    }
+    Map<String, DiskMove> disks =
+        new LinkedHashMap<>(
+            backlog.withoutSeeds(Sets.union(review.yielding, waitsS.keySet())).disks());
+    waitsS.forEach((vm, lostS) ->
+        disks.computeIfPresent(vm, (_, move) -> move.after(NOTICE_S + DUE_PATIENCE_S + lostS)));
+    return backlog.withDisks(disks);
+  }
+
+  /** The VMs whose seeds' hosts are failing, or have said that they cannot take them. */
+  private static Set<String> unwelcome(Backlog backlog) {
+    Map<String, Host> hosts = Maps.uniqueIndex(backlog.site().hosts(), Host::name);
+    return backlog.site().vms().stream()
+        .filter(vm ->
+            hosts.get(backlog.seedHost(vm.name())) instanceof Host host
+                && !(backlog.takesVms(host.name())
+                    && Constraint.broken(vm, host, List.of()) == null))
+        .map(Vm::name)
+        .collect(toCollection(LinkedHashSet::new));
   }
 
   /** Whether some seed may be in this plan's way. */

@@ -175,6 +175,8 @@ public final class PlanReport {
     list(notices, "split", plan.splitGroups(), "These declared groups are in both halls already.");
     list(notices, "staged", plan.stagedGroups(), "These declared groups will cross VM by VM.");
     list(notices, "throttled", plan.throttled(), "These converge only under a throttle.");
+    plan.unchecked()
+        .forEach(text -> notices.add(new Notice(Tone.PLAIN, "unchecked", "", text, null)));
     return notices;
   }
 

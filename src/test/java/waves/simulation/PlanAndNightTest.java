@@ -459,7 +459,7 @@ class PlanAndNightTest {
         .isInstanceOf(Constraint.Spread.class);
   }
 
-  private static World stored(String hall) throws Exception {
+  static World stored(String hall) throws Exception {
     return WorldReader.read(
         Path.of(Resources.getResource(PlanAndNightTest.class, "halls/" + hall).toURI()));
   }

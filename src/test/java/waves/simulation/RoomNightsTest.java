@@ -135,18 +135,7 @@ class RoomNightsTest {
   @CsvSource({"0, false", "3, true"})
   void tenantsThatAreTakenForChatterDoNotStopANightThatIsSampled(
       double refreshS, boolean failover) {
-    var link =
-        new Steps<>(
-            load(8),
-            IntStream.rangeClosed(1, 30)
-                .mapToObj(step -> new Steps.Change<>(10 + 4.0 * step, load(8 + step)))
-                .toList());
-    List<Flow> light =
-        meshes(1).stream().map(flow -> new Flow(flow.from(), flow.to(), 6 * MBPS)).toList();
-    Site site = Drill.hall(APPS * APP_VMS).site();
-    var drill =
-        new Drill(
-            new World(site, Map.of(), Map.of("link", link), light, List.of(), cache(refreshS)));
+    var drill = new Drill(withRisingTenants(refreshS));
     drill.pass(25).evacuate().pass(150);
     if (failover) {
       drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(10);
@@ -156,6 +145,29 @@ class RoomNightsTest {
     }
     assertThat(drill.ledger().fleet().vmsLeft()).isZero();
     assertThat(status(drill).links().getFirst().chatterBytesPerS()).isLessThan(GBPS);
+  }
+
+  private static World withRisingTenants(double refreshS) {
+    var link =
+        new Steps<>(
+            load(8),
+            IntStream.rangeClosed(1, 30)
+                .mapToObj(step -> new Steps.Change<>(10 + 4.0 * step, load(8 + step)))
+                .toList());
+    List<Flow> light =
+        meshes(1).stream().map(flow -> new Flow(flow.from(), flow.to(), 6 * MBPS)).toList();
+    Site site = Drill.hall(APPS * APP_VMS).site();
+    return new World(site, Map.of(), Map.of("link", link), light, List.of(), cache(refreshS));
+  }
+
+  @Test
+  @KnownBug(value = "tenants-load-is-taken-for-chatter", failsWith = "VMs that are blocked")
+  void norDoTheyStopOneThatIsNot() {
+    World world = withRisingTenants(3);
+    var drill = new Drill(world.withDefects(world.defects().withNoFlowSamples(world.site())));
+    assertThat(drill.pass(25).evacuate().pass(600).status())
+        .as("VMs that are blocked")
+        .noneMatch(read -> read.standing() == Event.Standing.BLOCKED);
   }
 
   /** Small guests cross so closely that the counters never show a span without a switchover. */

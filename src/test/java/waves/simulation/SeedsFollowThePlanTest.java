@@ -21,6 +21,7 @@ import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetBudget;
+import waves.control.proto.SteerDrain;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.planner.Assessment;
@@ -139,8 +140,43 @@ final class SeedsFollowThePlanTest {
     assertThat(seeds(drill.pass(20))).containsExactly("b0");
     drill.ask(SeedingTest.cordon("b1", false));
 
-    assertThat(drill.whatIf().ofHall(site).fits()).isTrue();
+    Assessment plan = drill.whatIf().ofHall(site);
+    assertThat(plan.fits()).isTrue();
     assertThat(drill.evacuate().pass(80).runs("vm0")).containsExactly("a0", "b1");
+    assertThat(drill.judge().timeS()).isLessThan(plan.timeS() + plan.doubtS());
+  }
+
+  private static Drill seededOnTheOnlyHost(Site site) {
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertThat(seeds(drill.pass(20))).containsExactly("b0");
+    return drill;
+  }
+
+  @Test
+  void aHallDoesNotFitByASeedWhoseHostCanNoLongerTakeItsVm() {
+    Site site = site(1, vm -> withDisk(vm, 1), host("b0", 6, 25));
+    Drill drill = seededOnTheOnlyHost(site);
+    assertThat(drill.whatIf().ofHall(site).diskBytes()).isZero();
+    Vm vm = site.vms().getFirst();
+    Vm choosy = vm.withRules(vm.rules().withPlacement(List.of("gpu"), false, ""));
+    assertThat(drill.whatIf().ofHall(site.withVms(List.of(choosy))).fits()).isFalse();
+    drill.ask(SeedingTest.cordon("b0", true));
+    assertThat(drill.whatIf().ofHall(site).fits()).isFalse();
+  }
+
+  @Test
+  void aPausedEvacuationIsPlannedWithItsDisksAndSeeds() {
+    Site site = site(1, vm -> withDisk(vm, 1), host("b0", 6, 25));
+    SteerDrain pause = SteerDrain.newBuilder().setName("evacuation").setPause("not yet").build();
+    var unprepared = new Drill(World.asGuessed(site));
+    unprepared.survey(site);
+    unprepared.ask(Command.newBuilder().setSteerDrain(pause));
+    assertThat(unprepared.whatIf().ofHall(site).diskBytes()).isEqualTo(1L << 30);
+    Drill prepared = seededOnTheOnlyHost(site);
+    prepared.ask(Command.newBuilder().setSteerDrain(pause));
+    assertThat(prepared.whatIf().ofHall(site).fits()).isTrue();
   }
 
   @ParameterizedTest

@@ -54,10 +54,15 @@ final class PathShares {
         double[] worths = {FIXED_WORTH, ROUTED_WORTH, 1 - LINK_COST * path.links.size()};
         long[] most = {path.fixedBytesPerS, path.routedBytesPerS - path.fixedBytesPerS, bytesPerS};
         for (int part = 0; part < worths.length; part++) {
-          int variable = flows.add(halls, i, worths[part]);
-          program.count(all, variable, 1);
-          program.count(program.atMost((double) most[part]), variable, 1);
-          byVariable.add(path);
+          // Most paths carry nothing yet, and the solver's work grows with each row and variable.
+          if (most[part] > 0) {
+            int variable = flows.add(halls, i, worths[part]);
+            program.count(all, variable, 1);
+            if (most[part] < bytesPerS) {
+              program.count(program.atMost((double) most[part]), variable, 1);
+            }
+            byVariable.add(path);
+          }
         }
       }
     });

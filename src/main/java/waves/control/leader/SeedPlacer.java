@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Admissions;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SeedRoom;
@@ -53,9 +52,6 @@ final class SeedPlacer {
 
   /** Seeds that the night's plan has no doubt of, or does not know, are reviewed this often. */
   private static final double REVIEW_EVERY_S = 1800;
-
-  /** How long a VM that is due waits for a destination that holds none of its data. */
-  private static final double DUE_PATIENCE_S = 30;
 
   private static final double PREPARING_PATIENCE_S = 3600;
 
@@ -268,9 +264,9 @@ final class SeedPlacer {
    */
   private boolean isOutOfPatience(Seed seed, VmState vm, long epochMs, double nowS) {
     String host = seed.transfer.getDestination();
-    boolean allowed = isAllowed(seed, vm);
+    boolean allowed = SeedRoom.mayFollow(ledger, vm, seed.transfer);
     boolean due = vm.goal() != null && !ledger.holds(vm, epochMs);
-    double patienceS = due ? DUE_PATIENCE_S : PREPARING_PATIENCE_S;
+    double patienceS = due ? SeedReview.DUE_PATIENCE_S : PREPARING_PATIENCE_S;
     boolean failing = failsByItsHost(seed);
     boolean usable = allowed && isOpen(seed) && !failing;
     if (failing || registry.impediments.isRefusedBy(vm.name(), host)) {
@@ -290,13 +286,6 @@ final class SeedPlacer {
             ((double) seed.transfer.getDataBytes() - seed.leftBytes())
                 / ledger.fleet().site().limits().streamBytesPerS());
     return (due && !allowed) || nowS - seed.misplacedSinceS > patienceS + copiedS;
-  }
-
-  /** Whether the ledger would admit the VM to its seed's host. */
-  private boolean isAllowed(Seed seed, VmState vm) {
-    return !ledger.attempts().ofVm(vm.name()).isEmpty()
-        || (ledger.fleet().findHost(seed.transfer.getDestination()) instanceof Host known
-            && Admissions.fits(ledger, vm, known));
   }
 
   private boolean isOpen(Seed seed) {
@@ -409,7 +398,9 @@ final class SeedPlacer {
     }
     // With no better place, a guest may still be tried where its seed is.
     return !unplaced.contains(vm.name())
-            || (seeds.of(vm.name()) instanceof Seed seed && isAllowed(seed, vm) && isOpen(seed))
+            || (seeds.of(vm.name()) instanceof Seed seed
+                && SeedRoom.mayFollow(ledger, vm, seed.transfer)
+                && isOpen(seed))
         ? null
         : homeless.get(vm.name());
   }

@@ -110,4 +110,11 @@ public final class SeedRoom {
     return seed.getSource().equals(vm.host().name())
         && seed.getDisksList().equals(ledger.diskRules().copies(vm));
   }
+
+  /** Whether the VM is on its way to its seed's host, or would be admitted there. */
+  public static boolean mayFollow(Ledger ledger, VmState tracked, Transfer seed) {
+    return !ledger.attempts().ofVm(tracked.name()).isEmpty()
+        || (ledger.fleet().findHost(seed.getDestination()) instanceof Host host
+            && Admissions.fits(ledger, tracked, host));
+  }
 }

@@ -25,6 +25,7 @@ import waves.site.Vm;
  *
  * @param ledger a snapshot with no history, in Base64
  * @param outgrown the guests that cannot move live only because their rows do not describe them
+ * @param asked the hosts whose hypervisors are asked what guests need, and what they can give
  * @param sampled there are flow samples to plan from
  */
 public record LedgerCopy(
@@ -34,6 +35,7 @@ public record LedgerCopy(
     List<Finding> hosts,
     List<Outgrown> outgrown,
     List<DiskFolders.HostFolders> folders,
+    List<String> asked,
     boolean sampled) {
 
   /** Why a guest cannot move live, or a host takes none. */

@@ -17,6 +17,7 @@ import waves.control.leader.DiskFolders;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.SeedRoom;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
 import waves.control.ledger.WayBack;
@@ -25,6 +26,8 @@ import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
 import waves.control.proto.SetSchedule;
+import waves.control.proto.SteerDrain;
+import waves.control.proto.Transfer;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Compression;
@@ -39,6 +42,7 @@ import waves.planner.PastMoves;
 import waves.planner.PlanInput;
 import waves.planner.SeedForecast;
 import waves.planner.SeedReview;
+import waves.planner.SideWork;
 import waves.planner.Writes;
 import waves.site.BadInput;
 import waves.site.HallPair;
@@ -121,6 +125,10 @@ public record WhatIf(
       if (reply.getResult() != Reply.Result.ACCEPTED) {
         throw new BadInput(reply.getMessage());
       }
+      // The plan is of the night as it will go once it is let go. Until then no VM has a goal.
+      apply(
+          Command.newBuilder()
+              .setSteerDrain(SteerDrain.newBuilder().setName(Goal.EVACUATION).setResume(true)));
       turnsHalls = !from.equals(ledger.fleet().site().evacuation().from());
       isReturn = request.getBack();
       backlog = DiskFolders.limiting(ledger, copy.folders(), copy.epochMs()).apply(backlog());
@@ -155,7 +163,12 @@ public record WhatIf(
     /** After so much more preparation. */
     public Assessment plan(double preparedS) {
       return Assessment.of(
-          SeedForecast.after(preparedS, reviewed(), links()), writes(), links(), pastMoves());
+          SeedForecast.after(preparedS, reviewed(), links()),
+          writes(),
+          links(),
+          pastMoves(),
+          Set.copyOf(copy.asked())::contains,
+          SideWork.IN_TURN);
     }
 
     /** The verdict alone of {@link #plan}, which is quicker. */
@@ -164,7 +177,13 @@ public record WhatIf(
     }
 
     private Backlog reviewed() {
-      return SeedReview.outcome(new PlanInput(backlog, writes(), links()));
+      Set<String> refused =
+          Sets.filter(
+              backlog.disks().keySet(),
+              vm ->
+                  ledger.transfers().seedOf(vm) instanceof Transfer seed
+                      && !SeedRoom.mayFollow(ledger, ledger.fleet().get(vm), seed));
+      return SeedReview.outcome(new PlanInput(backlog, writes(), links()), refused);
     }
 
     /**

@@ -200,6 +200,12 @@ public final class StatusReader {
                 && each.getValue().obstacle().equals(Impediments.declared(vm.listed())));
     List<LedgerCopy.Outgrown> outgrown = outgrown(guests.keySet());
     var folders = view.diskFolders().get();
+    List<String> asked =
+        leaderFacts.hosts().stream()
+            .filter(host ->
+                host.connected() && host.listing() != null && host.listing().getTellsNeeds())
+            .map(host -> host.host().name())
+            .toList();
     return () ->
         new LedgerCopy(
             epochMs,
@@ -208,6 +214,7 @@ public final class StatusReader {
             findings(view.impediments().hosts()),
             outgrown,
             folders,
+            asked,
             outlook.chatter().measuredBytesPerS() != null);
   }
 

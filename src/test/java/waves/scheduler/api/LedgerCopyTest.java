@@ -12,7 +12,14 @@ class LedgerCopyTest {
   void aLedgerOfOverTwentyMegabytesCanBeRead() throws IOException {
     var copy =
         new LedgerCopy(
-            0, "A".repeat(21_000_000), List.of(), List.of(), List.of(), List.of(), false);
+            0,
+            "A".repeat(21_000_000),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            false);
 
     LedgerCopy read = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(copy), LedgerCopy.class);
     assertThat(read.ledger().length()).isEqualTo(21_000_000);
