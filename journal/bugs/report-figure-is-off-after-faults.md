@@ -25,4 +25,16 @@ the comparison of two leaders' clocks, and leave out every gap across a failover
 
 Before the second row's fix, 1,500 seeds had 16,627 pauses, of which 802 were bounds and one was off. Of 187 throttles none was off.
 
-**What is left.** A leap of the destination's clock while it holds the guest is caught only if a leader watches it.
+A stricter search, and a reading of what was left, found three more.
+
+| how it showed | cause | now | test in `CostRecordTest` |
+| --- | --- | --- | --- |
+| 0 for up to 12.6 s | The destination resumed the guest, and lost power before it reported. | not timed | `aPauseWhoseEndIsLost…` |
+| 45.9 s for 0.9 | A frozen source's clock and the leader's both leapt, and bore each other out. | A leader counts the gaps of over 2 s in its own clock, and they bear nothing out. | `aPauseInWhichAHostAndTheLeaderBothLeap…` |
+| 63 s for 3 | The destination's clock leapt, and no leader heard the source. | The destination counts its gaps of over 1.5 s. One that no other clock saw leaves a lower bound. | `aLeapOfTheDestination…` |
+
+**What is left.** A shorter leap that no second clock sees still counts. And a true freeze that none sees gives only a flagged bound, as "at least 123 ms"
+for a pause of 909 in which the source and the majority were frozen. No process can tell that from a leap.
+
+A link's step holds the bytes that were reported in it, so a late report can lift it over the budget. The chart now says so. Moving an excess into
+the step before would also hide a true one.

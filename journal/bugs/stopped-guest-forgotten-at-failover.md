@@ -15,7 +15,8 @@ that just after it.
 it.
 
 **Cost.** Two fields in format 3. A guest whose order to stop was lost with its agent is listed as stopped though it
-runs.
+runs, as is one that its deputy has resumed. No leader can tell: in each case the last that it knows is its order, or the stop, and then silence. To call
+such a guest running would clear the alert for one that is not. So its reason, and now the verdict too, say "as far as is known".
 
 **The finder's script** no longer reaches the case, because the agent's deputy resumes the guest.
 `checks/cases/stopped-guest-forgotten-at-failover.py` freezes the deputy first, and asks the same of status and the metric.

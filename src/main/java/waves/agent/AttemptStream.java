@@ -1,5 +1,6 @@
 package waves.agent;
 
+import waves.agent.hypervisor.HostFailedException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -71,6 +72,8 @@ abstract sealed class AttemptStream permits Sending, Receiving {
           .post((core, nowS) -> {
             if (cause instanceof GuestRefusedException) {
               core.refusedGuest(id.attempt());
+            } else if (cause instanceof HostFailedException) {
+              core.hostAtFault(id.attempt());
             }
             core.failed(id.attempt(), why, nowS);
           });

@@ -148,6 +148,7 @@ export function showLinks(report, clock) {
     title(
       links.length > 1 ? "All links" : links[0].link,
       ...[...LAYERS, "budget"].map((part) => legend(part, part)),
+      heading.source === "CLUSTER" && "late reports can shift bytes to a later step",
     ),
     linkChart(trunkOf(links), widthOf("trunk"), HEIGHT, endS, clock),
   );

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -149,6 +150,41 @@ class CostRecordTest {
     Journey logged = check(drill);
     assertThat(logged.getLastFailure()).isEmpty();
     assertThat(logged.getAttempts()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a0, STOPPED", "b0, RESUME"})
+  void aPauseInWhichAHostAndTheLeaderBothLeapIsNotTooLong(String host, Fault.Step step) {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(step, _ -> drill.fault(Action.PAUSE, host, 0.9));
+    drill.evacuate().untilSeen(Event.FaultBegan.class).pass(0.3);
+    leap(drill, host, 50);
+    requireNonNull(drill.simulation.log.leader()).node.changeClock(45, 0);
+
+    assertThat(drill.pass(60).ledger().fleet().get("vm0").journey().getPauseS()).isLessThan(1.1);
+  }
+
+  @Test
+  void aLeapOfTheDestinationThatNoOtherClockSawLeavesABound() {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.RESUME, _ -> drill.fault(Action.PAUSE, "b0", 3));
+    drill.evacuate().untilSeen(Event.FaultBegan.class);
+    drill.fault(Action.KILL, "a0", 30).fault(Action.KILL, Kind.LEADER, 5);
+    leap(drill, "b0", 60);
+
+    Journey logged = drill.pass(60).ledger().fleet().get("vm0").journey();
+
+    assertThat(logged.getPauseS()).isLessThan(6);
+    assertThat(logged.getPauseUnknown()).isTrue();
+  }
+
+  @Test
+  void aPauseWhoseEndIsLostWithItsDestinationIsNotTimed() {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(Fault.Step.RESUME, _ -> drill.fault(Action.KILL, "b0", 600));
+    drill.evacuate().pass(30).ask(Command.newBuilder().setResolveHostOff("b0").setAnyway(true));
+
+    assertThat(drill.ledger().fleet().get("vm0").journey().getPauseUnknown()).isTrue();
   }
 
   private static Drill halfCopied() {

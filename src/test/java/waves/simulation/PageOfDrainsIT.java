@@ -276,6 +276,7 @@ final class PageOfDrainsIT {
             Pattern.compile(",[\\d.]+").matcher(line).results().map(MatchResult::group).distinct())
         .as("the heights of %s", line)
         .hasSize(1);
+    assertThat(browser.texts("#trunk h2").getFirst()).contains("late reports");
   }
 
   @Test

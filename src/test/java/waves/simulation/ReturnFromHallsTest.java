@@ -27,6 +27,10 @@ class ReturnFromHallsTest {
     assertThat(drill.runs("mail")).hasSizeGreaterThan(1).endsWith("a-1");
     assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.DONE);
     assertThat(verdict.caveats()).isEmpty();
+    assertThat(drill.lookAtRacks().drains())
+        .singleElement()
+        .matches(drain -> drain.name().equals("evacuation") && drain.moved() > 0)
+        .satisfies(drain -> assertThat(drain.toHalls()).containsExactly("hall-a"));
     drill.finish();
   }
 

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.control.proto.GuestState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -37,6 +38,22 @@ import waves.world.World;
 /** What status, the report and the check of a hall say, against what has happened. */
 class TrueStatusTest {
   @Test
+  void aVmThatIsGoneNamesTheHostOfAStoppedGuestOfItsName() {
+    var drill =
+        new Drill(
+            Drill.hall(1),
+            Spoilt.listings((host, listing) -> {
+              if (host.equals("b1")) {
+                listing.addGuestsBuilder().setVm("vm0").setState(GuestState.PAUSED);
+              }
+            }));
+    drill.survey(Drill.hall(1).site());
+    drill.fault(Fault.Action.KILL, "a0", 600).pass(30).ask(Command.newBuilder().setResolveHostOff("a0").setAnyway(true));
+
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("b1 holds a stopped guest");
+  }
+
+  @Test
   void aGuestThatADeadSourceLeftStoppedIsStillListedByTheNextLeader() {
     Drill drill = sourceDiesInThePause(300).pass(20);
     drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 300).pass(5);
@@ -45,6 +62,7 @@ class TrueStatusTest {
         .singleElement()
         .extracting(VmStatus::copy)
         .satisfies(copy -> assertThat(copy.stoppedForS()).isGreaterThan(20));
+    assertThat(status(drill).verdict().headline()).isEqualTo("1 VM not running, as far as is known");
   }
 
   @Test

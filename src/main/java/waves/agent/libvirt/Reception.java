@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import waves.agent.hypervisor.HostFailedException;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -117,7 +118,7 @@ final class Reception {
     } catch (Refused refusal) {
       throw startsAnEmptyGuest(socket)
           ? GuestRefusedException.because(vm, String.valueOf(refusal.getMessage()))
-          : refusal;
+          : new HostFailedException(refusal);
     }
     if (libvirt.find(vm).orElse(null) instanceof Domain started) {
       notes.change(vm, attempt, note -> note.of(started));

@@ -1,5 +1,6 @@
 package waves.control.host;
 
+import waves.control.Gaps;
 import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -24,6 +25,8 @@ final class Destination extends Side {
   private double doneAtS = NEVER;
   private boolean foundRunning;
   private boolean refusedGuest;
+  private boolean hostAtFault;
+  private final Gaps whileHeld = new Gaps(1.5 * Timing.QUIET_REPORT_S);
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
@@ -37,6 +40,10 @@ final class Destination extends Side {
     }
   }
 
+  void hostAtFault() {
+    hostAtFault = true;
+  }
+
   void refusedGuest() {
     refusedGuest = true;
   }
@@ -48,6 +55,7 @@ final class Destination extends Side {
 
   void arrived(double atS) {
     arrivedAtS = atS;
+    whileHeld.read(atS);
   }
 
   @Override
@@ -213,12 +221,15 @@ final class Destination extends Side {
     AttemptReport.Builder report =
         super.report(nowS)
             .setAnswersCalls(true)
-            .setRefusedGuest(refusedGuest)
+            .setRefusedGuest(refusedGuest).setHostAtFault(hostAtFault)
             .setFoundRunning(foundRunning)
             .setDoneForS(Math.max(0, nowS - doneAtS));
     report.setArrived(arrivedAtS < NEVER);
+    if (arrivedAtS < NEVER) {
+      whileHeld.read(Math.min(nowS, doneAtS));
+    }
     if (doneAtS < NEVER && arrivedAtS <= doneAtS) {
-      report.setHeldForS(doneAtS - arrivedAtS);
+      report.setHeldForS(doneAtS - arrivedAtS).setHeldInGapsS(whileHeld.totalS());
     }
     return report;
   }

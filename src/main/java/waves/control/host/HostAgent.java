@@ -545,6 +545,13 @@ public final class HostAgent {
     }
   }
 
+  /** The failure that follows is known to be this host's, and not its guest's. */
+  public void hostAtFault(long attempt) {
+    if (sides.get(attempt) instanceof Destination destination) {
+      destination.hostAtFault();
+    }
+  }
+
   public void failed(long attempt, String why, double nowS) {
     answer(attempt, side -> side.failed(why, nowS), nowS);
   }

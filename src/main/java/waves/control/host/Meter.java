@@ -63,6 +63,7 @@ final class Meter {
   private final List<Stretch> unsure = new ArrayList<>();
   private Mark mark = new Mark(-1, Double.NEGATIVE_INFINITY, Double.NaN, Double.NaN, Double.NaN);
   private double readAtS = Double.NaN;
+  private double leaderGapsS;
   private double throttle;
   private boolean stopped;
   private double throttleS;
@@ -147,8 +148,13 @@ final class Meter {
     double markS = sameLeader ? mark.leaderS() : mark.laterLeaderS(peerAheadS, wallAheadS);
     double spanS = ownS - mark.ownS();
     double mostS = Math.max(0, clocks.getReportArrivedAtS() - markS);
+    // A gap in the leader's clock bears out no gap in this one, since both may have leapt.
+    double doubtS = sameLeader ? clocks.getLeaderGapsS() - leaderGapsS : 0;
+    boolean doubted = doubtS > 0 && doubtS <= mostS;
+    mostS -= doubted ? doubtS : 0;
+    leaderGapsS = clocks.getLeaderGapsS();
     if (spanS > (1 + DRIFT) * mostS) {
-      takeOut(spanS - mostS, ownS, sameLeader);
+      takeOut(spanS - mostS, ownS, sameLeader && !doubted);
     } else {
       leaveOutUnwatched(spanS, ownS);
     }

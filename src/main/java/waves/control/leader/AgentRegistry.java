@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import waves.control.Gaps;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,10 @@ final class AgentRegistry {
   final Sightings sightings;
   final CrossedHalls crossed;
   final DiskDependents dependents;
+
+  /** In this leader's own clock. Its peers would replace one that was frozen for so long. */
+  final Gaps gaps = new Gaps(2);
+
   final FlowSummaries flows = new FlowSummaries();
   private final Ledger ledger;
   private final Outbox outbox;
@@ -394,6 +399,7 @@ final class AgentRegistry {
   }
 
   void tick(double nowS) {
+    gaps.read(nowS);
     if (!unheard.isEmpty() && nowS >= electedAtS + ROLL_CALL_S) {
       unheard.forEach(this::changed);
       unheard.clear();

@@ -17,7 +17,7 @@ import waves.site.Shell;
  * too. If no other comes, it is closed only if it has never taken a guest.
  *
  * <p>No number of failures shows whose fault they are. So a closed host is called failing only once
- * it has lost a guest, or one that failed there has landed elsewhere.
+ * it has lost a guest, cannot start an empty one, or one that failed there has landed elsewhere.
  */
 final class FailingHosts {
   private static final int GUESTS_TO_DOUBT = 3;
@@ -31,6 +31,8 @@ final class FailingHosts {
   /** How far a failed attempt had come. */
   enum Failure {
     START,
+    /** A guest with no device would not start either. */
+    EMPTY_START,
     LOAD,
     /** The guest was lost after its commit, which is too dear to try on many. */
     RESUME
@@ -47,6 +49,7 @@ final class FailingHosts {
     final Set<String> vms = new HashSet<>();
     final Probation probation = new Probation();
     int failures;
+    int failedEmptyStarts;
     boolean lostAGuest;
     boolean landedElsewhere;
     boolean doubted;
@@ -54,7 +57,11 @@ final class FailingHosts {
     String reason = "";
 
     boolean isAtFault() {
-      return lostAGuest || landedElsewhere;
+      return lostAGuest || landedElsewhere || startsNothing();
+ }
+
+ boolean startsNothing() {
+ return failedEmptyStarts >= MOST_FAILURES;
     }
 
     Obstacle obstacle(String host) {
@@ -69,7 +76,7 @@ final class FailingHosts {
     }
 
     boolean isConclusive() {
-      return lostAGuest || vms.size() >= GUESTS_TO_CLOSE;
+      return lostAGuest || startsNothing() || vms.size() >= GUESTS_TO_CLOSE;
     }
   }
 
@@ -100,6 +107,12 @@ final class FailingHosts {
     streak.failures++;
     streak.reason = reason;
     streak.lostAGuest |= failure == Failure.RESUME;
+    streak.failedEmptyStarts += failure == Failure.EMPTY_START ? 1 : 0;
+    if (streak.startsNothing() && !receivesOthers) {
+      streak.vms.add(vm);
+      close(host, streak, nowS);
+      return;
+    }
     boolean proven = records.hasTakenAGuest(host);
     if (proven) {
       faulty.add(vm);

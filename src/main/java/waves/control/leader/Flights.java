@@ -429,7 +429,7 @@ final class Flights {
     } else if (resumed) {
       VmState moved = ledger.fleet().find(flight.vm.name());
       double plannedCopyS = moved == null ? 0 : moved.journey().getFinalCopyS();
-      Pause.Length pause = flight.pause.length(flight, part, plannedCopyS, nowS);
+      Pause.Length pause = flight.pause.length(flight, part, plannedCopyS, registry.gaps, nowS);
       cost.setPauseS(pause.seconds()).setPauseUnknown(!pause.timed());
     }
     settle.addAttempts(cost);

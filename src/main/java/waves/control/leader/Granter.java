@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import waves.control.Gaps;
 import java.util.List;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
@@ -24,6 +25,7 @@ final class Granter {
   private final Leases leases;
   private final ReadLeases reads;
   private final LoweredBudgets budgets;
+  private final Gaps gaps;
   private final SchedulerEffects effects;
   private final Grant.Builder draft = Grant.newBuilder();
   private final ToAgent.Builder envelope = ToAgent.newBuilder();
@@ -35,7 +37,8 @@ final class Granter {
       Leases leases,
       ReadLeases reads,
       LoweredBudgets budgets,
-      SchedulerEffects effects) {
+      Gaps gaps, SchedulerEffects effects) {
+ this.gaps = gaps;
     this.term = term;
     this.ledger = ledger;
     this.leases = leases;
@@ -92,11 +95,12 @@ final class Granter {
   }
 
   private void stateClocks(Session session, Grant.Builder grant, double nowS) {
+    gaps.read(nowS);
     Clocks.Builder clocks =
         Clocks.newBuilder()
             .setReportSentAtS(session.latest.sentAtS())
             .setReportArrivedAtS(session.latest.arrivedAtS())
-            .setGrantSentAtS(nowS);
+            .setGrantSentAtS(nowS).setLeaderGapsS(gaps.totalS());
     if (!session.metered.isEmpty()) {
       clocks.setWallAheadS(effects.epochMs() / 1000.0 - nowS);
     }

@@ -18,7 +18,7 @@ final class GuestCheck {
   private GuestCheck() {}
 
   /** Null if nothing is seen to be in the way. */
-  static @Nullable Obstacle obstacle(Vm listed, Guest guest) {
+  static @Nullable Obstacle obstacle(Vm listed, Guest guest, boolean mayNotHaveRow) {
     if (!guest.getObstacle().isEmpty() || guest.getState() != GuestState.RUNNING) {
       String cause = guest.getObstacle().isEmpty() ? "it is not running" : guest.getObstacle();
       // A new or a restored cluster does not know of the moves that have left such copies.
@@ -34,6 +34,11 @@ final class GuestCheck {
       return new Obstacle(
           "it has the UUID %s, and its row is for %s, another VM of that name; correct the row"
               .formatted(guest.getUuid(), listed.uuid()),
+          null);
+    } else if (mayNotHaveRow) {
+      return new Obstacle(
+          "an earlier VM of its name had another UUID, so its row's group and limits may be that one's; correct the row, give it the uuid %s, and survey"
+              .formatted(guest.getUuid()),
           null);
     } else if (Census.isLarger(guest, listed)) {
       // Room is held for the inventory's size, and memory is never overcommitted.

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import waves.control.ledger.Namesakes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -182,7 +183,7 @@ final class ImpedimentTracker implements FailingHosts.Records {
 
   private void check(VmState tracked, Guest guest, String host) {
     String vm = tracked.name();
-    Obstacle obstacle = GuestCheck.obstacle(tracked.vm(), guest);
+    Obstacle obstacle = GuestCheck.obstacle(tracked.vm(), guest, Namesakes.mayNotHaveRow(tracked, guest, ledger.fleet().site().limits()));
     // A hypervisor that hangs keeps its aborted attempt from ever being cleared away.
     boolean hangs = guest.getState() == GuestState.UNKNOWN;
     if (!Objects.equals(obstacle, listed.get(vm))
@@ -213,7 +214,8 @@ final class ImpedimentTracker implements FailingHosts.Records {
                 .anyMatch(other ->
                     other.receiver.host.equals(to)
                         && other.reports.destinationStep() == Step.PREPARED);
-        Failure failure = flight.round() > 0 ? Failure.LOAD : Failure.START;
+        Failure start = flight.reports.destination().getHostAtFault() ? Failure.EMPTY_START : Failure.START;
+        Failure failure = flight.round() > 0 ? Failure.LOAD : start;
         hosts.failed(to, vm, reason, failure, receivesOthers, nowS);
       }
       if (flight.reports.destination().getRefusedGuest()) {

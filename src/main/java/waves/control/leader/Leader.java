@@ -134,7 +134,7 @@ public final class Leader {
     losses = new LossWatch(ledger, registry, prover, disks);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, prover, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
-    granter = new Granter(term, ledger, leases, seeder.reads(), budgets, effects);
+    granter = new Granter(term, ledger, leases, seeder.reads(), budgets, registry.gaps, effects);
     gate = flights.gate();
     rightOfWay = flights.rightOfWay();
     wallClock = new WallClockCheck(ledger, registry, effects);

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import waves.control.Gaps;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Report;
 
@@ -71,8 +72,9 @@ final class Pause {
    * Takes the report of the destination that has resumed the flight's guest.
    *
    * @param plannedCopyS how long its final copy was to take
+   * @param gaps in this leader's clock
    */
-  Length length(Flight flight, AttemptReport part, double plannedCopyS, double nowS) {
+  Length length(Flight flight, AttemptReport part, double plannedCopyS, Gaps gaps, double nowS) {
     double copyS = readyAfterS > 0 ? readyAfterS : flight.attempt.getReadyAfterS();
     double byHostsS = part.hasHeldForS() && copyS > 0 ? copyS + part.getHeldForS() : Flight.NEVER;
 
@@ -86,8 +88,15 @@ final class Pause {
     boolean leaderCanTell = byHostsS == Flight.NEVER || (dated() && resumedAtS >= soonestS);
     double byLeaderS = leaderCanTell ? Math.max(0, resumedAtS - stoppedAtS) : Flight.NEVER;
     double mostS = Math.min(byHostsS, byLeaderS);
+    gaps.read(nowS);
+    boolean leaderLeapt = gaps.anySince(stoppedAtS);
     if (byHostsS == Flight.NEVER) {
-      return new Length(mostS, mostS > 0);
+      return leaderLeapt ? new Length(0, false) : new Length(mostS, mostS > 0);
+    }
+    // A gap in a host's clock counts only if the leader's clock, with none, bears it out.
+    double hostGapsS = part.getHeldInGapsS() + (leaderLeapt ? unwatchedS : 0);
+    if (hostGapsS > SLACK_S && (leaderLeapt || !leaderCanTell)) {
+      return new Length(Math.max(copyS - unwatchedS, part.getHeldForS() - part.getHeldInGapsS()), false);
     }
 
     // Both hosts count the time for which the confirmation was on its way.

@@ -89,6 +89,7 @@ public final class Census {
     StorageCensus.compareGuests(ledger, host, listing, record);
     StorageCensus.compareStrays(ledger, host, listing, record);
     DiskCensus.compare(ledger, host, listing, record);
+    Namesakes.compare(ledger.fleet(), host, listing, record);
     long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
     if (excessBytes != ledger.excessBytes().getOrDefault(host, 0L)) {
       record.setExcessBytes(excessBytes);

@@ -65,6 +65,11 @@ final class Costs {
     noteGaps(fleet, attempt, stopped || attempt.getOutcome() == Outcome.REVERTED, aborted);
   }
 
+  /** Only the destination of a commit can say when its guest ran again. */
+  static void noteResumeLost(Fleet fleet, Attempt attempt) {
+    noteGaps(fleet, attempt, !fleet.isFormat4(), false);
+  }
+
   private static void noteGaps(Fleet fleet, Attempt attempt, boolean pause, boolean copy) {
     if (pause || copy) {
       fleet.changeJourney(

@@ -75,6 +75,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
       }
       if (attempt.getOutcome() == Outcome.COMMITTED && attempt.getDestination().equals(host)) {
         inDoubt.add(attempt.getVm());
+        Costs.noteResumeLost(ledger.fleet(), attempt);
       }
     }
     for (VmState vm : ledger.fleet().allOn(host)) {
@@ -184,6 +185,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
       }
     }
     DiskCensus.apply(ledger, record);
+    Namesakes.apply(ledger, record);
     if (record.hasExcessBytes()) {
       ledger.setExcessBytes(host.name(), record.getExcessBytes());
     }

@@ -449,6 +449,9 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
 
   /** Ends a commit whose guest does not run. A VM with no copy left stays with its newest disks. */
   void giveUp(Attempt attempt, Revert revert, String reason) {
+    if (revert.getAtDestination() || revert.getGone()) {
+      Costs.noteResumeLost(ledger.fleet(), attempt);
+    }
     if (!revert.getAtDestination()) {
       revert(attempt, revert.getGone(), reason);
       return;

@@ -17,7 +17,6 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.Verdict.Caveat;
 import waves.scheduler.api.Verdict.Kind;
-import waves.site.Site;
 
 /**
  * Finds what will be amiss even when every VM that is due has moved. It reads the rows that say
@@ -85,7 +84,7 @@ final class Caveats {
 
   private void ofVms(int givenUp, List<Status.Split> splits) {
     add(Kind.CANCELLED, givenUp, "VM", "cancelled", false, List.of());
-    if (state != State.IDLE && !isReturn()) {
+    if (state != State.IDLE && !Errand.isReturn(facts.site(), () -> index.involved(facts.vms(), facts.rows().fromHall()))) {
       String where = state == State.DONE ? "still in the hall" : "to stay in the hall";
       add(Kind.STAYING, vms.staying() - givenUp, "VM", where, false, List.of());
     }
@@ -100,14 +99,6 @@ final class Caveats {
     add(Kind.UNKNOWN, vms.unknown(), "VM", "unknown", true, List.of());
     add(Kind.GONE, vms.gone(), "VM", "gone", false, List.of());
     add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());
-  }
-
-  /** A return from several halls does not swap them, so its VMs are meant to be in the hall. */
-  private boolean isReturn() {
-    return facts.site() instanceof Site site
-        && site.evacuation().targets().size() > 1
-        && index.involved(facts.vms(), facts.rows().fromHall()).stream()
-            .anyMatch(vm -> vm.assignment().hasOriginalHost());
   }
 
   private void ofHosts() {

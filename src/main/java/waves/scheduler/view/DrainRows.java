@@ -248,9 +248,11 @@ final class DrainRows {
     boolean asked = status.acknowledgedEpochMs() != null;
     List<VmState> own = new ArrayList<>();
     List<VmState> others = new ArrayList<>();
+    boolean back = Errand.isReturn(facts.site(), () -> involved);
     for (VmState vm : involved) {
       if (vm.requested()) {
-        boolean isOwn = asked && Errand.isOf(named, vm) && !vm.goalHall().equals(rows.fromHall());
+        boolean isOwn =
+            asked && vm.goalHall().equals(rows.fromHall()) == back && (back || Errand.isOf(named, vm));
         (isOwn ? own : others).add(vm);
       }
     }
@@ -307,7 +309,7 @@ final class DrainRows {
         left > 0 ? forecast : null,
         isNight ? status.deadlineEpochMs() : null,
         isNight && status.late(),
-        isNight
+        isNight && !Errand.isReturn(facts.site(), () -> vms)
             ? requireNonNull(facts.site()).evacuation().targets()
             : vms.stream().map(VmState::goalHall).distinct().toList(),
         0,

@@ -1,5 +1,7 @@
 package waves.scheduler.view;
 
+import org.jspecify.annotations.Nullable;
+import waves.site.Site;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -75,6 +77,13 @@ record Errand(
       }
     }
     return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
+  }
+
+  /** A return from several halls does not swap them, so its VMs are meant to be in the hall. */
+  static boolean isReturn(@Nullable Site site, Supplier<List<VmState>> vms) {
+    return site != null
+        && site.evacuation().targets().size() > 1
+        && vms.get().stream().anyMatch(vm -> vm.assignment().hasOriginalHost());
   }
 
   static boolean isOf(Set<String> hosts, VmState vm) {

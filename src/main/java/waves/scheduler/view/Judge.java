@@ -16,6 +16,7 @@ import waves.scheduler.api.Verdict.Outcome;
  * @param forecast there is both a forecast and a deadline to hold it against
  * @param givenUp how many VMs a cancel has left in the hall
  * @param stopped how many guests have run nowhere for longer than their limit
+ * @param stopsUnheard some of those may run, since their hosts do not answer
  * @param held how many VMs wait for a person
  * @param draining a drain of hosts has work left
  */
@@ -26,6 +27,7 @@ record Judge(
     boolean forecast,
     int givenUp,
     int stopped,
+    boolean stopsUnheard,
     int held,
     List<Caveat> caveats,
     boolean draining,
@@ -52,7 +54,7 @@ record Judge(
 
   private Headline headline(Outcome outcome) {
     if (stopped > 0) {
-      return new Headline(Tone.ALARM, Figures.count(stopped) + " not running");
+      return new Headline(Tone.ALARM, Figures.count(stopped) + " not running" + (stopsUnheard ? ", as far as is known" : ""));
     }
     return switch (outcome) {
       case DONE -> new Headline(Tone.GOOD, "Done");

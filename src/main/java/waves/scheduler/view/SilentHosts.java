@@ -18,6 +18,7 @@ final class SilentHosts {
   private final Map<String, String> destinations;
   private final Supplier<Map<String, String>> byGroup;
   private final Supplier<Map<String, String>> sightings;
+  private final Supplier<Map<String, String>> stoppedStrays;
 
   /**
    * Reads the VMs only when it is first asked about one.
@@ -31,7 +32,8 @@ final class SilentHosts {
       Map<String, String> destinations,
       Supplier<List<VmState>> vms,
       List<HostFacts> facts) {
-    sightings = Suppliers.memoize(() -> runningStrays(facts));
+    sightings = Suppliers.memoize(() -> strays(facts, GuestState.RUNNING));
+ stoppedStrays = Suppliers.memoize(() -> strays(facts, GuestState.PAUSED));
     this.hosts = hosts;
     this.destinations = destinations;
     byGroup = Suppliers.memoize(() -> heldGroups(hosts, vms.get()));
@@ -65,12 +67,17 @@ final class SilentHosts {
     return contains(vm.host().name()) ? sightings.get().get(vm.name()) : null;
   }
 
-  private static Map<String, String> runningStrays(List<HostFacts> facts) {
+  /** A host that has a stopped guest of the VM's name, which the log does not have there. */
+  @Nullable String withStoppedStray(VmState vm) {
+    return stoppedStrays.get().get(vm.name());
+  }
+
+  private static Map<String, String> strays(List<HostFacts> facts, GuestState state) {
     Map<String, String> found = new HashMap<>();
     for (HostFacts host : facts) {
       if (!host.strays().isEmpty() && host.listing() instanceof Listing listing) {
         for (Guest guest : listing.getGuestsList()) {
-          if (guest.getState() == GuestState.RUNNING
+          if (guest.getState() == state
               && host.strays().stream().anyMatch(stray -> stray.guest().equals(guest.getVm()))) {
             found.put(guest.getVm(), host.host().name());
           }

@@ -284,6 +284,7 @@ public final class StatusSnapshot {
             finish != null && settings.getDeadlineEpochMs() != 0,
             errand.givenUp(),
             stopped.size(),
+ stopped.stream().anyMatch(vm -> rows.silent().contains(vm.host()) || (rows.flights().get(vm.vm()) instanceof OpenAttempt flight && (flight.stalled() || flight.hindrance().orderUnanswered()))),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
             new Caveats(facts, index, hosts.get(), state, counts)
                 .list(errand.givenUp(), splits, drains, disks),

@@ -15,6 +15,6 @@ class GuestCheckTest {
   void aGuestIsNotMovedByTheRowOfAnotherVmOfItsName(String inRow, String own, boolean held) {
     var row = new Vm("web", "a1", 1 << 30, 1, "", "", "", 0.3, 0, null, null, List.of());
     Guest guest = Guest.newBuilder().setState(GuestState.RUNNING).setUuid(own).build();
-    assertThat(GuestCheck.obstacle(row.withUuid(inRow), guest) != null).isEqualTo(held);
+    assertThat(GuestCheck.obstacle(row.withUuid(inRow), guest, false) != null).isEqualTo(held);
   }
 }

@@ -33,6 +33,20 @@ final class ImpedimentTrackerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneGuestIsEnoughToBlameADestinationThatStartsNoEmptyOne(boolean startsNothing) {
+    var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
+    for (int i = 0; i < 2; i++) {
+      Flight flight = FlightTest.flight();
+      flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
+      flight.reports.hearDestination(
+          AttemptReport.newBuilder().setStep(Step.FAILED).setHostAtFault(startsNothing).build());
+      tracker.decided(flight, List.of(), 0);
+    }
+    assertThat(tracker.current().hosts().values().stream().anyMatch(host -> host.atFault())).isEqualTo(startsNothing);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 3, true", "3, 0, true", "2, 2, false", "2, 3, true"})
   void aGuestIsGivenUpOnlyOnceItHasFailedThriceAtOneEnd(
       int atSource, int atDestination, boolean givenUp) {

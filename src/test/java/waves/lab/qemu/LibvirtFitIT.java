@@ -1,5 +1,6 @@
 package waves.lab.qemu;
 
+import waves.agent.hypervisor.HostFailedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -249,8 +250,7 @@ final class LibvirtFitIT {
       byte[] description = handshake(source).describe("plain");
       assertThatIOException()
           .isThrownBy(() -> handshake(destination).prepare("plain", ++attempt, description))
-          .isNotInstanceOf(GuestRefusedException.class)
-          .withMessageContaining("plain.log");
+          .isInstanceOf(HostFailedException.class).withMessageContaining("plain.log");
     } finally {
       Files.delete(logs);
       turnBack("plain");

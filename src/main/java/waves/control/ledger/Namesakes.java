@@ -1,0 +1,83 @@
+package waves.control.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
+import waves.control.proto.Reconcile;
+import waves.site.Limits;
+import waves.site.Vm;
+
+/**
+ * Tells a VM from an earlier one of its name where the files give no UUID, by the UUID that its
+ * hypervisor listed before.
+ */
+public final class Namesakes {
+  private Namesakes() {}
+
+  /** Whether the guest has replaced one whose row has a group, or allows more than the site does. */
+  public static boolean mayNotHaveRow(VmState vm, Guest guest, Limits site) {
+    Vm row = vm.listed();
+    return vm.observed().getUuidHash() != 0
+        && vm.vm().uuid().isEmpty()
+        && isNews(vm, guest)
+        && (!row.affinityGroup().isEmpty()
+            || row.maxDowntimeS() > site.maxDowntimeS()
+            || row.maxThrottle() > site.maxThrottle());
+  }
+
+  private static boolean isNews(VmState vm, Guest guest) {
+    return !guest.getUuid().isEmpty()
+        && !vm.vm().isOtherThan(guest.getUuid())
+        && hash(guest) != vm.observed().getUuidHash();
+  }
+
+  private static long hash(Guest guest) {
+    return Hashing.farmHashFingerprint64().hashString(guest.getUuid(), UTF_8).asLong();
+  }
+
+  /** Adds the host's VMs whose UUID the log should take. */
+  static void compare(Fleet fleet, String host, Listing listing, Reconcile.Builder record) {
+    for (Guest guest : listing.getGuestsList()) {
+      if (guest.getState() == GuestState.RUNNING && fleet.residents(host).contains(guest.getVm())) {
+        VmState vm = fleet.get(guest.getVm());
+        if (isNews(vm, guest) && !mayNotHaveRow(vm, guest, fleet.site().limits())) {
+          record.addIdentitiesBuilder().setVm(vm.name()).setUuidHash(hash(guest));
+        }
+      }
+    }
+  }
+
+  /** What commands allowed an earlier guest beyond its row is not allowed this one. */
+  static void apply(Ledger ledger, Reconcile record) {
+    Fleet fleet = ledger.fleet();
+    for (Reconcile.Identity seen : record.getIdentitiesList()) {
+      if (fleet.residents(record.getHost()).contains(seen.getVm())) {
+        VmState vm = fleet.get(seen.getVm());
+        long before = vm.observed().getUuidHash();
+        fleet.observe(vm.name(), row -> row.setUuidHash(seen.getUuidHash()));
+        if (before != 0 && before != seen.getUuidHash()) {
+          endLooserLimits(ledger, vm);
+        }
+      }
+    }
+  }
+
+  private static void endLooserLimits(Ledger ledger, VmState vm) {
+    ledger
+        .fleet()
+        .request(
+            vm.name(),
+            request -> {
+              if (request.getMaxDowntimeS() > vm.listed().maxDowntimeS()) {
+                request.clearMaxDowntimeS();
+              }
+              if (request.getMaxThrottle() > vm.listed().maxThrottle()) {
+                request.clearMaxThrottle();
+              }
+            });
+    ledger.reviseForChurn();
+  }
+}
