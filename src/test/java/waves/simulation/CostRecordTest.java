@@ -166,11 +166,9 @@ class CostRecordTest {
 
   @Test
   void aLeapOfTheDestinationThatNoOtherClockSawLeavesABound() {
-    var drill = new Drill(Drill.hall(1));
-    drill.at(Fault.Step.RESUME, _ -> drill.fault(Action.PAUSE, "b0", 3));
-    drill.evacuate().untilSeen(Event.FaultBegan.class);
-    drill.fault(Action.KILL, "a0", 30).fault(Action.KILL, Kind.LEADER, 5);
-    leap(drill, "b0", 60);
+    Drill drill = justCommitted();
+    drill.fault(Action.CUT, owner(drill), 4).fault(Action.KILL, "a0", 30).fault(Action.KILL, Kind.LEADER, 5);
+    leap(drill, owner(drill), 60);
 
     Journey logged = drill.pass(60).ledger().fleet().get("vm0").journey();
 
@@ -180,12 +178,22 @@ class CostRecordTest {
 
   @Test
   void aPauseWhoseEndIsLostWithItsDestinationIsNotTimed() {
-    var drill = new Drill(Drill.hall(1));
-    drill.at(Fault.Step.RESUME, _ -> drill.fault(Action.KILL, "b0", 600));
-    drill.evacuate().pass(30).ask(Command.newBuilder().setResolveHostOff("b0").setAnyway(true));
+    Drill drill = justCommitted();
+ drill.fault(Action.KILL, owner(drill), 600);
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff(owner(drill)).setAnyway(true));
 
     assertThat(drill.ledger().fleet().get("vm0").journey().getPauseUnknown()).isTrue();
   }
+
+  /** The destination is far enough not to have heard yet. */
+  private static Drill justCommitted() {
+    var drill = new Drill(Drill.hall(1), Policies.waves(Order.GRAPH), 0.04);
+    return drill.evacuate().until(() -> drill.ledger().fleet().get("vm0").host().hall().equals("b"));
+  }
+
+  private static String owner(Drill drill) {
+ return drill.ledger().fleet().get("vm0").host().name();
+ }
 
   private static Drill halfCopied() {
     var drill = new Drill(Drill.writing(Drill.hall(1, vm -> vm.withLimits(0.3, 0)), 50, "vm0"));

@@ -1,5 +1,8 @@
 package waves.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import waves.control.proto.Cancel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,6 +21,22 @@ import waves.world.World;
 
 /** The way back from a night into several halls. */
 class ReturnFromHallsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"one cancelled", "all cancelled", "late"})
+  void itIsMissedAsANightIs(String how) throws IOException {
+    var drill = new Drill(World.asGuessed(SiteReader.read(Path.of("examples/drains"), _ -> {})));
+    drill.evacuate().pass(120).ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    switch (how) {
+      case "one cancelled" -> drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("mail")));
+      case "all cancelled" -> drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+      default -> drill.pass(700);
+    }
+    drill.ask(Command.newBuilder().setSetPaused(false));
+
+    assertThat(drill.pass(120).lookAtRacks().status().verdict().outcome()).isEqualTo(Verdict.Outcome.MISSED);
+  }
+
   @Test
   void theVmsThatCameHomeAreNoCaveat() throws IOException {
     var drill = new Drill(World.asGuessed(SiteReader.read(Path.of("examples/drains"), _ -> {})));

@@ -168,7 +168,7 @@ public final class Fleet {
   }
 
   /** Whether it is a way back from several halls, which cannot be swapped with one. */
-  boolean returnsUnswapped() {
+  public boolean returnsUnswapped() {
     return isReturning() && files.toHalls().size() > 1;
   }
 

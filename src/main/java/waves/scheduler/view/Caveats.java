@@ -84,7 +84,7 @@ final class Caveats {
 
   private void ofVms(int givenUp, List<Status.Split> splits) {
     add(Kind.CANCELLED, givenUp, "VM", "cancelled", false, List.of());
-    if (state != State.IDLE && !Errand.isReturn(facts.site(), () -> index.involved(facts.vms(), facts.rows().fromHall()))) {
+    if (state != State.IDLE && !facts.returnsUnswapped()) {
       String where = state == State.DONE ? "still in the hall" : "to stay in the hall";
       add(Kind.STAYING, vms.staying() - givenUp, "VM", where, false, List.of());
     }

@@ -248,7 +248,7 @@ final class DrainRows {
     boolean asked = status.acknowledgedEpochMs() != null;
     List<VmState> own = new ArrayList<>();
     List<VmState> others = new ArrayList<>();
-    boolean back = Errand.isReturn(facts.site(), () -> involved);
+    boolean back = facts.returnsUnswapped();
     for (VmState vm : involved) {
       if (vm.requested()) {
         boolean isOwn =
@@ -309,7 +309,7 @@ final class DrainRows {
         left > 0 ? forecast : null,
         isNight ? status.deadlineEpochMs() : null,
         isNight && status.late(),
-        isNight && !Errand.isReturn(facts.site(), () -> vms)
+        isNight && !facts.returnsUnswapped()
             ? requireNonNull(facts.site()).evacuation().targets()
             : vms.stream().map(VmState::goalHall).distinct().toList(),
         0,

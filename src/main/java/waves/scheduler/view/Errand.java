@@ -1,7 +1,5 @@
 package waves.scheduler.view;
 
-import org.jspecify.annotations.Nullable;
-import waves.site.Site;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -79,11 +77,28 @@ record Errand(
     return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
   }
 
-  /** A return from several halls does not swap them, so its VMs are meant to be in the hall. */
-  static boolean isReturn(@Nullable Site site, Supplier<List<VmState>> vms) {
-    return site != null
-        && site.evacuation().targets().size() > 1
-        && vms.get().stream().anyMatch(vm -> vm.assignment().hasOriginalHost());
+  /** Of a return from several halls, which does not swap them. */
+  static Errand ofReturn(List<VmState> vms, VmRows rows) {
+    int left = 0;
+    long lastSwitchEpochMs = 0;
+    int givenUp = 0;
+    int cold = 0;
+    boolean blocked = false;
+    boolean unheard = false;
+    for (VmState vm : vms) {
+      State state = rows.isAside(vm) ? VmRows.atRest(vm) : rows.state(vm);
+      boolean home = vm.host().hall().equals(rows.fromHall());
+      if (state.underWay() && vm.goalHall().equals(rows.fromHall())) {
+        left++;
+        cold += rows.coldMove(vm) != null ? 1 : 0;
+        blocked |= state == State.BLOCKED;
+        unheard |= rows.unheard(vm) != null;
+      } else if (state == State.MOVED && home) {
+        lastSwitchEpochMs = Math.max(lastSwitchEpochMs, vm.journey().getSwitchedEpochMs());
+      }
+      givenUp += state == State.CANCELLED && !home ? 1 : 0;
+    }
+    return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
   }
 
   static boolean isOf(Set<String> hosts, VmState vm) {

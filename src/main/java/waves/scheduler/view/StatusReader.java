@@ -89,7 +89,7 @@ public final class StatusReader {
             leader,
             stocked ? ledger.fleet().site() : null,
             ledger.settings(),
-            ledger.emptying(),
+            ledger.emptying(), ledger.fleet().returnsUnswapped(),
             vms,
             rows(flights(_ -> true), () -> index.involved(vms, hall)),
             leaderFacts.hosts(),

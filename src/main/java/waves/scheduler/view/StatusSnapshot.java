@@ -48,12 +48,14 @@ public final class StatusSnapshot {
    * change.
    *
    * @param site null before the first inventory
+   * @param returnsUnswapped it is a return from several halls, whose VMs are meant to be in the hall
    */
   record Facts(
       String leader,
       @Nullable Site site,
       Settings settings,
       Scope emptying,
+      boolean returnsUnswapped,
       VmTable vms,
       VmRows rows,
       List<HostFacts> hosts,
@@ -255,7 +257,7 @@ public final class StatusSnapshot {
     VmCounts tally = index.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Errand errand = Errand.of(settings, facts.emptying(), this::involved, rows, tally);
+    Errand errand = facts.returnsUnswapped() ? Errand.ofReturn(involved(), rows) : Errand.of(settings, facts.emptying(), this::involved, rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     Long finish = state != State.DONE && needsSilentAgent(counts) ? null : earliest;
