@@ -1,6 +1,5 @@
 package waves.agent;
 
-import waves.agent.hypervisor.HostFailedException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -8,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostFailedException;
 import waves.agent.stream.StreamId;
 import waves.control.proto.Attempt;
 import waves.control.proto.Letter;

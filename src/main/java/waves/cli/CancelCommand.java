@@ -21,7 +21,9 @@ final class CancelCommand extends SteeringCommand {
   @Option(names = "--group", paramLabel = "GROUP", description = "A declared group.")
   @Nullable String group;
 
-  @Option(names = "--all", description = "The whole evacuation. It also pauses every drain of hosts.")
+  @Option(
+      names = "--all",
+      description = "The whole evacuation. It also pauses every drain of hosts.")
   boolean all;
 
   @Override

@@ -34,7 +34,8 @@ final class ResolveCommand extends SteeringCommand {
   @Option(
       names = "--gone",
       paramLabel = "VM",
-      description = "This unknown or stopped VM does not run. If it does, its rack may be called safe.")
+      description =
+          "This unknown or stopped VM does not run. If it does, its rack may be called safe.")
   @Nullable String gone;
 
   @Override

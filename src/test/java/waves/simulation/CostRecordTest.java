@@ -167,8 +167,12 @@ class CostRecordTest {
   @Test
   void aLeapOfTheDestinationThatNoOtherClockSawLeavesABound() {
     Drill drill = justCommitted();
-    drill.fault(Action.CUT, owner(drill), 4).fault(Action.KILL, "a0", 30).fault(Action.KILL, Kind.LEADER, 5);
-    leap(drill, owner(drill), 60);
+    String destination = owner(drill);
+    drill
+        .fault(Action.CUT, destination, 4)
+        .fault(Action.KILL, "a0", 30)
+        .fault(Action.KILL, Kind.LEADER, 5);
+    leap(drill, destination, 60);
 
     Journey logged = drill.pass(60).ledger().fleet().get("vm0").journey();
 
@@ -179,7 +183,7 @@ class CostRecordTest {
   @Test
   void aPauseWhoseEndIsLostWithItsDestinationIsNotTimed() {
     Drill drill = justCommitted();
- drill.fault(Action.KILL, owner(drill), 600);
+    drill.fault(Action.KILL, owner(drill), 600);
     drill.pass(30).ask(Command.newBuilder().setResolveHostOff(owner(drill)).setAnyway(true));
 
     assertThat(drill.ledger().fleet().get("vm0").journey().getPauseUnknown()).isTrue();
@@ -188,12 +192,14 @@ class CostRecordTest {
   /** The destination is far enough not to have heard yet. */
   private static Drill justCommitted() {
     var drill = new Drill(Drill.hall(1), Policies.waves(Order.GRAPH), 0.04);
-    return drill.evacuate().until(() -> drill.ledger().fleet().get("vm0").host().hall().equals("b"));
+    return drill
+        .evacuate()
+        .until(() -> drill.ledger().fleet().get("vm0").host().hall().equals("b"));
   }
 
   private static String owner(Drill drill) {
- return drill.ledger().fleet().get("vm0").host().name();
- }
+    return drill.ledger().fleet().get("vm0").host().name();
+  }
 
   private static Drill halfCopied() {
     var drill = new Drill(Drill.writing(Drill.hall(1, vm -> vm.withLimits(0.3, 0)), 50, "vm0"));

@@ -18,14 +18,20 @@ class NamesakesTest {
 
   private Drill surveyed(World world) {
     var drill =
-        new Drill(world, Spoilt.listings((_, listing) -> listing.getGuestsBuilderList().forEach(guest -> guest.setUuid(uuid))));
+        new Drill(
+            world,
+            Spoilt.listings((_, listing) ->
+                listing.getGuestsBuilderList().forEach(guest -> guest.setUuid(uuid))));
     drill.survey(world.site());
     return drill;
   }
 
   private Drill replace(Drill drill) {
     uuid = SECOND;
-    return drill.fault(Fault.Action.KILL, "a0", 5).fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(20);
+    return drill
+        .fault(Fault.Action.KILL, "a0", 5)
+        .fault(Fault.Action.KILL, Fault.Kind.LEADER, 5)
+        .pass(20);
   }
 
   @Test
@@ -33,7 +39,8 @@ class NamesakesTest {
     World world = Drill.hall(1, vm -> vm.withLimits(9, 0.99));
     Drill drill = replace(surveyed(world)).evacuate().pass(30);
     assertThat(drill.runs("vm0")).containsExactly("a0");
-    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("give it the uuid " + SECOND);
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason())
+        .contains("give it the uuid " + SECOND);
 
     Site site = world.site();
     drill.survey(site.withVms(List.of(site.vms().getFirst().withUuid(SECOND))));
@@ -44,7 +51,10 @@ class NamesakesTest {
   @Test
   void withAPlainRowItMovesAndKeepsOnlyTheTighterOfTheOldLimits() {
     Drill drill = surveyed(Drill.hall(1));
-    drill.ask(Command.newBuilder().setSetVmLimits(SetVmLimits.newBuilder().setVm("vm0").setMaxDowntimeS(9).setMaxThrottle(0)));
+    drill.ask(
+        Command.newBuilder()
+            .setSetVmLimits(
+                SetVmLimits.newBuilder().setVm("vm0").setMaxDowntimeS(9).setMaxThrottle(0)));
 
     replace(drill).evacuate().pass(30);
 

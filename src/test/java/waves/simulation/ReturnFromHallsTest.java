@@ -1,16 +1,16 @@
 package waves.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import waves.control.proto.Cancel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
@@ -28,13 +28,16 @@ class ReturnFromHallsTest {
     drill.evacuate().pass(120).ask(Command.newBuilder().setSetPaused(true));
     drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
     switch (how) {
-      case "one cancelled" -> drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("mail")));
-      case "all cancelled" -> drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+      case "one cancelled" ->
+          drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("mail")));
+      case "all cancelled" ->
+          drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
       default -> drill.pass(700);
     }
     drill.ask(Command.newBuilder().setSetPaused(false));
 
-    assertThat(drill.pass(120).lookAtRacks().status().verdict().outcome()).isEqualTo(Verdict.Outcome.MISSED);
+    assertThat(drill.pass(120).lookAtRacks().status().verdict().outcome())
+        .isEqualTo(Verdict.Outcome.MISSED);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import waves.control.proto.GuestState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -15,6 +14,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.GuestState;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetSchedule;
 import waves.planner.Assessment;
@@ -48,9 +48,13 @@ class TrueStatusTest {
               }
             }));
     drill.survey(Drill.hall(1).site());
-    drill.fault(Fault.Action.KILL, "a0", 600).pass(30).ask(Command.newBuilder().setResolveHostOff("a0").setAnyway(true));
+    drill
+        .fault(Fault.Action.KILL, "a0", 600)
+        .pass(30)
+        .ask(Command.newBuilder().setResolveHostOff("a0").setAnyway(true));
 
-    assertThat(drill.look(reader -> reader.vm("vm0")).reason()).contains("b1 holds a stopped guest");
+    assertThat(drill.look(reader -> reader.vm("vm0")).reason())
+        .contains("b1 holds a stopped guest");
   }
 
   @Test
@@ -62,7 +66,8 @@ class TrueStatusTest {
         .singleElement()
         .extracting(VmStatus::copy)
         .satisfies(copy -> assertThat(copy.stoppedForS()).isGreaterThan(20));
-    assertThat(status(drill).verdict().headline()).isEqualTo("1 VM not running, as far as is known");
+    assertThat(status(drill).verdict().headline())
+        .isEqualTo("1 VM not running, as far as is known");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import waves.agent.hypervisor.HostFailedException;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import waves.agent.disk.BootFiles;
 import waves.agent.disk.MovedDisk;
 import waves.agent.disk.Nvram;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostFailedException;
 import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuProcess;

@@ -221,7 +221,8 @@ final class Destination extends Side {
     AttemptReport.Builder report =
         super.report(nowS)
             .setAnswersCalls(true)
-            .setRefusedGuest(refusedGuest).setHostAtFault(hostAtFault)
+            .setRefusedGuest(refusedGuest)
+            .setHostAtFault(hostAtFault)
             .setFoundRunning(foundRunning)
             .setDoneForS(Math.max(0, nowS - doneAtS));
     report.setArrived(arrivedAtS < NEVER);

@@ -1,6 +1,5 @@
 package waves.control.leader;
 
-import waves.control.Gaps;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.Gaps;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
 import waves.control.ledger.Attempts;

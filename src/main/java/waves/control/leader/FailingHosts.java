@@ -58,10 +58,10 @@ final class FailingHosts {
 
     boolean isAtFault() {
       return lostAGuest || landedElsewhere || startsNothing();
- }
+    }
 
- boolean startsNothing() {
- return failedEmptyStarts >= MOST_FAILURES;
+    boolean startsNothing() {
+      return failedEmptyStarts >= MOST_FAILURES;
     }
 
     Obstacle obstacle(String host) {

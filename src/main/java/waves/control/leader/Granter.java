@@ -1,7 +1,7 @@
 package waves.control.leader;
 
-import waves.control.Gaps;
 import java.util.List;
+import waves.control.Gaps;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.ledger.Ledger;
@@ -37,8 +37,9 @@ final class Granter {
       Leases leases,
       ReadLeases reads,
       LoweredBudgets budgets,
-      Gaps gaps, SchedulerEffects effects) {
- this.gaps = gaps;
+      Gaps gaps,
+      SchedulerEffects effects) {
+    this.gaps = gaps;
     this.term = term;
     this.ledger = ledger;
     this.leases = leases;
@@ -100,7 +101,8 @@ final class Granter {
         Clocks.newBuilder()
             .setReportSentAtS(session.latest.sentAtS())
             .setReportArrivedAtS(session.latest.arrivedAtS())
-            .setGrantSentAtS(nowS).setLeaderGapsS(gaps.totalS());
+            .setGrantSentAtS(nowS)
+            .setLeaderGapsS(gaps.totalS());
     if (!session.metered.isEmpty()) {
       clocks.setWallAheadS(effects.epochMs() / 1000.0 - nowS);
     }

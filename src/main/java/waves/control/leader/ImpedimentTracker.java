@@ -1,6 +1,5 @@
 package waves.control.leader;
 
-import waves.control.ledger.Namesakes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +18,7 @@ import waves.control.ledger.Attempts;
 import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.Namesakes;
 import waves.control.ledger.SiteIndex;
 import waves.control.ledger.VmState;
 import waves.control.proto.Command;
@@ -183,7 +183,11 @@ final class ImpedimentTracker implements FailingHosts.Records {
 
   private void check(VmState tracked, Guest guest, String host) {
     String vm = tracked.name();
-    Obstacle obstacle = GuestCheck.obstacle(tracked.vm(), guest, Namesakes.mayNotHaveRow(tracked, guest, ledger.fleet().site().limits()));
+    Obstacle obstacle =
+        GuestCheck.obstacle(
+            tracked.vm(),
+            guest,
+            Namesakes.mayNotHaveRow(tracked, guest, ledger.fleet().site().limits()));
     // A hypervisor that hangs keeps its aborted attempt from ever being cleared away.
     boolean hangs = guest.getState() == GuestState.UNKNOWN;
     if (!Objects.equals(obstacle, listed.get(vm))
@@ -214,7 +218,8 @@ final class ImpedimentTracker implements FailingHosts.Records {
                 .anyMatch(other ->
                     other.receiver.host.equals(to)
                         && other.reports.destinationStep() == Step.PREPARED);
-        Failure start = flight.reports.destination().getHostAtFault() ? Failure.EMPTY_START : Failure.START;
+        Failure start =
+            flight.reports.destination().getHostAtFault() ? Failure.EMPTY_START : Failure.START;
         Failure failure = flight.round() > 0 ? Failure.LOAD : start;
         hosts.failed(to, vm, reason, failure, receivesOthers, nowS);
       }

@@ -96,7 +96,8 @@ final class Pause {
     // A gap in a host's clock counts only if the leader's clock, with none, bears it out.
     double hostGapsS = part.getHeldInGapsS() + (leaderLeapt ? unwatchedS : 0);
     if (hostGapsS > SLACK_S && (leaderLeapt || !leaderCanTell)) {
-      return new Length(Math.max(copyS - unwatchedS, part.getHeldForS() - part.getHeldInGapsS()), false);
+      return new Length(
+          Math.max(copyS - unwatchedS, part.getHeldForS() - part.getHeldInGapsS()), false);
     }
 
     // Both hosts count the time for which the confirmation was on its way.

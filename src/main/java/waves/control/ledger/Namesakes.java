@@ -17,7 +17,9 @@ import waves.site.Vm;
 public final class Namesakes {
   private Namesakes() {}
 
-  /** Whether the guest has replaced one whose row has a group, or allows more than the site does. */
+  /**
+   * Whether the guest has replaced one whose row has a group, or allows more than the site does.
+   */
   public static boolean mayNotHaveRow(VmState vm, Guest guest, Limits site) {
     Vm row = vm.listed();
     return vm.observed().getUuidHash() != 0

@@ -252,7 +252,9 @@ final class DrainRows {
     for (VmState vm : involved) {
       if (vm.requested()) {
         boolean isOwn =
-            asked && vm.goalHall().equals(rows.fromHall()) == back && (back || Errand.isOf(named, vm));
+            asked
+                && vm.goalHall().equals(rows.fromHall()) == back
+                && (back || Errand.isOf(named, vm));
         (isOwn ? own : others).add(vm);
       }
     }

@@ -54,7 +54,9 @@ record Judge(
 
   private Headline headline(Outcome outcome) {
     if (stopped > 0) {
-      return new Headline(Tone.ALARM, Figures.count(stopped) + " not running" + (stopsUnheard ? ", as far as is known" : ""));
+      return new Headline(
+          Tone.ALARM,
+          Figures.count(stopped) + " not running" + (stopsUnheard ? ", as far as is known" : ""));
     }
     return switch (outcome) {
       case DONE -> new Headline(Tone.GOOD, "Done");

@@ -33,7 +33,7 @@ final class SilentHosts {
       Supplier<List<VmState>> vms,
       List<HostFacts> facts) {
     sightings = Suppliers.memoize(() -> strays(facts, GuestState.RUNNING));
- stoppedStrays = Suppliers.memoize(() -> strays(facts, GuestState.PAUSED));
+    stoppedStrays = Suppliers.memoize(() -> strays(facts, GuestState.PAUSED));
     this.hosts = hosts;
     this.destinations = destinations;
     byGroup = Suppliers.memoize(() -> heldGroups(hosts, vms.get()));

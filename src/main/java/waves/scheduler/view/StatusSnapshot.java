@@ -48,7 +48,8 @@ public final class StatusSnapshot {
    * change.
    *
    * @param site null before the first inventory
-   * @param returnsUnswapped it is a return from several halls, whose VMs are meant to be in the hall
+   * @param returnsUnswapped it is a return from several halls, whose VMs are meant to be in the
+   *     hall
    */
   record Facts(
       String leader,
@@ -257,7 +258,10 @@ public final class StatusSnapshot {
     VmCounts tally = index.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Errand errand = facts.returnsUnswapped() ? Errand.ofReturn(involved(), rows) : Errand.of(settings, facts.emptying(), this::involved, rows, tally);
+    Errand errand =
+        facts.returnsUnswapped()
+            ? Errand.ofReturn(involved(), rows)
+            : Errand.of(settings, facts.emptying(), this::involved, rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     Long finish = state != State.DONE && needsSilentAgent(counts) ? null : earliest;
@@ -286,7 +290,11 @@ public final class StatusSnapshot {
             finish != null && settings.getDeadlineEpochMs() != 0,
             errand.givenUp(),
             stopped.size(),
- stopped.stream().anyMatch(vm -> rows.silent().contains(vm.host()) || (rows.flights().get(vm.vm()) instanceof OpenAttempt flight && (flight.stalled() || flight.hindrance().orderUnanswered()))),
+            stopped.stream()
+                .anyMatch(vm ->
+                    rows.silent().contains(vm.host())
+                        || (rows.flights().get(vm.vm()) instanceof OpenAttempt flight
+                            && (flight.stalled() || flight.hindrance().orderUnanswered()))),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
             new Caveats(facts, index, hosts.get(), state, counts)
                 .list(errand.givenUp(), splits, drains, disks),

@@ -140,7 +140,8 @@ record VmRows(
     if (state == State.GONE && silent.withStoppedStray(vm) instanceof String other) {
       reason =
           new Reason(
-              "%s But %s holds a stopped guest of that name, which may be its only copy.".formatted(reason.text(), other),
+              "%s But %s holds a stopped guest of that name, which may be its only copy."
+                  .formatted(reason.text(), other),
               reason.fix());
     }
     return row(vm, logged, drained ? State.MOVED : state, reason, true);

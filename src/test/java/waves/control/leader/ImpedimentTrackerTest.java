@@ -43,7 +43,8 @@ final class ImpedimentTrackerTest {
           AttemptReport.newBuilder().setStep(Step.FAILED).setHostAtFault(startsNothing).build());
       tracker.decided(flight, List.of(), 0);
     }
-    assertThat(tracker.current().hosts().values().stream().anyMatch(host -> host.atFault())).isEqualTo(startsNothing);
+    assertThat(tracker.current().hosts().values().stream().anyMatch(host -> host.atFault()))
+        .isEqualTo(startsNothing);
   }
 
   @ParameterizedTest

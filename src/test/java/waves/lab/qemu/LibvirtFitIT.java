@@ -1,6 +1,5 @@
 package waves.lab.qemu;
 
-import waves.agent.hypervisor.HostFailedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -33,6 +32,7 @@ import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostFailedException;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
@@ -250,7 +250,8 @@ final class LibvirtFitIT {
       byte[] description = handshake(source).describe("plain");
       assertThatIOException()
           .isThrownBy(() -> handshake(destination).prepare("plain", ++attempt, description))
-          .isInstanceOf(HostFailedException.class).withMessageContaining("plain.log");
+          .isInstanceOf(HostFailedException.class)
+          .withMessageContaining("plain.log");
     } finally {
       Files.delete(logs);
       turnBack("plain");
