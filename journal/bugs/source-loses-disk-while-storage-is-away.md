@@ -22,6 +22,12 @@ no node once it has dropped one.
 `LibvirtDriverIT.aSourceThatLibvirtHasResumedWithoutItsDiskIsStoppedUntilItHasItBack`, `aDroppedImageUnderAFilterIsGivenBack`
 and `aGuestThatStoppedByItselfDoesNotRunOnWithoutItsDisk`. An encrypted image was not tried under libvirt.
 
-**Cost.** QEMU does not tell the old node's `discard` or cache sizes, so the new one may ignore discards. Until its agent has
+**Bitmaps and discards.** The mended disk had lost its transient bitmaps, so the next backup had to be a full one, and it ignored discards. A dropped node
+still has its bitmaps, though no query lists them. The layout now notes their names, and the repair merges each into the new node. `discard` is read from QEMU's command line.
+`QemuHazardsIT.aDroppedImageKeepsTheBitmapsOfItsBackupsAndItsDiscards` shows both.
+
+**The drop itself cannot be prevented.** Every final copy gives the images up, only a read of the storage takes them back, and that can fail after any probe.
+
+**Cost.** QEMU does not tell the old node's cache sizes, or the `discard` of a disk that was hot-plugged. Before 10.0 the old node is closed first, with its bitmaps. Until its agent has
 suspended it, a libvirt guest sees I/O errors, as it would from the outage itself. An image with no device, or under any other
 kind of node, is not mended: the guest stays stopped, and status says why.

@@ -58,6 +58,9 @@ final class Hypervisor {
   /** While above 0, no guest can be resumed. */
   int storageCuts;
 
+  /** Whether it lists its guests as having an NVRAM or a TPM of each host's own. */
+  boolean hasLocalState;
+
   private final Scene scene;
   private final Halls halls;
   private final Host host;
@@ -107,6 +110,7 @@ final class Hypervisor {
                       .setMemoryBytes(entry.getValue().memoryBytes)
                       .setVcpus(entry.getValue().vcpus)
                       .addAddresses(entry.getValue().mac)
+                      .setHasLocalState(hasLocalState)
                       .addAllDisks(halls.images.of(entry.getKey(), host.name()))
                       .setObstacle(
                           scene.has(UNMIGRATABLE, entry.getKey()) ? UNMIGRATABLE.words : "")

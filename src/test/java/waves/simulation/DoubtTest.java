@@ -59,6 +59,25 @@ class DoubtTest {
   }
 
   /** Returns the destination, which has run the guest and lost power before it could say so. */
+  @Test
+  void aGuestThatIsLostAfterItsResumeStaysWithItsNewestNvram() {
+    Hypervisor source = drill.simulation.halls.host("a0").hypervisor;
+    source.hasLocalState = true;
+    source.changed();
+    drill.pass(10);
+    String destination = powerFailsAfterTheResume();
+    Runnable sourceOn = drill.simulation.injector.cutPower("a0");
+    drill.pass(30);
+    sourceOn.run();
+    hostOff(destination);
+    drill.pass(30);
+    assertThat(vm().reason()).contains("newest NVRAM and TPM state are on " + destination);
+    powerOn.run();
+    drill.pass(60);
+    assertThat(vm().state()).isEqualTo(VmStatus.State.GONE);
+    assertThat(vm().host()).isEqualTo(destination);
+  }
+
   private String powerFailsAfterTheResume() {
     drill.at(
         Fault.Step.RESUME,

@@ -1,5 +1,6 @@
 package waves.agent.qemu;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
@@ -25,17 +26,25 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
   private static final Pattern GROUP_IN_NAME =
       Pattern.compile("json:\\{\"" + GROUP + "\": \"([^\"]+)\"");
 
-  /** {@code backing} is a place. */
+  /**
+   * One node.
+   *
+   * @param backing a place
+   * @param bitmaps the granularity of each of its owner's bitmaps that the image does not store
+   */
   record Layer(
       String name,
       boolean isImage,
       boolean encrypted,
       Map<String, Object> options,
-      @Nullable String backing) {}
+      @Nullable String backing,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> bitmaps) {}
 
   public static DiskLayout read(QemuCommands qmp) throws IOException {
     var graph = new BlockGraph(qmp);
     Map<String, Layer> layers = new HashMap<>();
+    QemuProcess process =
+        QemuProcess.of(qmp.call("query-cpus-fast").path(0).path("thread-id").asLong());
     Set<String> ambiguous = new HashSet<>();
     for (JsonNode node : Disks.nodes(qmp)) {
       String name = node.path("node-name").asText();
@@ -46,10 +55,11 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
                 name,
                 isImage,
                 node.path("encrypted").asBoolean(),
-                options(node),
+                options(node, process),
                 graph.child(name, "backing") instanceof String backing
                     ? graph.placeOf(backing)
-                    : null);
+                    : null,
+                bitmaps(node));
         if (layers.put(graph.placeOf(name), layer) != null) {
           ambiguous.add(graph.placeOf(name));
         }
@@ -66,7 +76,18 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
     return new DiskLayout(devices, layers);
   }
 
-  private static Map<String, Object> options(JsonNode node) {
+  private static Map<String, Long> bitmaps(JsonNode node) {
+    Map<String, Long> bitmaps = new HashMap<>();
+    for (JsonNode bitmap : node.path("dirty-bitmaps")) {
+      if (!bitmap.path("persistent").asBoolean()
+          && bitmap.path("name").asText().matches("(?s)(?!waves-).+")) {
+        bitmaps.put(bitmap.path("name").asText(), bitmap.path("granularity").asLong());
+      }
+    }
+    return bitmaps;
+  }
+
+  private static Map<String, Object> options(JsonNode node, QemuProcess process) {
     String driver = node.path("drv").asText();
     String detectZeroes = node.path("detect_zeroes").asText();
     Map<String, Object> options = new HashMap<>();
@@ -74,7 +95,13 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
     options.put("read-only", node.path("ro").asBoolean());
     options.put("detect-zeroes", detectZeroes);
     // QEMU does not tell this one. To ignore discards costs only space.
-    options.put("discard", detectZeroes.equals("unmap") ? "unmap" : "ignore");
+    options.put(
+        "discard",
+        detectZeroes.equals("unmap")
+                || process.passesDiscards(
+                    node.path("node-name").asText(), node.path("file").asText())
+            ? "unmap"
+            : "ignore");
     Matcher group = GROUP_IN_NAME.matcher(node.path("file").asText());
     if (driver.equals("throttle") && group.lookingAt()) {
       options.put(GROUP, group.group(1));

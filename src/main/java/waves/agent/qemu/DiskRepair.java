@@ -204,8 +204,42 @@ public final class DiskRepair {
     } catch (QemuCommands.Refusal refusal) {
       throw Disks.storageIsAway(node, refusal);
     }
+    if (layer.bitmaps() != null) {
+      copyBitmaps(layer.bitmaps(), node, name);
+    }
     reopened.put(node, name);
     return name;
+  }
+
+  /** One that cannot be filled is left out, since an empty one would spoil the next backup. */
+  private void copyBitmaps(Map<String, Long> bitmaps, String from, String to) throws IOException {
+    for (Map.Entry<String, Long> bitmap : bitmaps.entrySet()) {
+      String name = bitmap.getKey();
+      if (obeys(
+              "block-dirty-bitmap-add",
+              Map.of("node", to, "name", name, "granularity", bitmap.getValue()))
+          && !obeys(
+              "block-dirty-bitmap-merge",
+              Map.of(
+                  "node",
+                  to,
+                  "target",
+                  name,
+                  "bitmaps",
+                  List.of(Map.of("node", from, "name", name))))) {
+        qmp.call("block-dirty-bitmap-remove", Map.of("node", to, "name", name));
+      }
+    }
+  }
+
+  private boolean obeys(String command, Map<String, ?> arguments) throws IOException {
+    try {
+      qmp.call(command, arguments);
+      return true;
+    } catch (QemuCommands.Refusal refusal) {
+      LOG.warn("a mended disk loses a bitmap cause=\"{}\"", refusal.getMessage());
+      return false;
+    }
   }
 
   /** QEMU does not tell which secret opened an image, but LUKS refuses a wrong one. */

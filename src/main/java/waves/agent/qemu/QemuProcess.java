@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,6 +95,18 @@ public record QemuProcess(long pid, List<String> words) {
         .flatMap(this::parts)
         .map(part -> part.replaceFirst("^(path=|logfile=|file:)", ""))
         .filter(path -> path.startsWith("/"));
+  }
+
+  /** Whether its command line has the image with this node's name or file pass discards on. */
+  boolean passesDiscards(String node, String file) {
+    return words.stream()
+        .map(word ->
+            PART.matcher(word.replace("\":", "=").replaceAll("[\"{}]", ""))
+                .results()
+                .map(MatchResult::group)
+                .toList())
+        .filter(parts -> parts.contains("node-name=" + node) || parts.contains("file=" + file))
+        .anyMatch(parts -> parts.contains("discard=unmap") || parts.contains("discard=on"));
   }
 
   /** The guest's name, by its monitor's socket or else by {@code -name}. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +42,7 @@ final class StorageFaultsIT {
    * power cut leaves changes only at a sync, so to cut it at each sync is to cut it everywhere.
    */
   @ParameterizedTest
-  @CsvSource({".*, 150", "fsync.* cut, 40"})
+  @CsvSource({"(?!getattr|statfs|flush).*, 150", "fsync.* cut, 40"})
   void noFaultLosesAFlushedWriteOrLeavesTwoCopiesToBoot(String fault, int leastTrials)
       throws InterruptedException, ExecutionException {
     var trials = new AtomicInteger();
@@ -61,6 +62,15 @@ final class StorageFaultsIT {
       }
     }
     assertThat(struck).isGreaterThan(leastTrials);
+  }
+
+  /** It takes minutes, so it runs only with {@code -Dwaves.sweep=all}. */
+  @ParameterizedTest
+  @CsvSource({"(statfs|flush).*, 50", "getattr.*, 50", "(?!getattr|statfs|flush).* cut, 150"})
+  @EnabledIfSystemProperty(named = "waves.sweep", matches = "all")
+  void norDoesAFailedLookOrCloseOrAPowerCutAtAnyOperation(String fault, int leastTrials)
+      throws InterruptedException, ExecutionException {
+    noFaultLosesAFlushedWriteOrLeavesTwoCopiesToBoot(fault, leastTrials);
   }
 
   /** Returns false if the move has fewer operations. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
 import static waves.agent.hypervisor.Capable.handshake;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
@@ -109,6 +111,19 @@ final class LibvirtFitIT {
     Files.delete(root.resolve("base"));
     Files.writeString(root.resolve("base"), "another template");
     assertRefused("thin", description, "/../base has other content");
+  }
+
+  /** The source's agent is honest here, and a hostile one would send the same description. */
+  @Test
+  @KnownBug(value = "destination-cannot-tell-whose-a-disk-is", failsWith = "the arrival")
+  void aGuestThatNamesAnotherTenantsSharedDiskIsRefused() throws IOException {
+    Path image = Files.write(root.resolve("another-tenants"), new byte[512]);
+    boot("thief", DEVICES, DISK.formatted("raw", image, "").replace("vda", "vdb"));
+    byte[] description = handshake(source).describe("thief");
+    Throwable refusal =
+        catchThrowable(() -> handshake(destination).prepare("thief", ++attempt, description));
+    turnBack("thief");
+    assertThat(refusal).as("the arrival's refusal").isNotNull();
   }
 
   @Test

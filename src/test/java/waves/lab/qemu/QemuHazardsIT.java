@@ -278,12 +278,13 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   @Test
-  @KnownBug(value = "mended-disk-loses-its-bitmaps", failsWith = "backup")
-  void aDroppedImageKeepsTheBitmapsOfItsBackups() throws IOException {
+  void aDroppedImageKeepsTheBitmapsOfItsBackupsAndItsDiscards() throws IOException {
     run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
-    Files.writeString(root.resolve("a.late"), "-drive if=virtio,file=" + root + "/disk");
+    Files.writeString(
+        root.resolve("a.late"), "-drive if=virtio,discard=unmap,file=" + root + "/disk");
     boot(PC, 64 * MIB);
     monitor("block-dirty-bitmap-add", Map.of("node", "virtio0", "name", "backup"));
+    monitor("human-monitor-command", Map.of("command-line", "qemu-io virtio0 \"write 0 128k\""));
     ReadableByteChannel out = source.startSending(VM, 1);
     source.stopAndFinish(VM);
     assertThat(discard(out)).succeedsWithin(LIMIT).isEqualTo(true);
@@ -292,7 +293,14 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertThatIOException().isThrownBy(() -> monitor("cont", Map.of()));
     flipDisk();
     source.resume(VM, 1);
-    assertThat(monitor("query-block", Map.of()).findValuesAsText("name")).contains("backup");
+    JsonNode bitmaps = monitor("query-block", Map.of()).findPath("dirty-bitmaps");
+    assertThat(bitmaps.findValuesAsText("name")).containsExactly("backup");
+    assertThat(bitmaps.at("/0/count").asInt()).isEqualTo(128 << 10);
+    for (String command : List.of("discard 0 128k", "flush")) {
+      monitor(
+          "human-monitor-command", Map.of("command-line", "qemu-io virtio0 \"" + command + "\""));
+    }
+    run("qemu-io", "-rU", "-cread -P 0 0 128k", root + "/disk");
   }
 
   /** libvirt gives the second {@code cont} when a final copy breaks. */

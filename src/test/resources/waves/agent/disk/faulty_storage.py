@@ -24,6 +24,8 @@ from fusepy import FUSE, FuseOSError, Operations
 
 COUNTED = {"create", "open", "read", "write", "truncate", "fsync", "fsyncdir", "mkdir", "unlink", "link", "rename",
            "readdir"}
+# These go on working after a power cut, or nothing could be looked up or closed.
+MINOR = {"getattr", "statfs", "flush"}
 
 
 class Node:
@@ -67,6 +69,7 @@ class Storage(Operations):
             if kind in COUNTED:
                 if path.split("/")[1] != str(self.boot) or (self.cuts and self.struck):
                     raise FuseOSError(errno.EIO)
+            if kind in COUNTED | MINOR:
                 if not self.held and re.fullmatch(self.kinds, kind + path):
                     self.left -= 1
                     if self.left == 0:
