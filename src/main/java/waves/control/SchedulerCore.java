@@ -192,4 +192,13 @@ public final class SchedulerCore {
       leader.readRacks(reader, nowS);
     }
   }
+
+  /** The same for what guests elsewhere have open, which is too dear for a read that is polled. */
+  public void readRacksAndDisks(Consumer<Optional<LeaderView>> reader, double nowS) {
+    if (leader == null) {
+      reader.accept(Optional.empty());
+    } else {
+      leader.readRacksAndDisks(reader, nowS);
+    }
+  }
 }

@@ -88,6 +88,9 @@ final class CoreDriver implements Backend, AutoCloseable {
       new SharedRead<>(() -> read(view -> reader(view).snapshot()));
   private final SharedRead<Optional<StatusSnapshot>> rackSnapshots =
       new SharedRead<>(() -> read(SchedulerCore::readRacks, view -> reader(view).snapshot()));
+  private final SharedRead<Optional<StatusSnapshot>> diskSnapshots =
+      new SharedRead<>(
+          () -> read(SchedulerCore::readRacksAndDisks, view -> reader(view).snapshot()));
   private final StatusCache statusCache;
   private final WarmReads warmReads;
   private final ExecutorService planning =
@@ -209,6 +212,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacks() {
     return rackSnapshots.get();
+  }
+
+  @Override
+  public CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacksAndDisks() {
+    return diskSnapshots.get();
   }
 
   @Override

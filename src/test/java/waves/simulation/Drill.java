@@ -270,6 +270,11 @@ final class Drill {
     return look(StatusReader::snapshot, core -> core::readRacks);
   }
 
+  /** As {@code waves racks} reads. */
+  StatusSnapshot lookAtRacksAndDisks() {
+    return look(StatusReader::snapshot, core -> core::readRacksAndDisks);
+  }
+
   private <T> T look(
       Function<StatusReader, T> read,
       Function<SchedulerCore, ObjDoubleConsumer<Consumer<Optional<LeaderView>>>> kind) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -172,6 +173,32 @@ class ServedDisksTest {
         .containsExactly("old on a2");
     assertThat(drill.ledger().events().after(0, 1000))
         .anyMatch(event -> event.getRack().equals("r2") && event.getReason().contains("old on a2"));
+  }
+
+  @Test
+  void aDiskThatWasJustPluggedInCountsForARead() {
+    assertThat(justPlugged().lookAtRacksAndDisks().status().racks().safe())
+        .containsExactly("r0", "r2");
+  }
+
+  @Test
+  @KnownBug(value = "hot-plugged-disk-is-seen-late", failsWith = "racks that are safe")
+  void andForStatus() {
+    assertThat(justPlugged().lookAtRacks().status().racks().safe())
+        .as("racks that are safe")
+        .doesNotContain("r1");
+  }
+
+  private Drill justPlugged() {
+    server = "b2";
+    Drill drill =
+        listing((host, listing) -> {
+          listing.addServesAt(host);
+          listing.getGuestsBuilderList().forEach(guest -> guest.addDiskServers(server));
+        });
+    assertSafe(drill.evacuate().pass(30), "r0", "r1", "r2");
+    server = "a1";
+    return drill;
   }
 
   private static String hostOfVm0(Drill drill) {

@@ -448,13 +448,25 @@ public final class Leader {
     afterRound(round -> answer(reader, round), nowS);
   }
 
-  /** Has a round of listings made, and goes on once the log has the hosts that it finds empty. */
+  /** The same, and the other hosts list what their guests have open. */
+  public void readRacksAndDisks(Consumer<Optional<LeaderView>> reader, double nowS) {
+    afterRound(round -> answer(reader, round), true, nowS);
+  }
+
   private void afterRound(LongFunction<DoubleConsumer> forRound, double nowS) {
+    afterRound(forRound, false, nowS);
+  }
+
+  /** Has a round of listings made, and goes on once the log has the hosts that it finds empty. */
+  private void afterRound(LongFunction<DoubleConsumer> forRound, boolean withDisks, double nowS) {
     long round = registry.nextRequest();
     DoubleConsumer then = forRound.apply(round);
     DoubleConsumer record = atS -> emptied.record(round, then, atS);
     rackCheck.ask(
-        round, listedAtS -> prover.read(atS -> outsidePauses(record, atS), listedAtS), nowS);
+        round,
+        withDisks,
+        listedAtS -> prover.read(atS -> outsidePauses(record, atS), listedAtS),
+        nowS);
     roundSoon(toGrant.isEmpty() ? Urgency.NONE : Urgency.FOLLOW_UP);
   }
 

@@ -41,6 +41,9 @@ final class RackCheck {
   /** A scheduler dials at least so many hosts that are off, and a read allows for that. */
   private static final double PROBES_PER_S = 2000;
 
+  /** More listings at once would hold the leader up. */
+  private static final int MOST_USERS = 2000;
+
   private record Round(long number, Set<String> awaited, double endS, DoubleConsumer then) {}
 
   private final Ledger ledger;
@@ -68,8 +71,10 @@ final class RackCheck {
 
   /**
    * Asks every host that could keep a rack from being safe, and goes on when they have answered.
+   *
+   * @param withUsers also those whose guests may just have been given a disk from such a rack
    */
-  void ask(long number, DoubleConsumer then, double nowS) {
+  void ask(long number, boolean withUsers, DoubleConsumer then, double nowS) {
     Set<String> awaited = new LinkedHashSet<>();
     double endS = nowS + PATIENCE_S;
     if (ledger.hasInventory()) {
@@ -78,6 +83,7 @@ final class RackCheck {
       hosts.addAll(drainedAndVacant());
       if (!hosts.isEmpty()) {
         hosts.addAll(outsiders(true));
+        hosts.addAll(withUsers ? storageUsers() : List.of());
       }
       hosts.addAll(outsiders(false));
       awaited.addAll(ask(hosts, number));
@@ -169,6 +175,24 @@ final class RackCheck {
               .formatted(host, word));
     }
     return Finding.unknown(host + " has yet to list its guests");
+  }
+
+  /**
+   * The hosts whose guests can open disks. A listing could lengthen a pause on one that has a move
+   * open.
+   */
+  private List<String> storageUsers() {
+    List<String> hosts =
+        ledger.fleet().site().hosts().stream()
+            .map(Host::name)
+            .filter(host ->
+                registry.currentListing(host) instanceof Listing listing
+                    && listing.getServesAtCount() > 0
+                    && Census.holdsGuest(listing)
+                    && ledger.attempts().countAwaiting(host) == 0)
+            .limit(MOST_USERS + 1)
+            .toList();
+    return hosts.size() > MOST_USERS ? List.of() : hosts;
   }
 
   /** The hosts that a drain has out, and on which the log has no VM. */

@@ -51,6 +51,9 @@ public interface Backend {
   /** It waits for the hosts of empty racks to list their guests. */
   CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacks();
 
+  /** It also waits for the other hosts to list what their guests have open. */
+  CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacksAndDisks();
+
   /** The evacuations that are over, oldest first. */
   CompletableFuture<Optional<List<PastEvacuation>>> past();
 

@@ -33,6 +33,10 @@ final class Leading {
     return led(backend.snapshot());
   }
 
+  StatusSnapshot snapshotOfRacksAndDisks() {
+    return led(backend.snapshotOfRacksAndDisks());
+  }
+
   StatusSnapshot snapshotOfRacks() {
     return led(backend.snapshotOfRacks());
   }

@@ -108,7 +108,7 @@ final class Routes {
             "The racks of the hall, and which are safe to power off.",
             reads,
             RackStatus[].class,
-            _ -> leader.snapshotOfRacks().racks()),
+            _ -> leader.snapshotOfRacksAndDisks().racks()),
         read(
             "/v1/drains",
             "The evacuation, the open drains of hosts and the latest that have ended.",
