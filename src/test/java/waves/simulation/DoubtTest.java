@@ -58,14 +58,14 @@ class DoubtTest {
     assertThat(drill.events(Event.Stopped.class)).hasSize(1);
   }
 
-  /** Returns the destination, which has run the guest and lost power before it could say so. */
   @Test
   void aGuestThatIsLostAfterItsResumeStaysWithItsNewestNvram() {
     Hypervisor source = drill.simulation.halls.host("a0").hypervisor;
     source.hasLocalState = true;
     source.changed();
-    drill.pass(10);
+    drill.fault(Fault.Action.KILL, "a0", 1).pass(10);
     String destination = powerFailsAfterTheResume();
+
     Runnable sourceOn = drill.simulation.injector.cutPower("a0");
     drill.pass(30);
     sourceOn.run();
@@ -78,6 +78,7 @@ class DoubtTest {
     assertThat(vm().host()).isEqualTo(destination);
   }
 
+  /** Returns the destination, which has run the guest and lost power before it could say so. */
   private String powerFailsAfterTheResume() {
     drill.at(
         Fault.Step.RESUME,
