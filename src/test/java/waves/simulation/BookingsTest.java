@@ -3,12 +3,14 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.proto.Booking;
@@ -18,6 +20,9 @@ import waves.control.proto.MoveVms;
 import waves.control.proto.OfferState;
 import waves.control.proto.ToScheduler;
 import waves.scheduler.api.VmStatus;
+import waves.site.Link;
+import waves.site.Site;
+import waves.site.Units;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -241,5 +246,29 @@ class BookingsTest {
     var drill = managed(Drill.hall(100)).evacuate();
     assertThat(drill.finish().timeS() - 17).isLessThan(1.05 * aloneS);
     assertThat(Collections.max(plane(drill).heldS.values())).isLessThan(60);
+  }
+
+  @Test
+  void aVmLosesItsBookingWhileItsLineStandsStill() {
+    Drill drill = behindASlowMove();
+
+    assertThat(drill.ledger().bookings().all()).hasSameSizeAs(drill.ledger().attempts().all());
+    assertThat(drill.finish().moved()).isEqualTo(6);
+  }
+
+  @Test
+  @KnownBug(value = "vm-waits-long-under-its-offer", failsWith = "bookings")
+  void soDoesOneThatWasAdmittedToStandBy() {
+    Drill drill = behindASlowMove();
+
+    assertThat(drill.ledger().bookings().all())
+        .as("bookings")
+        .hasSameSizeAs(drill.events(Event.Sending.class));
+  }
+
+  private static Drill behindASlowMove() {
+    Site site = Drill.ofLargeGuests(6).site();
+    Site thin = site.withLinks(List.of(new Link("link", "a", "b", Units.GBPS, 0)));
+    return new Drill(Drill.managed(World.asGuessed(thin))).evacuate().pass(400);
   }
 }

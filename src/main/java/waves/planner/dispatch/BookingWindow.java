@@ -3,6 +3,7 @@ package waves.planner.dispatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.planner.ClusterView;
 import waves.planner.Directives;
+import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Load;
 import waves.planner.Needs;
@@ -47,6 +49,9 @@ final class BookingWindow {
 
   private static final double LEAST_UNWANTED_S = 60;
 
+  /** A line stands still once no unit has begun for so many horizons, on full links. */
+  private static final double STANDSTILL_HORIZONS = 4;
+
   /** A source may make its offers one after another, so more than these would only wait. */
   private static final int MOST_AWAITED_A_SOURCE = 8;
 
@@ -66,6 +71,7 @@ final class BookingWindow {
     double wantedAtS;
     double fitAtS;
     double awaitedAtS;
+    boolean begun;
 
     Booked(double nowS, int failuresBefore) {
       this.failuresBefore = failuresBefore;
@@ -75,6 +81,9 @@ final class BookingWindow {
       awaitedAtS = nowS;
     }
   }
+
+  /** A new goal may be more urgent, and so begins a new wait. */
+  private record Wait(Goal goal, double sinceS) {}
 
   private final ClusterView cluster;
   private final Offers offers;
@@ -87,6 +96,13 @@ final class BookingWindow {
   private final Map<String, String> toBook = new LinkedHashMap<>();
   private final Map<String, String> toWithdraw = new LinkedHashMap<>();
   private final Multiset<String> awaitedSources = HashMultiset.create();
+
+  /**
+   * The lone VMs that have been near their turn since the lines last moved. In a standstill, as
+   * behind a large group, they keep their places and lose their bookings.
+   */
+  private final Map<String, Wait> next = new HashMap<>();
+
   private double reviewAtS = Double.NEGATIVE_INFINITY;
 
   BookingWindow(
@@ -141,6 +157,10 @@ final class BookingWindow {
     int failures = entry == null ? 0 : entry.retries.failures();
     Booked own = booked.computeIfAbsent(vm, _ -> new Booked(nowS, failures));
     book.pin(vm, host);
+    if (!own.begun && groups.of(vm) != null) {
+      own.begun = true;
+      next.clear();
+    }
     if (offers.state(vm) == Offers.State.AWAITED && cluster.vm(vm) instanceof Vm guest) {
       own.awaitedAtS = nowS;
       awaitedSources.add(guest.host());
@@ -169,6 +189,9 @@ final class BookingWindow {
    * @param book books a unit if it could start, and says whether it could
    */
   void fill(NavigableSet<QueueEntry> line, boolean idle, Predicate<QueueEntry> book, double nowS) {
+    if (idle) {
+      next.clear();
+    }
     double horizonS = horizonS();
     double leftBytes = horizonS * bandwidth.of(line.first().unit.halls()).usual().bytesPerS();
     var load = new Load();
@@ -177,14 +200,16 @@ final class BookingWindow {
     for (QueueEntry entry = line.first();
         entry != null && leftBytes > 0 && passed < MOST_PASSED;
         entry = line.higher(entry)) {
-
+      boolean stands = standsStill(entry, nowS);
       if ((!isBooked(entry) && wouldOnlyWait(entry, load))
           || isHeld(entry, nowS)
-          || (has(entry, Offers.State.UNBOOKED) && !book.test(entry))) {
+          || (!stands && has(entry, Offers.State.UNBOOKED) && !book.test(entry))) {
         passed++;
         continue;
       }
-      want(entry, nowS);
+      if (!stands) {
+        want(entry, nowS);
+      }
       boolean counts = !isOfNoUse(entry, idle, nowS) || spare++ >= MOST_SPARE;
       for (int i = 0; i < entry.ports.size(); i++) {
         Needs ports = entry.ports.get(i);
@@ -196,6 +221,19 @@ final class BookingWindow {
         leftBytes -= counts ? bytes : 0;
       }
     }
+  }
+
+  private boolean standsStill(QueueEntry entry, double nowS) {
+    Vm vm = entry.unit.vms().getFirst();
+    if (entry.unit.declared()
+        || entry.unit.vms().stream().anyMatch(one -> one.rules().hasWindow())
+        || !(cluster.goal(vm.name()) instanceof Goal goal)) {
+      return false;
+    }
+    Wait wait =
+        next.merge(
+            vm.name(), new Wait(goal, nowS), (old, now) -> old.goal.equals(goal) ? old : now);
+    return nowS - wait.sinceS > STANDSTILL_HORIZONS * horizonS();
   }
 
   private boolean wouldOnlyWait(QueueEntry entry, Load load) {
