@@ -30,4 +30,13 @@ No disk may go to a store that a request takes down, so `Hindsight` was wrong to
 two model-run readings found: a VM whose own store stayed up, a rack that had been given back, and any evacuation for good. It now excuses a
 block only if both stores are being emptied at the run's end. `DisksCheck` fails a landing on a drained store.
 
-Stricter than the product: a store in a rack that stays closed after a cancelled evacuation excuses nothing, so such trials fail.
+Stricter than the product: a store in a rack that stays closed after a cancelled evacuation excuses nothing, so such trials would fail.
+Disks 15, 50, 98 and 146 did, and pass at abb7adee, where a target hall keeps no host closed.
+
+## Three more replacements
+
+| check | what was wrong | now | the nearest breach |
+| --- | --- | --- | --- |
+| `drain --end evacuation` | The client recorded it as `cancel --all`, but the manual has it leave other moves alone. | It cancels no move back, and perhaps none that `move` asked for by name. | `DrainsAuditTest.theEvacuationsEnd…` |
+| events of blocks | A block's end is announced after 10 s, and one ended 3 s before the comparison (cloud 8000284 of abb7adee). | Only a VM that was blocked 12 s before is compared again, 12 s later. | `EventFollowerTest` |
+| a store that a drain takes down | It counted as surely down only while every host of the drain was out, in whatever rack. | While all in its own racks are. That fails more landings, and lets more blocks stand. | `DrainsAuditTest.aStoreIsDownUntil…` |

@@ -211,11 +211,13 @@ final class DrainHistory {
             .anyMatch(rack -> rack.size() <= atOnce && hosts.containsAll(rack));
   }
 
-  /** Whether it surely had all its hosts out then, and the store went down with them. */
+  /** Whether it surely had out all its hosts beside the store then, which went down with them. */
   boolean surelyTakesDown(Store store, Site site, double fromS, double toS) {
     return mayTakeDown(store, site)
         && atOnce >= hosts.size()
-        && hosts.stream().allMatch(host -> surelyHasOut(host, fromS, toS));
+        && site.hosts().stream()
+            .filter(host -> hosts.contains(host.name()) && store.standsIn(host.hall(), host.rack()))
+            .allMatch(host -> surelyHasOut(host.name(), fromS, toS));
   }
 
   /** The earliest that the host can have been given back. */

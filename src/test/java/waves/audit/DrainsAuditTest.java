@@ -269,6 +269,34 @@ class DrainsAuditTest {
     }
   }
 
+  @Test
+  void aStoreIsDownUntilItsOwnRackIsGivenBack() {
+    breaks("one-host", "a drain had taken down", copied(racksDrainedBut("b3")));
+    holds(copied(racksDrainedBut("b2")));
+    assertThat(blocked(racksDrainedBut("b3"))).noneMatch(one -> one.contains("solo"));
+    assertThat(blocked(racksDrainedBut("b2")))
+        .anyMatch(one -> one.contains("solo could have moved"));
+  }
+
+  private static List<String> blocked(History night) {
+    return night
+        .read(700, "solo", "a1", Standing.BLOCKED)
+        .judge()
+        .findings()
+        .getOrDefault("progress", List.of());
+  }
+
+  private static History racksDrainedBut(String givenBack) {
+    return hostDrained()
+        .threeHalls()
+        .without(event -> event.atS() >= 2.9 && event.atS() < 4.1)
+        .add(new Event.Deleted(2, "two", "b2"))
+        .ask(3, Action.DRAIN, 0, "patch", "b2", "b3")
+        .ask(3, Action.DRAIN_WHOLE, 0, "patch")
+        .drain(3.5, "", "b2", "b3")
+        .ask(4, Action.GIVE_BACK, 0, "patch", givenBack);
+  }
+
   private static History hostDrained() {
     return new History()
         .move("web", "a1", "b1", 20, 0.05)
