@@ -275,23 +275,25 @@ On 069f0a53 one of 2,000 fresh nights failed, one of 400 trials with drains, and
 
 ## Ten thousand nights
 
-At 35e58beb, from seed 5,000,001: 10,000 nights, and 2,000 of each other trial. None of these is traced, so each may be the product's fault or the check's.
+At 35e58beb, from seed 5,000,001: 10,000 nights, and 2,000 of each other trial. They were traced at de4e641b, where they fail alike.
 
-| what the audit said | seeds |
-| --- | --- |
-| a rack was called safe while a host of it held a guest | night 5000680, 5007795 |
-| a guest was paused for 56 s, and no fault explains it | night 5007495 |
-| a guest was sent to a safe rack | drains 5000905 |
-| a move went to a host that a drain had out | drains 5000251, 5001892; disks 5000082, 5000706; cloud 5001363, 5001894 |
-| a move began unasked, or behind a pause | night 5009463; drains 5000534; disks 5000733 |
-| a group was split for 160 to 751 s | night 5008581; disks 5001166; cloud 5000279; cached 5000124, 5001691 |
-| a switchover was outside its window | night 5006455 |
-| status put a guest where it was not | night 5004146 |
-| a store was read 10% to 13% past its limit, while preparing ([since mended](deposed-leader-goes-on-indexing.md)) | cached 5000192, 5001494, 5001848 |
-| bookings never settled ([since traced](guest-is-booked-to-its-own-host.md)) | cloud 5000739, 5000847 |
-| a guest that could have moved was blocked | night 5004415; cached 5000847 |
-
-An unfinished block added drains 5002517, 5002547 and 5003305.
+| what the audit said | seeds | cause | test |
+| --- | --- | --- | --- |
+| a safe rack held a guest | night 5000680, 5007795; cached 9300131 | A host that was declared off regained power and booted a guest, while it was cut off from the leader. The rack was called safe on the operator's word. That is [the open bug](live-host-is-taken-as-off.md) that nothing can disprove such a word. The audit still fails it. | `UnheardHostsTest.aGuestThatBoots…` |
+| a guest was sent to a safe rack | drains 5000905, 5003305 | A drain was resumed after `cancel --all`. [Mended](cancel-all-lets-a-drain-fill-a-safe-rack.md) in the product. | `DrainReachTest.aRackThatTheEvacuationEmptied…` |
+| a move went to a host that was out | drains 5000251, 5002517, 5002547; disks 5000082, and probably 5000706; cloud 5001363, 5001894 | The check's. The drain ended while the files lacked that host, and so never had it. | `DrainsAuditTest.aDrainThatEndedWhile…` |
+| the same | drains 5001892 | The host was waiting behind [one that files had dropped](retired-host-hangs-rolling-drain.md). | `EmptiedHostsTest.aHostThatFilesDrop…` |
+| a move began behind a pause | drains 5000534; disks 5000733 | [New halls dropped the pause](added-hall-drops-the-evacuations-pause.md). | see there |
+| the same | night 5009463 | The check's. Files put a VM in a group whose mate had died on a silent host of the other hall. The cluster must take that group as split. No excuse was added. | `FoundSplitTest.aMateOnASilentHost…` |
+| a pause of 56 s had no fault to explain it | night 5007495 | Faults and their recovery cover all but 0.7 s. A new leader held the restarted source's join for its roll call of 5 s, since another move of that source had a dead destination. That guards against a restored log. No excuse was added. | `UnheardHostsTest.aRestartedSource…` |
+| a group was split too long | disks 5001166, 9300225; cached 5000124 | [One core compressed its disk](split-groups-disk-waits-for-one-core.md). | see there |
+| the same | night 5008581; cloud 5000279; cached 5001691 | [It was found split, and a member could not move](found-split-group-has-a-member-that-cannot-move.md). Open. | see there |
+| a switchover was outside its window | night 5006455 | [The leader's clock leapt after its check](clock-leaps-between-its-check-and-its-stamp.md). | see there |
+| status put a guest where it was not | night 5004146 | The check's. The guest died in its commit, and was booted and deleted at its destination while that was cut off. Status named its source while it ran nowhere. No excuse was added. | `UnheardHostsTest.aGuestThatLives…` |
+| a store was read past its limit | cached 5000192, 5001494, 5001848 | [A deposed leader went on indexing](deposed-leader-goes-on-indexing.md). | see there |
+| bookings never settled | cloud 5000739, 5000847 | [A guest was booked to its own host](guest-is-booked-to-its-own-host.md). | see there |
+| a movable guest was blocked | night 5004415 | Three unrelated deaths, at different stages, counted together. | `ImpedimentTrackerTest` |
+| the same | cached 5000847 | By its words, [a seed tied it to a slow host](seed-ties-busy-guest-to-slow-host.md). Its trace was not read. | see there |
 
 A smaller search at a5b7a042 was traced. Fixes were written together, and not kept: with them 21 of 2,800 fresh trials failed, 16 for moves that were "never asked for".
 The change to the recorded hosts is the suspect.

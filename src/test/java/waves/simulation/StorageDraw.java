@@ -30,7 +30,9 @@ record StorageDraw(SplittableRandom random) {
         if (random.nextInt(3) == 0) {
           String store = random.nextInt(3) == 0 ? "" : any(site.stores()).name();
           halls.images.attach(vm, device, store, vm.memoryBytes() / random.nextInt(2, 8));
-          halls.host(vm.host()).hypervisor.changed();
+          SimulatedHost host = halls.host(vm.host());
+          host.hypervisor.changed();
+          host.tell(agent -> agent.disksChanged(host.node.nowS()));
         }
       }
     }

@@ -1,0 +1,71 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import waves.KnownBug;
+import waves.audit.evidence.Event;
+import waves.control.ledger.Inventories;
+import waves.control.proto.Command;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/** A group that no move has split: vm0 runs in the target hall, and vm1 has yet to leave. */
+class FoundSplitTest {
+  private static final double LIMIT_S = 100;
+
+  private static Site site(UnaryOperator<Vm> behind) {
+    Site site = Drill.hall(2, vm -> Drill.inGroup(vm).withMemory(48L << 30)).site();
+    return site.withVms(List.of(site.vms().getFirst().on("b0"), behind.apply(site.vms().getLast())))
+        .withHosts(site.hosts().stream().map(host -> host.withMemory(128L << 30)).toList())
+        .withLimits(site.limits().withMaxSplit(LIMIT_S));
+  }
+
+  @Test
+  @KnownBug(value = "found-split-group-has-a-member-that-cannot-move", failsWith = "a1")
+  void itTurnsBackIfTheRoundTripIsTooLongForOneMember() {
+    World world = World.asGuessed(site(vm -> vm.withLimits(0.12, 0.99)));
+    Drill drill = new Drill(world, Policies.waves(Order.GRAPH), 0.047).evacuate();
+
+    assertThat(drill.pass(LIMIT_S).runs("vm0")).containsExactly("b0", "a1");
+  }
+
+  @Test
+  @KnownBug(value = "dying-destinations-keep-a-group-split", failsWith = "was split for")
+  void itIsWholeInTimeThoughOneDestinationAfterAnotherDies() {
+    var death =
+        new Fault(
+            0,
+            Fault.Action.KILL_HYPERVISOR,
+            Fault.Target.of(Fault.Kind.BUSY_DESTINATION),
+            1,
+            Fault.Step.STOPPED,
+            0);
+    Drill drill = new Drill(World.asGuessed(site(UnaryOperator.identity()))).evacuate();
+    for (int deaths = 1; deaths <= 2; deaths++) {
+      int wanted = deaths;
+      drill.simulation.injector.inject(death);
+      drill.until(() -> drill.events(Event.Crashed.class).size() >= wanted);
+    }
+
+    assertThat(drill.judge().findings()).isEmpty();
+  }
+
+  @Test
+  void aMateOnASilentHostDrawsItsGroupOnThroughAPauseUntilThatHostIsDeclaredOff() {
+    Site grouped = site(UnaryOperator.identity());
+    Site apart = grouped.withVms(grouped.vms().stream().map(Vm::withoutGroup).toList());
+    Drill drill = new Drill(World.asGuessed(apart)).evacuate();
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.pass(25).simulation.injector.cutPower("b0");
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(grouped)));
+    assertThat(drill.pass(10).events(Event.Sending.class)).isNotEmpty();
+
+    drill.ask(Command.newBuilder().setResolveHostOff("b0"));
+    assertThat(drill.pass(60).runs("vm1")).containsExactly("a1");
+  }
+}
