@@ -91,6 +91,16 @@ public interface ClusterView {
   /** The VMs of a declared group. */
   List<String> members(String group);
 
+  /** Those of them that have yet to change halls. One that moves within its hall goes alone. */
+  default List<String> toCross(String group) {
+    return members(group).stream()
+        .filter(name ->
+            goal(name) instanceof Goal goal
+                && vm(name) instanceof Vm vm
+                && !goal.halls().contains(host(vm.host()).hall()))
+        .toList();
+  }
+
   /** The declared groups that are in both halls now. */
   Collection<Split> splits();
 

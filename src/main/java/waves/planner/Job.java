@@ -6,10 +6,12 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.site.HallPair;
@@ -200,6 +202,7 @@ final class Job {
     List<Job> jobs = new ArrayList<>();
     Map<Key, Job> groups = new HashMap<>();
     SetMultimap<String, String> hallsOfGroups = HashMultimap.create();
+    Set<String> alone = new HashSet<>();
     List<Vm> vms = backlog.site().vms();
     for (int node = 0; node < vms.size(); node++) {
       Vm vm = vms.get(node);
@@ -217,9 +220,11 @@ final class Job {
               ? groups.computeIfAbsent(
                   new Key(vm.affinityGroup(), goal.halls()),
                   key -> new Job(key.group(), true, key.halls()))
-              : new Job(vm.name(), false, declared ? List.of(from.hall()) : goal.halls());
+              : new Job(vm.name(), false, goal.halls());
+      if (declared && !job.declared) {
+        alone.add(vm.name());
+      }
       if (job.moves.isEmpty()) {
-
         jobs.add(job);
       }
       job.moves.add(new PlannedMove(vm, from, goal, node));
@@ -233,9 +238,11 @@ final class Job {
     groups.forEach(
         (key, job) -> job.split = job.narrowTo(hallsOfGroups.get(key.group())::contains));
     var timed =
-        Multimaps.index(Iterables.filter(vms, vm -> vm.rules().hasWindow()), Vm::affinityGroup);
+        Multimaps.index(
+            Iterables.filter(vms, vm -> vm.rules().hasWindow() && !alone.contains(vm.name())),
+            Vm::affinityGroup);
     long acknowledgedMs = backlog.controls().acknowledgedEpochMs();
-    for (Job job : timed.isEmpty() ? List.<Job>of() : jobs) {
+    for (Job job : timed.isEmpty() && alone.isEmpty() ? List.<Job>of() : jobs) {
       job.window = SwitchWindow.of(job.declared ? timed.get(job.name) : job.vms(), acknowledgedMs);
       if (!job.split) {
         job.window = job.window.forCommitting(job.vms(), backlog.site().limits(), acknowledgedMs);

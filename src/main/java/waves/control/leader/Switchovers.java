@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.ledger.Admissions;
-import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Abort;
 import waves.control.proto.Commit;
@@ -169,16 +168,9 @@ final class Switchovers {
   }
 
   private boolean isWhole(List<Flight> unit) {
-    Fleet fleet = ledger.fleet();
-    int due = 0;
-    for (String member : fleet.members(unit.getFirst().vm.affinityGroup())) {
-      var tracked = fleet.get(member);
-      boolean there = tracked.host().hall().equals(unit.getFirst().destination().hall());
-      boolean counts =
-          unit.getFirst().attempt.getDrainsOnly() ? tracked.present() : tracked.inPlay();
-      due += counts && !there ? 1 : 0;
-    }
-    return due == unit.size();
+    Flight first = unit.getFirst();
+    return unit.size()
+        == ledger.fleet().toCross(first.vm.affinityGroup(), first.destination().hall()).size();
   }
 
   private static double limitS(List<Flight> unit) {

@@ -197,7 +197,11 @@ public final class Admissions {
             : fleet.members(vm.affinityGroup());
     SwitchWindow window =
         SwitchWindow.of(
-            unit.stream().map(fleet::get).filter(VmState::present).map(VmState::vm).toList(),
+            unit.stream()
+                .map(fleet::get)
+                .filter(one -> one.present() && (alone || !one.staysInHall() || fleet.isFormat4()))
+                .map(VmState::vm)
+                .toList(),
             ledger.settings().getAcknowledgedEpochMs());
     if (alone) {
       return window;

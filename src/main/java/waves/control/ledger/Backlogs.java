@@ -137,6 +137,7 @@ public final class Backlogs {
             .collect(toSet());
     Controls controls = withWaysBack(ledger, retreating);
     Scope emptying = ledger.emptying();
+    String evacuationHall = ledger.fleet().evacuationHall();
     Map<String, String> inFlight = new LinkedHashMap<>();
     // A booking is still open just after its commit, when its VM may already have its next goal.
     ledger.bookings().all().stream()
@@ -171,7 +172,7 @@ public final class Backlogs {
         }
         if (goal != null) {
           boolean ofEvacuation =
-              vm.goalHall().equals(site.evacuation().to())
+              vm.goalHall().equals(evacuationHall)
                   && (named.isEmpty()
                       || named.contains(vm.host().name())
                       || named.contains(vm.home()));

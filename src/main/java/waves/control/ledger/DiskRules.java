@@ -114,7 +114,7 @@ public record DiskRules(
   /** Whether a request or a preparation stands for the VM, though it may rest for now. */
   public boolean isExpectedToMove(VmState vm) {
     return vm.goal() != null
-        || ((vm.pending() || vm.request().hasUndo()) && !vm.excluded())
+        || (vm.hasOpenRequest() && !vm.excluded())
         || !vm.drains().isEmpty()
         || isPreparedFor(vm);
   }

@@ -202,17 +202,18 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     return reply;
   }
 
-  /** A drain may have taken VMs on to a hall that is no part of the evacuation. */
+  /** Whether a drain has taken it or its group to a hall that is no part of the evacuation. */
+  private boolean isInFurtherHall(VmState vm) {
+    Fleet fleet = ledger.fleet();
+    return vm.present()
+        && !fleet.files().isEitherHall(vm.host().hall())
+        && fleet.withMates(List.of(vm)).stream().anyMatch(one -> one.observed().hasDrainedFrom());
+  }
+
   private String fetchFromOtherHalls() {
     Fleet fleet = ledger.fleet();
     String hall = fleet.evacuationHall();
-    List<VmState> away =
-        returning().stream()
-            .filter(vm -> vm.present() && !fleet.files().isEitherHall(vm.host().hall()))
-            .filter(vm ->
-                fleet.withMates(List.of(vm)).stream()
-                    .anyMatch(one -> one.observed().hasDrainedFrom()))
-            .toList();
+    List<VmState> away = returning().stream().filter(this::isInFurtherHall).toList();
     away.forEach(vm -> new MovesBack(ledger).fetch(vm, hall));
     away.forEach(vm -> new MovesBack(ledger).follow(vm.name()));
     fleet.reopen(host -> host.hall().equals(hall));
@@ -245,7 +246,10 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     Fleet out = ledger.fleet();
     WayBack way = WayBack.of(ledger, epochMs);
     var stock = new InventoryChange(ledger, new Intake(way.inventory()), true, epochMs);
-    if (way.moving().isEmpty()) {
+    if (way.moving().isEmpty()
+        && (ledger.isFormat4()
+            || out.get(way.hosts().keySet()).stream()
+                .noneMatch(vm -> !vm.excluded() && isInFurtherHall(vm)))) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"
               .formatted(out.files().fromHall(), String.join(" or ", out.files().toHalls())));

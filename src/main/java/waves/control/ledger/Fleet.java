@@ -181,6 +181,19 @@ public final class Fleet {
     return Collections.unmodifiableList(index.members.get(group));
   }
 
+  /**
+   * The members that must switch over together if the group goes to that hall. One in a hall that
+   * is no part of the evacuation counts only while more than the evacuation takes the group across.
+   */
+  public List<String> toCross(String group, String hall) {
+    List<VmState> members = get(members(group));
+    boolean drained = members.stream().anyMatch(vm -> vm.drainsOnly() && !vm.staysInHall());
+    return members.stream()
+        .filter(vm -> (drained ? vm.present() : vm.inPlay()) && !vm.host().hall().equals(hall))
+        .map(VmState::name)
+        .toList();
+  }
+
   /** These VMs and the other members of their groups; none may be given twice. */
   List<VmState> withMates(Collection<VmState> some) {
     Stream<VmState> mates =

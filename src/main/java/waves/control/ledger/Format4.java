@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import waves.control.proto.Attempt;
 import waves.control.proto.HostSetAside;
 import waves.control.proto.SetAside;
 import waves.control.proto.Undo;
@@ -31,6 +32,14 @@ public final class Format4 {
         .map(SetAside::getAttempt)
         .filter(before.getDeletingList()::contains)
         .distinct()
+        .toList();
+  }
+
+  /** The members that a joint commit of this attempt must leave in one hall. */
+  static List<String> countedInCommit(Fleet fleet, Attempt attempt) {
+    return fleet.get(fleet.members(fleet.get(attempt.getVm()).group())).stream()
+        .filter(attempt.getDrainsOnly() ? VmState::present : VmState::inPlay)
+        .map(VmState::name)
         .toList();
   }
 

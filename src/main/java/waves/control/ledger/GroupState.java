@@ -20,6 +20,7 @@ import waves.control.proto.SplitState;
  * @param seenHalls those of them in which more than files say so
  * @param claims those of host drains on any member, oldest first
  * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
+ * @param isLone a drain wants its one member, and it awaits no other
  */
 record GroupState(
     @Nullable SplitState split,
@@ -29,10 +30,11 @@ record GroupState(
     Set<String> halls,
     Set<String> seenHalls,
     List<Claim> claims,
-    Set<String> emptiedHalls) {
+    Set<String> emptiedHalls,
+    boolean isLone) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   static final GroupState WHOLE =
-      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of());
+      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), false);
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
@@ -40,6 +42,11 @@ record GroupState(
    */
   boolean mustGoOn() {
     return isSplit && isCrossing;
+  }
+
+  /** Whether it is on no way of its own, so that a host drain may take it to another hall. */
+  boolean isFree() {
+    return !mustGoOn() && retreatsTo() == null;
   }
 
   /** The hall to which it is moving back, if it is. */

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Request.Kind;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
 import waves.control.proto.SplitState;
@@ -41,7 +42,7 @@ public record Inbound(
     VmState returning =
         fleet.index().askedBack.stream()
             .map(fleet::get)
-            .filter(vm -> isAskedInto(fleet, vm, hall))
+            .filter(vm -> isAskedInto(fleet, vm, Kind.EVACUATION))
             .findFirst()
             .orElse(null);
     Set<String> groups = new TreeSet<>();
@@ -52,7 +53,9 @@ public record Inbound(
         VmState vm = fleet.get(attempt.getVm());
         groups.add(MoveRecords.isInHall(fleet, attempt) ? "" : vm.group());
         returning =
-            returning == null && (isAskedInto(fleet, vm, hall) || takesMatesInto(attempt, vm, hall))
+            returning == null
+                    && (isAskedInto(fleet, vm, Kind.EVACUATION)
+                        || takesMatesInto(attempt, vm, hall))
                 ? vm
                 : returning;
       }
@@ -125,7 +128,7 @@ public record Inbound(
   }
 
   private static boolean undoesInto(Fleet fleet, VmState vm) {
-    return !vm.excluded() && vm.request().getUndo().getToHall().equals(fleet.files().fromHall());
+    return isAskedInto(fleet, vm, Kind.MOVE_BACK);
   }
 
   /** A group that a drain has split goes on though that drain has ended. */
@@ -145,10 +148,11 @@ public record Inbound(
    * Whether a request for it to be in the hall stands, or would if it or a member of its group were
    * found to run.
    */
-  private static boolean isAskedInto(Fleet fleet, VmState vm, String hall) {
-    return vm.askedHall().equals(hall)
+  private static boolean isAskedInto(Fleet fleet, VmState vm, Kind kind) {
+    return vm.first(kind) instanceof Request request
+        && request.halls().contains(fleet.files().fromHall())
         && !vm.excluded()
-        && (!vm.cancelled() || fleet.isCrossing(vm.group()));
+        && (request.state() != Request.State.CANCELLED || fleet.isCrossing(vm.group()));
   }
 
   /**
@@ -164,7 +168,7 @@ public record Inbound(
     }
     return !host.hall().equals(hall)
         || (fills(fleet, vm) && !fleet.drains().closes(host))
-        || isAskedInto(fleet, vm, hall)
+        || isAskedInto(fleet, vm, Kind.EVACUATION)
         || host.name().equals(vm.leftHost())
         || (!ledger.isFormat4() && hasTakenAMate(fleet, vm, host))
         || fleet.residents(host.name()).stream().anyMatch(other -> neverLeft(fleet.get(other)));

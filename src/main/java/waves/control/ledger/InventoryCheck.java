@@ -33,7 +33,8 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
       requireKept(attempt.getSource());
       requireKept(attempt.getDestination());
     }
-    new LeftOut(ledger, change.next()).requireBounded();
+    var leftOut = new LeftOut(ledger, change.next());
+    leftOut.requireBounded();
     Fleet fleet = ledger.fleet();
     for (String host : fleet.groups().waysBack().keySet()) {
       if (fleet.findHost(host) != null && !ledger.agent(host).getOff()) {
@@ -41,7 +42,7 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
       }
     }
     for (String host : change.hosts()) {
-      if (fleet.get(fleet.residents(host)).stream().anyMatch(LeftOut::matters)) {
+      if (fleet.get(fleet.residents(host)).stream().anyMatch(leftOut::matters)) {
         requireKept(host);
       }
     }

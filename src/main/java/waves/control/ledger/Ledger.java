@@ -380,9 +380,11 @@ public final class Ledger {
    * While a split is suspended it is held, and goes on by itself if its member runs again.
    */
   public boolean holds(VmState vm, long epochMs) {
+    if (vm.staysInHall()) {
+      return holdsWhole(vm, epochMs);
+    }
     return !fleet.groups().of(vm.group()).mustGoOn()
-        && (epochMs < startEpochMs(vm)
-            || (settings.getPaused() && (vm.staysInHall() || !isSeenSplit(vm.group()))));
+        && (epochMs < startEpochMs(vm) || (settings.getPaused() && !isSeenSplit(vm.group())));
   }
 
   /** The same, were its group whole. */

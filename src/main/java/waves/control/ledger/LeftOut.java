@@ -28,8 +28,9 @@ record LeftOut(Ledger ledger, SiteIndex files) {
   }
 
   /** Whether the log knows something of it that neither files nor hypervisors could give back. */
-  static boolean matters(VmState vm) {
-    return vm.due() || !vm.drains().isEmpty() || vm.observed().getTried() || isSingledOut(vm);
+  boolean matters(VmState vm) {
+    boolean asked = ledger.isFormat4() ? vm.due() || !vm.drains().isEmpty() : vm.hasOpenRequest();
+    return asked || vm.observed().getTried() || isSingledOut(vm);
   }
 
   private static boolean isSingledOut(VmState vm) {

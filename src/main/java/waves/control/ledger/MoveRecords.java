@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -319,10 +320,14 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
         continue;
       }
       String hall = fleet.host(attempt.getDestination()).hall();
-      for (String name : fleet.members(group)) {
-        VmState mate = fleet.get(name);
-        boolean counts = attempt.getDrainsOnly() ? mate.present() : mate.inPlay();
-        if (counts && !hall.equals(crossing.getOrDefault(name, mate.host().hall()))) {
+      Iterable<String> members =
+          ledger.isFormat4()
+              ? Format4.countedInCommit(fleet, attempt)
+              : Iterables.concat(
+                  fleet.toCross(group, hall),
+                  Iterables.filter(fleet.members(group), crossing::containsKey));
+      for (String name : members) {
+        if (!hall.equals(crossing.getOrDefault(name, fleet.get(name).host().hall()))) {
           return false;
         }
       }

@@ -201,7 +201,7 @@ record Requests(Ledger ledger, Fleet fleet) {
     boolean stopsAny = false;
     for (VmState vm : named) {
       if (!fleet.groups().of(vm.group()).mustGoOn()) {
-        stopsAny |= vm.pending() || vm.drainsOnly();
+        stopsAny |= ledger.isFormat4() ? vm.pending() || vm.drainsOnly() : vm.hasOpenRequest();
         reply.setVms(reply.getVms() + (vm.due() || vm.drainsOnly() ? 1 : 0));
       } else if ((vm.due() || vm.drainsOnly()) && reply.getContinuingCount() < MOST_NAMED) {
         reply.addContinuing(vm.name());

@@ -165,6 +165,7 @@ final class Splits {
     Optional<VmState> due =
         takingPart(group)
             .filter(of(group).drainedTo() == null ? VmState::due : VmState::drainsOnly)
+            .filter(vm -> fleet.isFormat4() || !vm.staysInHall())
             .findFirst();
     if (!fleet.mayRetreat(group)
         || due.isEmpty()
@@ -250,7 +251,11 @@ final class Splits {
         List.copyOf(claims),
         halls.size() > 1 && !claims.isEmpty() && !fleet.isFormat4()
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
-            : Set.of());
+            : Set.of(),
+        !claims.isEmpty()
+            && !fleet.isFormat4()
+            && absentees.isEmpty()
+            && members.stream().filter(VmState::present).count() == 1);
   }
 
   private boolean isAllEmptied(String hall, Set<Claim> claims) {

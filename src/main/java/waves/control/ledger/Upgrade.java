@@ -117,9 +117,18 @@ public final class Upgrade {
   private void fillEmptied(HostDrain.Builder drain) {
     drain
         .addAllEmptied(drain.getBackList())
-        .addAllEmptied(
-            Iterables.filter(drain.getOutList(), host -> old.fleet().residents(host).isEmpty()))
+        .addAllEmptied(Iterables.filter(drain.getOutList(), this::seemsEmptied))
         .setEmptiedEpochMs(Math.max(drain.getAskedEpochMs(), drain.getLastSwitchEpochMs()));
+  }
+
+  /** Format 4 did not log that a host was found empty, only what speaks against that. */
+  private boolean seemsEmptied(String host) {
+    AgentState agent = old.agent(host);
+    return agent.getIncarnation() > 0
+        && !agent.getOccupiedOutsider()
+        && !old.excessBytes().containsKey(host)
+        && old.attempts().awaiting(host).isEmpty()
+        && old.fleet().allOn(host).stream().noneMatch(vm -> vm.present() || vm.missing());
   }
 
   /** Only its words told the pause of a failed program from the operator's. */

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Assignment;
@@ -25,6 +26,7 @@ import waves.site.Vm;
  * @param inEitherHall whether that host is in one of the evacuation's halls, or of its group's
  *     split
  * @param askedHall the first hall to which the evacuation may send it, or empty
+ * @param requests all that stand for it, as {@link RankedRequests} has them
  * @param goal where it has to go now, which is back if its group has turned
  * @param heldBy the absent member for which its group waits
  * @param drains the host drains that have yet to move it, whether or not it is held
@@ -40,6 +42,7 @@ public record VmState(
     boolean inEitherHall,
     Standing standing,
     String askedHall,
+    List<Request> requests,
     @Nullable Goal goal,
     @Nullable Absentee heldBy,
     List<Long> drains,
@@ -165,10 +168,39 @@ public record VmState(
         inEitherHall,
         standing,
         askedHall,
+        requests,
         next,
         mate,
         drains,
         forDrains);
+  }
+
+  VmState withRequests(List<Request> ranked, List<Long> wanting) {
+    return new VmState(
+        declared,
+        observed,
+        request,
+        listed,
+        vm,
+        host,
+        inEitherHall,
+        standing,
+        askedHall,
+        ranked,
+        goal,
+        heldBy,
+        wanting,
+        drainsOnly);
+  }
+
+  /** Whether any request is still to move it, though it may be held, excluded or absent. */
+  public boolean hasOpenRequest() {
+    return Iterables.any(requests, Request::isOpen);
+  }
+
+  /** Its first request of this kind, or null. */
+  public @Nullable Request first(Request.Kind kind) {
+    return Iterables.find(requests, one -> one.kind() == kind, null);
   }
 
   /** Whether it has yet to go back to where a host drain took it from. */

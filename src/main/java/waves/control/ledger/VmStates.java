@@ -1,9 +1,9 @@
 package waves.control.ledger;
 
-import com.google.common.collect.Iterables;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
@@ -16,7 +16,6 @@ import waves.control.proto.HostDrain;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.RequestedVm;
-import waves.control.proto.Undo;
 import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Moment;
@@ -79,18 +78,6 @@ final class VmStates {
     List<Claim> own =
         present ? fleet.hostDrains().claims(host, request.getCancelledDrainsList()) : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
-    List<Long> wanting =
-        claims.isEmpty()
-            ? List.of()
-            : Stream.concat(
-                    own.stream(),
-                    claims.stream()
-                        .filter(claim ->
-                            claim.crosses() && !group.narrow(claim.halls()).contains(host.hall())))
-                .map(Claim::drain)
-                .distinct()
-                .sorted()
-                .toList();
     boolean inEitherHall = Splits.counts(host.hall(), files, group.split());
     var state =
         new VmState(
@@ -103,9 +90,10 @@ final class VmStates {
             inEitherHall,
             standing,
             hall,
+            List.of(),
             null,
             null,
-            wanting,
+            List.of(),
             false);
     if (state.requested() && group.drainedTo() == null) {
       Absentee heldBy =
@@ -117,38 +105,85 @@ final class VmStates {
           state.heading(
               vm, heldBy == null ? goal(state, drain, halls, group, fleet) : null, heldBy, false);
     }
-    Undo undo = request.getUndo();
-    if (state.undoing()
-        && !group.mustGoOn()
-        && (fleet.isFormat4() || !yieldsToADrain(state, claims))) {
-      List<String> back = List.of(undo.getToHall());
-      Absentee mate =
-          group.absenteeIn(other -> !back.contains(other) && !back.contains(host.hall()));
-      return mate != null
-          ? state.heading(vm, null, mate, false)
-          : sent(
-              state,
-              back,
-              undo.getToHost(),
-              fleet.isFormat4()
-                  ? null
-                  : mostUrgent(back.contains(host.hall()) ? own : claims, fleet),
-              fleet);
-    }
-    boolean drained = !claims.isEmpty() || group.drainedTo() != null;
-    return drained && present && !state.excluded()
-        ? drained(state, own, claims, group, fleet)
-        : state;
+    var ranked = new RankedRequests(state, own, claims, group, fleet);
+    return follow(state.withRequests(ranked.list(), ranked.drains()), ranked);
   }
 
-  /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
-  private static boolean yieldsToADrain(VmState vm, List<Claim> claims) {
-    Undo undo = vm.request().getUndo();
-    return claims.stream()
-        .filter(claim -> claim.active() && vm.drains().contains(claim.drain()))
-        .anyMatch(claim ->
-            claim.drain() > undo.getAfterHostDrain()
-                && !claim.halls().equals(List.of(undo.getToHall())));
+  /**
+   * Gives the VM the goal of its first request that is active, in place of the evacuation's.
+   * Whichever it is, the move is as urgent as the most urgent drain that it serves.
+   */
+  private static VmState follow(VmState vm, RankedRequests ranked) {
+    Fleet fleet = ranked.fleet();
+    HostDrain urgent = ranked.claims().isEmpty() ? null : mostUrgent(ranked.claims(), fleet);
+    boolean awaitsMates = false;
+    for (Request request : vm.requests()) {
+      if (request.state() != Request.State.ACTIVE
+          || (awaitsMates && request.kind() != Request.Kind.DRAIN_WITHIN)) {
+        continue;
+      }
+      VmState next =
+          switch (request.kind()) {
+            case REJOIN -> {
+              String home =
+                  ranked.group().retreatsTo() == null
+                      ? vm.request().getUndo().getToHost()
+                      : vm.cameFrom();
+              yield request.met() ? null : sent(vm, request.halls(), home, urgent, fleet);
+            }
+            case MOVE_BACK -> movedBack(vm, request.halls(), ranked);
+            case DRAIN_ACROSS -> drainedAcross(vm, request, requireNonNull(urgent), ranked);
+            case EVACUATION ->
+                urgent == null || ranked.awaitsStart()
+                    ? vm
+                    : vm.heading(
+                        vm.vm(),
+                        requireNonNull(vm.goal()).forRequest(urgent.getAsked().getName()),
+                        null,
+                        false);
+            case DRAIN_WITHIN -> sent(vm, request.halls(), "", urgent, fleet);
+          };
+      if (next != null) {
+        return next;
+      }
+      // The rest of its group is coming to its hall, so it may move only within that.
+      awaitsMates = true;
+    }
+    return awaitsMates ? vm.heading(vm.vm(), null, null, false) : vm;
+  }
+
+  private static VmState movedBack(VmState vm, List<String> back, RankedRequests ranked) {
+    Fleet fleet = ranked.fleet();
+    boolean inHall = back.contains(vm.host().hall());
+    if (!inHall
+        && ranked.group().absenteeIn(other -> !back.contains(other)) instanceof Absentee mate) {
+      return vm.heading(vm.vm(), null, mate, false);
+    }
+    HostDrain served =
+        fleet.isFormat4() ? null : mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
+    return sent(vm, back, vm.request().getUndo().getToHost(), served, fleet);
+  }
+
+  /** Null if the VM is where the drain takes its group, and its next request may move it. */
+  private static @Nullable VmState drainedAcross(
+      VmState vm, Request drain, HostDrain urgent, RankedRequests ranked) {
+    Fleet fleet = ranked.fleet();
+    List<String> halls = drain.halls();
+    Goal night = vm.goal();
+    List<String> shared =
+        halls.stream().filter(hall -> night != null && night.halls().contains(hall)).toList();
+    if (night != null && !shared.isEmpty()) {
+      var goal =
+          new Goal(shared, night.home(), night.priority(), null, urgent.getAsked().getName());
+      return vm.heading(vm.vm(), goal, null, false);
+    } else if (!drain.met()) {
+      Absentee mate = ranked.group().absenteeIn(other -> !halls.equals(List.of(other)));
+      return mate != null
+          ? vm.heading(vm.vm(), null, mate, false)
+          : sent(vm, halls, "", urgent, fleet);
+    }
+    // Its mates cannot join it in a hall that is all being emptied, so it does not wait there.
+    return night != null && !fleet.drains().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;
   }
 
   private static @Nullable HostDrain mostUrgent(List<Claim> claims, Fleet fleet) {
@@ -157,59 +192,6 @@ final class VmStates {
         .map(claim -> fleet.hostDrains().get(claim.drain()))
         .min(URGENCY)
         .orElse(null);
-  }
-
-  /**
-   * Weighs the host drains against the evacuation. A group that is split goes its way first. Then
-   * comes the latest drain to another hall or a later move back, then the evacuation once it has
-   * started, and last a move within the hall. Whichever it is, the move is as urgent as the most
-   * urgent drain that it serves.
-   */
-  private static VmState drained(
-      VmState vm, List<Claim> own, List<Claim> claims, GroupState group, Fleet fleet) {
-    String here = vm.host().hall();
-    List<Claim> active = claims.stream().filter(Claim::active).toList();
-    HostDrain urgent = mostUrgent(claims, fleet);
-    if (group.drainedTo() instanceof String hall) {
-      String home = group.retreatsTo() == null ? vm.request().getUndo().getToHost() : vm.cameFrom();
-      return hall.equals(here) ? vm : sent(vm, List.of(hall), home, urgent, fleet);
-    } else if (urgent == null) {
-      return vm;
-    }
-    String name = urgent.getAsked().getName();
-    boolean free = !group.mustGoOn() && group.retreatsTo() == null;
-    Goal night = vm.goal();
-    Claim crossing = Iterables.getLast(Iterables.filter(active, Claim::crosses), null);
-    if (free && crossing != null) {
-      List<String> halls = group.narrow(crossing.halls());
-      List<String> shared =
-          halls.stream().filter(hall -> night != null && night.halls().contains(hall)).toList();
-      if (night != null && !shared.isEmpty()) {
-        var goal = new Goal(shared, night.home(), night.priority(), null, name);
-        return vm.heading(vm.vm(), goal, null, false);
-      } else if (night != null
-          && vm.askedHall().equals(fleet.files().fromHall())
-          && crossing.drain()
-              <= fleet.drains().get(vm.assignment().getDrain()).getAfterHostDrain()) {
-        return vm.heading(vm.vm(), night.forRequest(name), null, false);
-      } else if (!halls.contains(here)) {
-        Absentee mate = group.absenteeIn(other -> !halls.equals(List.of(other)));
-        return mate != null
-            ? vm.heading(vm.vm(), null, mate, false)
-            : sent(vm, halls, "", urgent, fleet);
-      } else if (night != null && !fleet.drains().waysOutOf(here).isEmpty()) {
-        // Its mates cannot join it in a hall that is all being emptied, so it does not wait there.
-        return vm;
-      }
-    } else if (night != null && !(free && fleet.hostDrains().beforeStart)) {
-      return vm.heading(vm.vm(), night.forRequest(name), null, false);
-    }
-    Claim within =
-        Iterables.getLast(Iterables.filter(own, claim -> claim.active() && !claim.crosses()), null);
-    if (!free || within == null) {
-      return free && crossing != null ? vm.heading(vm.vm(), null, null, false) : vm;
-    }
-    return sent(vm, vm.group().isEmpty() ? within.halls() : List.of(here), "", urgent, fleet);
   }
 
   /** With a goal that is no part of the evacuation. A group that is split may outlast its drain. */
@@ -224,7 +206,7 @@ final class VmStates {
             : vm.request().getUndo().getWindowsFromEpochMs();
     if (fromMs != 0) {
       rules = rules.withWindow(listed.notBefore(), listed.notAfter());
-      if (!fleet.isFormat4() && group.mustGoOn()) {
+      if (!fleet.isFormat4() && group.mustGoOn() && !halls.contains(vm.host().hall())) {
         rules = rules.withWindow(null, listed.notAfter());
       } else if (!fleet.isFormat4() && listed.hasWindow() && listed.notBefore() == null) {
         // A window's margin is a share of its length, which would count from the evacuation.

@@ -127,10 +127,9 @@ final class CommitGroups {
     CommitGroup group = open(declared.isEmpty() ? vm.name() : declared, move.staged());
     Migration first = join(group, vm, move.source(), hall);
     if (!declared.isEmpty() && !move.staged()) {
-      for (String name : cluster.members(declared)) {
+      for (String name : cluster.toCross(declared)) {
         Vm mate = cluster.vm(name);
-        Goal goal = cluster.goal(name);
-        if (mate != null && goal != null && !byVm.containsKey(name)) {
+        if (mate != null && !byVm.containsKey(name)) {
           join(group, mate, cluster.host(mate.host()), hall);
         }
       }
@@ -205,9 +204,9 @@ final class CommitGroups {
         continue;
       }
       checked = vm.affinityGroup();
-      for (String name : cluster.members(checked)) {
+      for (String name : cluster.toCross(checked)) {
         Migration mate = byVm.get(name);
-        if ((mate == null || !mate.group().equals(group)) && cluster.goal(name) != null) {
+        if (mate == null || !mate.group().equals(group)) {
           return true;
         }
       }

@@ -198,7 +198,7 @@ final class Launcher {
 
   private void launchSplitGroups(Current plan, double nowS) {
     for (ClusterView.Split split : cluster.splits()) {
-      for (String vm : cluster.members(split.group())) {
+      for (String vm : cluster.toCross(split.group())) {
         QueueEntry entry = queue.of(vm);
         if (entry != null && queue.isReady(entry)) {
           start(entry, plan, nowS);

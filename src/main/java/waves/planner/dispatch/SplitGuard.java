@@ -157,7 +157,10 @@ final class SplitGuard {
 
   /** Those of a staged move's declared group that have yet to cross. */
   List<Vm> due(CommitGroup group) {
-    return members(group.unit()).stream().filter(vm -> cluster.goal(vm.name()) != null).toList();
+    return cluster.toCross(group.unit()).stream()
+        .map(cluster::vm)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private double windowLeftS(Split each) {

@@ -2,6 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
@@ -45,10 +46,11 @@ final class SplitWays {
     String hall = halls.to();
     boolean outward = !split.retreating() && !hall.equals(cluster.inventory().evacuation().from());
     boolean anyWasMoved = false;
+    Set<String> behind = Set.copyOf(cluster.toCross(split.group()));
     for (String name : cluster.members(split.group())) {
       Vm vm = cluster.vm(name);
       Migration migration = groups.of(name);
-      if (vm != null && cluster.goal(name) != null) {
+      if (vm != null && behind.contains(name)) {
         stalled |= migration == null || isStalled(migration, nowS);
         on.add(
             migration == null
@@ -158,7 +160,7 @@ final class SplitWays {
   /** From the hall of the group's remaining members to the one that they go to. */
   private HallPair wayOn(String group, CommitGroups groups) {
     HallPair way = Needs.NOWHERE;
-    for (String name : cluster.members(group).reversed()) {
+    for (String name : cluster.toCross(group).reversed()) {
       if (cluster.goal(name) instanceof Goal goal && cluster.vm(name) instanceof Vm vm) {
         if (groups.of(name) instanceof Migration moving
             && goal.halls().contains(moving.halls().to())) {

@@ -213,6 +213,10 @@ final class HostCache {
           case PAUSED -> "it is stopped here";
           case INCOMING -> "part of it has arrived here";
           default -> guest.getObstacle();
-        };
+        }
+        + (guest.getState() == GuestState.PAUSED && known != null && !known.present()
+            ? ". This may be its only copy, so ask its owner before you end it. It is taken in once"
+                + " it runs"
+            : "");
   }
 }

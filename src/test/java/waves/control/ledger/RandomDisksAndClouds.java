@@ -14,8 +14,10 @@ import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Guest;
 import waves.control.proto.Inventory;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Seeding;
+import waves.control.proto.SteerDrain;
 import waves.control.proto.Transfer;
 import waves.control.proto.VmSpec;
 import waves.planner.Goal;
@@ -232,6 +234,8 @@ record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {
       command.getMoveBuilder().addVms(dice.any(drained)).setBack(true);
     } else if (!out.isEmpty() && dice.oneIn(4)) {
       command.getSteerDrainBuilder().setDone(dice.any(out));
+    } else if (!out.isEmpty() && dice.oneIn(4)) {
+      program(command.getSteerDrainBuilder(), dice.any(out));
     } else if (dice.oneIn(3)) {
       command.getSteerDrainBuilder().setRetry(dice.any(VMS));
     } else if (dice.oneIn(2)) {
@@ -240,6 +244,22 @@ record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {
       command.getDeleteSetAsideBuilder().setEverything(true);
     } else {
       command.getDeleteSetAsideBuilder().addVms(dice.any(WITH_DISKS));
+    }
+  }
+
+  private void program(SteerDrain.Builder steer, String host) {
+    ledger
+        .fleet()
+        .hostDrains()
+        .havingOut(host)
+        .forEach(drain -> steer.setName(drain.getAsked().getName()));
+    var run = ProgramRun.newBuilder().setHost(host).setId("run").setRunner("ann@one");
+    if (dice.oneIn(3)) {
+      steer.getProgramFailedBuilder().setHost(host).setStatus(1);
+    } else if (ledger.fleet().hostDrains().runOn(host) == null) {
+      steer.setProgramStarts(run);
+    } else {
+      steer.setProgramEnded(run);
     }
   }
 }

@@ -3,7 +3,6 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.DrainPause;
 import waves.control.proto.Entry;
@@ -61,6 +61,18 @@ class RandomRequestsTest {
         }
       }
     }
+  }
+
+  @Test
+  void theLogsHaveEveryCommandAccepted() {
+    Set<Enum<?>> kinds = new HashSet<>();
+    replay(() ->
+        _ ->
+            command ->
+                kinds.addAll(
+                    List.of(command.getBodyCase(), command.getSteerDrain().getChangeCase())));
+
+    assertThat(kinds).contains(Command.BodyCase.values()).contains(SteerDrain.ChangeCase.values());
   }
 
   /** Few random nights get as far as a safe rack, unless the files leave one empty. */
@@ -179,7 +191,9 @@ class RandomRequestsTest {
           List<HostDrain> drains = fleet.hostDrains().open();
           String paused = fleet.evacuationPaused();
           return command -> {
-            vms.forEach(vm -> checkKept(vm, ledger, command));
+            vms.stream()
+                .filter(vm -> !mayEnd(command, vm, vms))
+                .forEach(vm -> checkKept(vm, ledger, command));
             drains.forEach(drain ->
                 checkKept(drain, fleet.hostDrains().get(drain.getId()), command.getSteerDrain()));
             if (!paused.isEmpty() && !command.getSteerDrain().getResume()) {
@@ -189,12 +203,24 @@ class RandomRequestsTest {
         });
   }
 
+  /** Whether the command speaks of the VM or its group. */
+  private static boolean mayEnd(Command command, VmState vm, VmTable all) {
+    Cancel cancel = command.getCancel();
+    return command.hasEvacuate()
+        || cancel.getEverything()
+        || cancel.getGroupsList().contains(vm.group())
+        || all.stream()
+            .filter(one ->
+                one.id() == vm.id() || (!vm.group().isEmpty() && one.group().equals(vm.group())))
+            .anyMatch(one ->
+                cancel.getVmsList().contains(one.name())
+                    || command.getMove().getVmsList().contains(one.name()));
+  }
+
   private static void checkKept(VmState was, Ledger ledger, Command command) {
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.find(was.name());
-    if (command.hasCancel() || command.hasMove() || command.hasEvacuate()) {
-      return;
-    }
+
     if (was.request().hasUndo()) {
       assertThat(was.request().getUndo().getToHall())
           .as("the move back of %s", was.name())
@@ -211,6 +237,14 @@ class RandomRequestsTest {
           .as("the hall of %s", vm.name())
           .isIn(vm.host().hall(), vm.goalHall(), vm.request().getUndo().getToHall());
     }
+    if (was.due()
+        && !was.assignment().getCancelled()
+        && was.group().equals(vm.group())
+        && fleet.files().isBeingEmptied(was.host().name())
+        && fleet.files().isBeingEmptied(vm.host().name())
+        && !command.getSteerDrain().getEnd()) {
+      assertThat(vm.hasOpenRequest()).as("a request for %s", vm.name()).isTrue();
+    }
     if (vm.request().hasUndo()
         && !ledger.attempts().mayRevert(vm.name())
         && vm.heldBy() == null
@@ -223,7 +257,11 @@ class RandomRequestsTest {
     if (!steer.getResume()) {
       assertThat(drain.getPausesList())
           .map(DrainPause::getOwner)
-          .containsAll(Lists.transform(was.getPausesList(), DrainPause::getOwner));
+          .containsAll(
+              was.getPausesList().stream()
+                  .filter(pause -> !drain.getBackList().contains(pause.getHost()))
+                  .map(DrainPause::getOwner)
+                  .toList());
     }
     if (drain.getEndedEpochMs() == 0 || drain.getGivenUp() == 0) {
       assertThat(hostCount(drain))
@@ -270,5 +308,27 @@ class RandomRequestsTest {
         && goal.halls().contains(hall)
         && !ledger.holds(vm, 0)
         && Admissions.window(ledger, vm.vm(), true).allowsCommit(0);
+  }
+
+  @Test
+  void theMembersThatACommitNeedsAreThoseThatHaveItsGoal() {
+    replay(() ->
+        ledger ->
+            _ -> {
+              Fleet fleet = ledger.fleet();
+              for (VmState vm : fleet.all()) {
+                if (vm.goal() instanceof Goal goal
+                    && !vm.staysInHall() && !fleet.isSplit(vm.group()) && (vm.drainsOnly() || !fleet.hostDrains().beforeStart)) {
+                  assertThat(fleet.get(fleet.members(vm.group())))
+                      .filteredOn(mate ->
+                          mate.goal() instanceof Goal own
+                              && !mate.staysInHall()
+                              && own.halls().contains(goal.hall()))
+                      .map(VmState::name)
+                      .as("those that go with %s", vm.name())
+                      .isEqualTo(fleet.toCross(vm.group(), goal.hall()));
+                }
+              }
+            });
   }
 }
