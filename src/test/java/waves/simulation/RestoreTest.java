@@ -9,11 +9,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Eras;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
@@ -252,15 +254,58 @@ class RestoreTest {
     assertThat(requireNonNull(row().copy()).stoppedForS()).isGreaterThan(50);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "KILL,KILL,2",
+    "CUT,KILL,2",
+    "KILL,KILL,40",
+    "KILL,CUT,40",
+    "CUT,CUT,40",
+    "PAUSE,PAUSE,40"
+  })
+  void aSourceWaitsForADestinationThatHasRestartedOrIsSilent(
+      Fault.Action source, Fault.Action lost, double forS) {
+    switchOverWhileSourceIs(source);
+    drill.fault(lost, destination, forS);
+    restoreUnnoticed();
+    drill.pass(90);
+
+    assertItLandedOnce();
+  }
+
+  @Test
+  void soItDoesIfACommandAbortsItsMove() {
+    switchOverWhileSourceIs(Fault.Action.CUT);
+    drill.fault(Fault.Action.KILL, destination, 40);
+    restoreUnnoticed();
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+
+    assertThat(drill.pass(90).runs(VM)).containsExactly(SOURCE, destination);
+  }
+
   @Test
   @KnownBug(value = "unnoticed-restore-runs-guest-twice", failsWith = "the source's copy")
-  void aSourceDoesNotResumeThoughNeitherDisksNorAgentsRememberTheCommit() {
+  void aSourceDoesNotResumeThoughNothingIsLeftOfTheLostCommit() {
     switchOverWhileSourceIs(Fault.Action.KILL);
     drill.fault(Fault.Action.KILL, destination, 2);
+    drill.simulation.halls.host(destination).shutDown(VM);
     restoreUnnoticed();
-    drill.pass(60);
+    drill.pass(12);
 
     assertThat(drill.runs(VM)).as("the source's copy").containsExactly(SOURCE, destination);
+  }
+
+  @Test
+  void aPausedGuestWhoseWholeMoveWasLostIsSaidToBeItsOnlyCopy() {
+    drill.survey(drill.simulation.scene.world.site());
+    backup = drill.simulation.log.size();
+    drill.evacuate().pass(30);
+    hypervisor(drill.runs(VM).getLast()).stop(VM);
+    restore();
+
+    assertThat(drill.pass(60).look(StatusReader::snapshot).status().hosts().strays())
+        .singleElement()
+        .matches(stray -> stray.reason().contains("may be its only copy"));
   }
 
   @Test

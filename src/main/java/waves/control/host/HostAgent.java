@@ -259,7 +259,9 @@ public final class HostAgent {
   private void take(Attempt attempt, Member self, boolean mayAdopt, double nowS) {
     Side known = sides.get(attempt.getId());
     if (known != null && !(known instanceof Witness)) {
-      change(known, side -> side.learn(attempt.getOutcome(), nowS), nowS);
+      if (!(attempt.getDoubted() && known instanceof Source && known.step == Step.READY)) {
+        change(known, side -> side.learn(attempt.getOutcome(), nowS), nowS);
+      }
       return;
     }
     Side begun =

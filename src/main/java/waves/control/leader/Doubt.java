@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger;
+import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
@@ -27,13 +28,15 @@ record Doubt(Flight flight, Held source, Held destination) {
   static Doubt of(Flight flight, Ledger ledger) {
     return new Doubt(
         flight,
-        held(flight.sender, flight.reports.source(), ledger),
-        held(flight.receiver, flight.reports.destination(), ledger));
+        held(flight.sender, flight.reports.source(), flight.attempt, ledger),
+        held(flight.receiver, flight.reports.destination(), flight.attempt, ledger));
   }
 
-  private static Held held(Session host, AttemptReport report, Ledger ledger) {
+  private static Held held(Session host, AttemptReport report, Attempt attempt, Ledger ledger) {
     if (ledger.agent(host.host).getOff()) {
       return Held.NOTHING;
+    } else if (host.connected && report.getStep() == Step.READY && attempt.getUnconfirmed()) {
+      return Held.STOPPED_COPY;
     } else if (!host.connected
         || report.getStep() != Step.WITNESS
         || report.getCopy() == GuestState.UNKNOWN) {
@@ -47,7 +50,7 @@ record Doubt(Flight flight, Held source, Held destination) {
   /** Null while a host has yet to answer, or only the operator can tell. */
   @Nullable Ruling ruling() {
     boolean committed = flight.attempt.getOutcome() == Outcome.COMMITTED;
-    if (source == Held.RUNNING_GUEST && !committed) {
+    if ((source == Held.RUNNING_GUEST && !committed) || isAbortConfirmed()) {
       return at(false);
     } else if (!isHeard()) {
       return null;
@@ -60,6 +63,19 @@ record Doubt(Flight flight, Held source, Held destination) {
     boolean mayHaveNewerDisks =
         !committed && flight.movesStoredData() && !flight.reports.destination().getNeverResumed();
     return destination == Held.NOTHING && !mayHaveNewerDisks ? at(committed) : null;
+  }
+
+  /**
+   * With no sign of a restore, an abort stands once either host has taken it in, or the destination
+   * has nothing that may have run.
+   */
+  private boolean isAbortConfirmed() {
+    AttemptReport arrival = flight.reports.destination();
+    return flight.attempt.getUnconfirmed()
+        && (flight.reports.source().getOutcome() == Outcome.ABORTED
+            || arrival.getOutcome() == Outcome.ABORTED
+            || destination == Held.NOTHING
+            || (destination == Held.STOPPED_COPY && arrival.getNeverResumed()));
   }
 
   private Ruling at(boolean atDestination) {

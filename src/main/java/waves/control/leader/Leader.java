@@ -121,7 +121,8 @@ public final class Leader {
     this.term = term;
     this.ledger = ledger;
     this.effects = effects;
-    outbox = new Outbox(term, effects);
+    var inherited = new InheritedMoves();
+    outbox = new Outbox(term, effects, inherited::unconfirmed);
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
@@ -164,6 +165,7 @@ public final class Leader {
     connected.forEach(registry::connected);
     followRevision(false);
     ledger.attempts().all().forEach(attempt -> flights.follow(attempt, nowS));
+    inherited.addAll(flights.undecided());
     seeder.seeds().follow(ledger.transfers().all(), nowS);
     seeder.scheduler().takeOver(nowS);
     roundSoon(Urgency.STEER);

@@ -95,6 +95,7 @@ final class LossWatch {
     if (attempt == null) {
       return part.getAttempt() > ledger.attempts().lastId();
     }
-    return !attempt.getDoubted() && !Attempts.leadsTo(heard, attempt.getOutcome());
+    return (!attempt.getDoubted() || attempt.getUnconfirmed())
+        && !Attempts.leadsTo(heard, attempt.getOutcome());
   }
 }

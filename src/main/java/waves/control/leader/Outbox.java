@@ -1,7 +1,9 @@
 package waves.control.leader;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
@@ -18,10 +20,13 @@ final class Outbox {
 
   private final long term;
   private final SchedulerEffects effects;
+  private final Supplier<List<Long>> unconfirmed;
   private final Map<Long, Then> waiting = new HashMap<>();
   private long seq;
 
-  Outbox(long term, SchedulerEffects effects) {
+  /** {@code unconfirmed} gives each entry its field of that name. */
+  Outbox(long term, SchedulerEffects effects, Supplier<List<Long>> unconfirmed) {
+    this.unconfirmed = unconfirmed;
     this.term = term;
     this.effects = effects;
   }
@@ -29,7 +34,7 @@ final class Outbox {
   void submit(Entry.Builder entry, Then then) {
     waiting.put(++seq, then);
     entry.setVersion(Ledger.FORMAT_VERSION).setSeq(seq).setEpochMs(effects.epochMs());
-    effects.submit(term, entry.build());
+    effects.submit(term, entry.addAllUnconfirmed(unconfirmed.get()).build());
   }
 
   @Nullable Then take(long entryTerm, Entry entry) {

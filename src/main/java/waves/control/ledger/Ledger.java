@@ -118,7 +118,8 @@ public final class Ledger {
     long epochMs = entry.getEpochMs();
     Repairs.check(
         this,
-        new MoveRecords(this, epochMs, changed, new EventRecords(this, epochMs)),
+        new MoveRecords(
+            this, epochMs, entry.getUnconfirmedList(), changed, new EventRecords(this, epochMs)),
         local ? changed : attempts.all(),
         breach -> faults.add(new IllegalStateException(breach)));
     checkpoint = local && faults.isEmpty() && undo.extend(entry) ? undo : null;
@@ -162,7 +163,7 @@ public final class Ledger {
     boolean wasPreparing = transfers.isPreparing();
     var told = new EventRecords(this, epochMs);
     var presences = new Presences(this, told, epochMs);
-    var moves = new MoveRecords(this, epochMs, changed, told);
+    var moves = new MoveRecords(this, epochMs, entry.getUnconfirmedList(), changed, told);
     var hosts = new HostRecords(this, moves, presences);
     var copies = new TransferRecords(this, epochMs);
     var booked = new BookingRecords(this, epochMs);

@@ -32,8 +32,13 @@ import waves.control.proto.Settle;
 import waves.control.proto.Transfer;
 import waves.site.Host;
 
-/** Applies the records of an attempt's life. One that no longer fits the state does nothing. */
-record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventRecords told) {
+/**
+ * Applies the records of an attempt's life. One that no longer fits the state does nothing.
+ *
+ * @param unconfirmed as in the entry
+ */
+record MoveRecords(
+    Ledger ledger, long epochMs, List<Long> unconfirmed, List<Attempt> changed, EventRecords told) {
   /** A reason may quote a hypervisor, and every VM keeps one. */
   private static final int MOST_REASON_CHARS = 1_000;
 
@@ -269,10 +274,9 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
       abort(attempt.toBuilder().setUncharged(true).setDoubted(true), MAY_BE_RESTORED);
     } else if (attempt.getOutcome() == Outcome.COMMITTED) {
       put(attempt.toBuilder().setDoubted(true));
-    } else if (foundLate
-        && attempt.getOutcome() == Outcome.ABORTED
-        && !attempt.getSourceSettled()) {
-      put(attempt.toBuilder().setDoubted(true).clearDestinationSettled());
+    } else if (attempt.getUnconfirmed()
+        || (foundLate && attempt.getOutcome() == Outcome.ABORTED && !attempt.getSourceSettled())) {
+      put(attempt.toBuilder().setDoubted(true).clearUnconfirmed().clearDestinationSettled());
     }
   }
 
@@ -364,6 +368,9 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
   }
 
   private void abort(Attempt.Builder attempt, String reason) {
+    if (!attempt.getDoubted() && unconfirmed.contains(attempt.getId())) {
+      attempt.setDoubted(true).setUnconfirmed(true);
+    }
     put(attempt.setOutcome(Outcome.ABORTED));
     told.ofMove(Kind.ABORTED, changed.getLast(), reason);
     String brief = Ascii.truncate(reason, MOST_REASON_CHARS, "...");
@@ -546,7 +553,7 @@ record MoveRecords(Ledger ledger, long epochMs, List<Attempt> changed, EventReco
   }
 
   private void put(Attempt.Builder next) {
-    Attempt attempt = next.build();
+    Attempt attempt = next.setUnconfirmed(next.getUnconfirmed() && next.getDoubted()).build();
     ledger.attempts().put(attempt);
     changed.add(attempt);
   }

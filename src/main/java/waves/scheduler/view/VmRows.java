@@ -443,8 +443,12 @@ record VmRows(
     String cause = flight.hindrance().words();
     if (flight.attempt().getDoubted()) {
       return new Reason(
-          "Most schedulers were rebooted or restored in its move, so the log may lack how that ended. %s."
-              .formatted(cause),
+          "%s in its move, so the log may lack how that ended. %s."
+              .formatted(
+                  flight.attempt().getUnconfirmed()
+                      ? "The leader changed"
+                      : "Most schedulers were rebooted or restored",
+                  cause),
           flight.destination() == Step.IN_DOUBT
                   && flight.hindrance().sourceCopy() != GuestState.ABSENT
               ? Shell.command("waves resolve", vm.name())
