@@ -40,6 +40,11 @@ public final class EventHistory {
     return indexOf(count);
   }
 
+  /** Whether it still has an event from before that time. */
+  boolean reachesBackTo(long epochMs) {
+    return dropped < events.size() && events.get(dropped).getEpochMs() < epochMs;
+  }
+
   long lastEpochMs() {
     return events.isEmpty() ? 0 : events.getLast().getEpochMs();
   }

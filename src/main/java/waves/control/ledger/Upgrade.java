@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import waves.control.proto.AgentState;
 import waves.control.proto.DrainPause;
@@ -52,6 +53,14 @@ public final class Upgrade {
     next.getRequestedBuilder()
         .getVmsBuilderList()
         .forEach(row -> fillUndo(row, requireNonNull(vms.get(row.getId()))));
+    if (mayHaveLostACancel()) {
+      for (RequestedVm.Builder row : next.getRequestedBuilder().getVmsBuilderList()) {
+        VmState vm = requireNonNull(vms.get(row.getId()));
+        if (vm.excluded() && vm.pending() && vm.assignment().hasOriginalHost()) {
+          row.getAssignmentBuilder().setCancelled(true);
+        }
+      }
+    }
     if (isReturningUnswapped()) {
       for (RequestedVm.Builder row : next.getRequestedBuilder().getVmsBuilderList()) {
         VmState vm = requireNonNull(vms.get(row.getId()));
@@ -66,6 +75,21 @@ public final class Upgrade {
           .addAllStagingGroupsAhead(old.settings().getStagingGroupsList());
     }
     return next.build();
+  }
+
+  /**
+   * Format 2, which had no events, left no trace of a cancel on an excluded VM that was to return.
+   * One whose line the history has cut short may have named any such VM, which is therefore shown
+   * as cancelled, and not moved on a guess.
+   */
+  private boolean mayHaveLostACancel() {
+    return List.copyOf(old.history().actions()).reversed().stream()
+        .filter(action -> action.getReply().getResult() == Reply.Result.ACCEPTED)
+        .takeWhile(action -> !action.getKind().equals("evacuate"))
+        .anyMatch(action ->
+            action.getKind().equals("cancel")
+                && action.getDetail().endsWith("...")
+                && !old.events().reachesBackTo(action.getReply().getEpochMs()));
   }
 
   /** Only the history told a return from several halls from other moves back. */

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import waves.KnownBug;
 import waves.control.ledger.Archive;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.RandomEntries;
@@ -110,17 +109,16 @@ class ConversionTest {
       released.apply(TextFormat.parse("version: 2 epoch_ms: 1 " + text, Entry.class));
     }
 
-    var now = restore(released.converted(true));
+    var now = waves.control.ledger.Upgrade.of(restore(released.converted(true)));
     now.apply(
         TextFormat.parse(
-            "version: 4 epoch_ms: 2 command { id: '5' exclude { vms: 'db' } }", Entry.class));
+            "version: 5 epoch_ms: 2 command { id: '5' exclude { vms: 'db' } }", Entry.class));
 
     assertThat(now.fleet().get("db").host().name()).isEqualTo("b1");
     assertThat(now.fleet().get("db").due()).isEqualTo(returns);
   }
 
   @Test
-  @KnownBug("upgrade-revives-cancelled-return")
   void aVmThatALongCancelNamedLastStaysCancelled() throws IOException {
     anExcludedVmReturnsUnlessFormat2CancelledIt("vms: 'web' ".repeat(100) + "vms: 'db'", false);
   }
