@@ -340,6 +340,53 @@ class StagedGroupsTest {
   }
 
   @Test
+  void norOnOneThatIsLoweredJustAsItsFirstMemberStops() {
+    double stopS = split().events(Event.Stopped.class).getFirst().atS();
+    for (int halfMs = 0; halfMs < 16; halfMs++) {
+      var drill = new Drill(Drill.groupToStage()).evacuate();
+      drill.pass(stopS - drill.simulation.scene.nowS() - halfMs / 2e3);
+      boolean taken = budget(drill, 0.5).getResult() == Reply.Result.ACCEPTED;
+
+      assertThat(taken && drill.pass(2).ledger().fleet().isSplit("group"))
+          .as("step %d", halfMs)
+          .isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "staged-group-split-past-limit", failsWith = "the halls of its members")
+  void itIsWholeInTimeThoughThereIsNoMajority() {
+    Drill drill = split().fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 700).pass(600);
+
+    assertThat(
+            drill.simulation.vms().stream()
+                .map(vm -> drill.runs(vm).getLast().charAt(0))
+                .distinct())
+        .as("the halls of its members")
+        .hasSize(1);
+  }
+
+  @Test
+  @KnownBug(value = "dying-destinations-keep-a-group-split", failsWith = "groups that are split")
+  void itIsWholeInTimeThoughOneDestinationAfterAnotherDies() {
+    World world =
+        Drill.hall(
+            2,
+            vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm.withMemory(48L << 30)));
+    var limits = new Limits(0.7, 100 * GBPS, 10 * GBPS, 0.3, 0.99, 100, 4, false);
+    var drill = new Drill(world.withSite(changed(world.site(), world.site().links(), limits)));
+    drill.simulation.halls.watchSteps((step, move) -> {
+      if (step == Fault.Step.RESUME && move.getId() <= 2) {
+        drill.simulation.halls.host(move.getDestination()).crash(move);
+      }
+    });
+
+    assertThat(drill.evacuate().pass(100).ledger().fleet().splits())
+        .as("groups that are split")
+        .isEmpty();
+  }
+
+  @Test
   void itDoesNotTurnIntoAWayThatIsClosed() {
     Drill drill = split();
     for (int i = 0; i <= 5; i++) {

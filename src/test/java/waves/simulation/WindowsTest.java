@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
@@ -183,12 +184,26 @@ class WindowsTest {
 
   @Test
   void aGroupThatLosesAMemberLateInItsWindowIsWholeInTime() {
+    assertThat(losingAMemberLate().judge().longestSplitS()).as("the longest split").isLessThan(600);
+  }
+
+  @Test
+  @KnownBug(value = "lost-member-leaves-group-split-past-window", failsWith = "the last stop")
+  void andKeepsThatWindow() {
+    Drill drill = losingAMemberLate();
+    double askedS = drill.events(Event.Request.class).getFirst().atS();
+
+    assertThat(drill.events(Event.Stopped.class).getLast().atS() - askedS)
+        .as("the last stop")
+        .isLessThan(80);
+  }
+
+  private static Drill losingAMemberLate() {
     Drill drill =
         new Drill(Drill.hall(2, vm -> timed(Drill.inGroup(vm).withMemory(48L << 30), null, 80)));
     drill.at(
         Fault.Step.RESUME, move -> drill.simulation.halls.host(move.getDestination()).crash(move));
-    Summary summary = drill.evacuate().untilSeen(Event.Crashed.class).pass(1000).judge();
-    assertThat(summary.longestSplitS()).as("the longest split").isLessThan(600);
+    return drill.evacuate().untilSeen(Event.Crashed.class).pass(1000);
   }
 
   @Test

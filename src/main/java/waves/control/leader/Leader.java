@@ -412,25 +412,40 @@ public final class Leader {
 
   private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {
     Outbox.Then answer = resolutions.check(entry, reply, nowS);
-    if (ledger.hasInventory()
-        && Restrictions.of(entry.getCommand(), ledger.fleet()) instanceof Restriction change
-        && planner.ask(dispatcher -> dispatcher.objection(change, nowS)) instanceof String why) {
-      entry.setVeto(why);
-    }
-    if (!isHeavy(entry.getCommand())) {
-      outbox.submit(entry, answer);
+    boolean judged =
+        restriction(entry) != null
+            && flights.undecided().stream()
+                .anyMatch(flight ->
+                    flight.staged() && !ledger.fleet().isSplit(flight.vm.affinityGroup()));
+    if (!judged && !isHeavy(entry.getCommand())) {
+      submitJudged(entry, answer, nowS);
       return;
     }
     gate.hold(
-        (hold, _) ->
-            outbox.submit(
+        (hold, heldAtS) ->
+            submitJudged(
                 entry,
                 (applied, atS) -> {
+                  // No group is split between its judgement and the dispatcher's next word.
+                  nextSteerAtS = judged ? atS : nextSteerAtS;
                   hold.release();
                   answer.run(applied, atS);
-                }),
+                },
+                heldAtS),
         COMMAND_PATIENCE_S,
         nowS);
+  }
+
+  private void submitJudged(Entry.Builder entry, Outbox.Then then, double nowS) {
+    if (restriction(entry) instanceof Restriction change
+        && planner.ask(dispatcher -> dispatcher.objection(change, nowS)) instanceof String why) {
+      entry.setVeto(why);
+    }
+    outbox.submit(entry, then);
+  }
+
+  private @Nullable Restriction restriction(Entry.Builder entry) {
+    return ledger.hasInventory() ? Restrictions.of(entry.getCommand(), ledger.fleet()) : null;
   }
 
   private static boolean isHeavy(Command command) {
