@@ -9,6 +9,7 @@ import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.MoveVms;
 import waves.scheduler.view.StatusReader;
 import waves.site.Site;
 import waves.world.World;
@@ -41,6 +42,24 @@ class HeldMovesTest {
     drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
 
     assertThat(drill.pass(60).ledger().attempts().lastId()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 20})
+  void aPauseHoldsAVmThatFilesGroupWithAGuestOfASilentHost(double silentS) {
+    World world = Drill.hall(2);
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.simulation.begin(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+    drill.pass(30).ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(drill.simulation.evacuation());
+    drill.pass(1).simulation.injector.cutPower(drill.runs("vm1").getLast());
+    drill
+        .pass(silentS)
+        .survey(world.site().withVms(world.site().vms().stream().map(Drill::inGroup).toList()));
+
+    assertThat(drill.ledger().attempts().lastId()).isOne();
+    assertThat(drill.ledger().fleet().isSplit("group")).isTrue();
   }
 
   @Test

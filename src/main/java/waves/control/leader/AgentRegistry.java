@@ -342,6 +342,11 @@ final class AgentRegistry {
     impediments.applied(entry, nowS);
     if (entry.getCommand().hasSurvey()) {
       relistAll();
+    } else if (entry.getCommand().getEvacuate().hasInventory()) {
+      long number = nextRequest();
+      ledger.fleet().splits().stream()
+          .flatMap(split -> ledger.fleet().members(split.getGroup()).stream())
+          .forEach(vm -> relist(session(ledger.fleet().get(vm).host().name()), number));
     }
     for (String vm : entry.getCommand().getMove().getVmsList()) {
       VmState tracked = ledger.fleet().find(vm);
@@ -349,6 +354,11 @@ final class AgentRegistry {
         relist(session(tracked.host().name()), nextRequest());
       }
     }
+  }
+
+  /** Whether it answers, and the log has taken in any listing that a command asked it for. */
+  boolean hasListedAsAsked(String host) {
+    return reachable(host) && session(host).relist == 0;
   }
 
   void relistAll() {

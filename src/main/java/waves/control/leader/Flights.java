@@ -344,7 +344,8 @@ final class Flights {
   /**
    * Whether a pause or the start time keeps this VM from moving. The log counts a member that was
    * lost after its commit as running across, until the operator says otherwise. A split that rests
-   * only on such members is suspended, like one whose member has stopped.
+   * only on such members is suspended, like one whose member has stopped. So is one that no move
+   * made, while it rests on a host that has not listed its guests since the files changed.
    */
   boolean holds(VmState vm, long epochMs) {
     return ledger.holds(vm, epochMs)
@@ -362,6 +363,8 @@ final class Flights {
                             && isLostAtDestination(flight)))
             .map(ledger.fleet()::get)
             .filter(VmState::present)
+            .filter(vm ->
+                ledger.fleet().isCrossing(group) || registry.hasListedAsAsked(vm.host().name()))
             .map(vm -> vm.host().hall())
             .distinct()
             .count()
