@@ -220,7 +220,7 @@ final class Job {
               ? groups.computeIfAbsent(
                   new Key(vm.affinityGroup(), goal.halls()),
                   key -> new Job(key.group(), true, key.halls()))
-              : new Job(vm.name(), false, goal.halls());
+              : new Job(vm.name(), false, declared ? List.of(from.hall()) : goal.halls());
       if (declared && !job.declared) {
         alone.add(vm.name());
       }

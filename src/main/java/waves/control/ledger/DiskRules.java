@@ -42,7 +42,8 @@ public record DiskRules(
     Set<String> evacuated,
     SetMultimap<Long, String> drained,
     Map<String, String> down,
-    Map<String, String> keptIdle) {
+    Map<String, String> keptIdle,
+    boolean isFormat4) {
 
   static DiskRules of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
@@ -83,7 +84,8 @@ public record DiskRules(
         evacuated,
         drained,
         down,
-        keptIdle);
+        keptIdle,
+        ledger.isFormat4());
   }
 
   /**
@@ -122,7 +124,7 @@ public record DiskRules(
   private boolean isPreparedFor(VmState vm) {
     return preparing
         && vm.host().hall().equals(evacuation.from())
-        && !vm.askedHall().equals(evacuation.from());
+        && !(vm.askedHall().equals(evacuation.from()) && (isFormat4 || vm.pending()));
   }
 
   /** The copies that a move to the VM's {@link #goal} needs. */

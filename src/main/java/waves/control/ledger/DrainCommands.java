@@ -192,7 +192,11 @@ record DrainCommands(Ledger ledger, long epochMs) {
         hosts.retainAll(Set.copyOf(drain.getOutList()));
         drain.getEmptiedList().forEach(hosts::remove);
         if (!hosts.isEmpty()) {
-          drains().put(drain.toBuilder().addAllEmptied(hosts).setEmptiedEpochMs(epochMs).build());
+          long atMs =
+              Set.copyOf(drain.getVacantAtUpgradeList()).containsAll(hosts)
+                  ? drain.getEmptiedEpochMs()
+                  : epochMs;
+          drains().put(drain.toBuilder().addAllEmptied(hosts).setEmptiedEpochMs(atMs).build());
         }
       }
     }

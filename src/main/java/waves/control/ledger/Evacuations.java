@@ -14,7 +14,6 @@ import waves.control.proto.PublishedMove;
 import waves.control.proto.Reply;
 import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
-import waves.planner.Goal;
 import waves.site.Evacuation;
 import waves.site.Vm;
 
@@ -118,7 +117,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
             vm.name(),
             journey -> journey.setHome(vm.assignment().getOriginalHost()).setOwedHome(true));
       }
-      fleet.assign(vm.name(), Assignment.Builder::clearOriginalHost);
+      fleet.assign(vm.name(), next -> next.clearOriginalHost().clearFromAnyHall());
     }
   }
 
@@ -182,6 +181,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     } else if (start != null && !adds) {
       requireStartsAbout(start);
     }
+    returning().stream()
+        .filter(this::isInFurtherHall)
+        .forEach(vm -> ledger.fleet().assign(vm.name(), next -> next.setFromAnyHall(true)));
     Reply.Builder reply =
         send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().evacuationHall()));
     setClock(returning(), start, adds, idle);
@@ -196,31 +198,18 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
           "%,d of them, such as %s, will get another host, since their own is gone, off or cordoned"
               .formatted(displaced.size(), displaced.getFirst()));
     }
-    if (!ledger.isFormat4()) {
-      Commands.addNote(reply, fetchFromOtherHalls());
-    }
+
     return reply;
   }
 
   /** Whether a drain has taken it or its group to a hall that is no part of the evacuation. */
   private boolean isInFurtherHall(VmState vm) {
     Fleet fleet = ledger.fleet();
-    return vm.present()
+    return !ledger.isFormat4()
         && !fleet.files().isEitherHall(vm.host().hall())
-        && fleet.withMates(List.of(vm)).stream().anyMatch(one -> one.observed().hasDrainedFrom());
-  }
-
-  private String fetchFromOtherHalls() {
-    Fleet fleet = ledger.fleet();
-    String hall = fleet.evacuationHall();
-    List<VmState> away = returning().stream().filter(this::isInFurtherHall).toList();
-    away.forEach(vm -> new MovesBack(ledger).fetch(vm, hall));
-    away.forEach(vm -> new MovesBack(ledger).follow(vm.name()));
-    fleet.reopen(host -> host.hall().equals(hall));
-    return away.isEmpty()
-        ? ""
-        : "%,d more, such as %s, come back from other halls; `waves drains` shows them as %s"
-            .formatted(away.size(), away.getFirst().name(), Goal.MOVES_BACK);
+        && fleet.withMates(List.of(vm)).stream()
+            .map(VmState::observed)
+            .anyMatch(one -> one.hasDrainedFrom() || one.getCrossing().getDrainsOnly());
   }
 
   /** Under {@link Format4}, the VMs of several halls move back within the same evacuation. */
@@ -247,9 +236,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     WayBack way = WayBack.of(ledger, epochMs);
     var stock = new InventoryChange(ledger, new Intake(way.inventory()), true, epochMs);
     if (way.moving().isEmpty()
-        && (ledger.isFormat4()
-            || out.get(way.hosts().keySet()).stream()
-                .noneMatch(vm -> !vm.excluded() && isInFurtherHall(vm)))) {
+        && out.get(way.hosts().keySet()).stream()
+            .noneMatch(vm -> vm.present() && !vm.excluded() && isInFurtherHall(vm))) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"
               .formatted(out.files().fromHall(), String.join(" or ", out.files().toHalls())));

@@ -20,7 +20,6 @@ import waves.control.proto.SplitState;
  * @param seenHalls those of them in which more than files say so
  * @param claims those of host drains on any member, oldest first
  * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
- * @param isLone a drain wants its one member, and it awaits no other
  */
 record GroupState(
     @Nullable SplitState split,
@@ -30,11 +29,10 @@ record GroupState(
     Set<String> halls,
     Set<String> seenHalls,
     List<Claim> claims,
-    Set<String> emptiedHalls,
-    boolean isLone) {
+    Set<String> emptiedHalls) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   static final GroupState WHOLE =
-      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), false);
+      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split

@@ -130,14 +130,20 @@ public final class HostDrains {
     return byOutHost.get(host).stream().map(this::get).toList();
   }
 
-  /** Oldest first, those on a VM of this host. */
-  List<Claim> claims(Host host, Collection<Long> cancelled) {
+  /**
+   * Oldest first, those on a VM of this host. One with a choice passes over its hall if that is
+   * full.
+   */
+  List<Claim> claims(Host host, Collection<Long> cancelled, String fullHall) {
     if (!byOutHost.containsKey(host.name())) {
       return List.of();
     }
     return havingOut(host.name()).stream()
         .map(drain -> {
           List<String> halls = halls(inEffect(drain), host.hall());
+          if (fullHall.equals(host.hall()) && !halls.stream().allMatch(fullHall::equals)) {
+            halls = halls.stream().filter(hall -> !hall.equals(fullHall)).toList();
+          }
           boolean active = drain.getPaused().isEmpty() && !cancelled.contains(drain.getId());
           return new Claim(drain.getId(), halls, !halls.contains(host.hall()), active);
         })

@@ -434,7 +434,7 @@ record MoveRecords(
       }
       put(next);
       if (next.getOutcome() != attempt.getOutcome()) {
-        new MovesBack(ledger).landed(attempt);
+        new MovesBack(ledger).landed(attempt, epochMs);
       }
       Costs.chargeSettling(ledger.fleet(), attempt, host, cost);
       if (attempt.getSource().equals(host) && attempt.getOutcome() == Outcome.LANDED) {
@@ -534,12 +534,15 @@ record MoveRecords(
 
   private void review(String group, Attempt cause) {
     Fleet fleet = ledger.fleet();
+    boolean fetched =
+        fleet.get(cause.getVm()).assignment().getFromAnyHall()
+            && !fleet.files().isEitherHall(fleet.host(cause.getSource()).hall());
     boolean outlivedItsRequest =
         !ledger.isFormat4()
             && cause.getDoubted()
             && fleet.get(cause.getVm()).standing() == Standing.UNASKED;
     String toHall =
-        (cause.getDrainsOnly() || outlivedItsRequest) && !isInHall(fleet, cause)
+        (cause.getDrainsOnly() || outlivedItsRequest || fetched) && !isInHall(fleet, cause)
             ? fleet.host(cause.getDestination()).hall()
             : "";
     fleet.groups().reviewMoved(group, fleet.host(cause.getSource()).hall(), toHall, epochMs);

@@ -221,15 +221,14 @@ record MovesBack(Ledger ledger, Fleet fleet) {
         .build();
   }
 
-  /** Takes over the way home of a VM that runs in neither of the evacuation's halls. */
-  void fetch(VmState vm, String hall) {
+  /** Takes over the move back of a VM that runs in neither of the evacuation's halls. */
+  private void fetch(VmState vm, String hall) {
     Assignment asked = vm.assignment();
     long fromMs =
         asked.getWindowsFromEpochMs() != 0
             ? asked.getWindowsFromEpochMs()
             : ledger.clock().acknowledgedEpochMs();
-    Undo undo =
-        undo(vm, hall, asked.hasOriginalHost() ? asked.getOriginalHost() : vm.home(), fromMs);
+    Undo undo = undo(vm, hall, vm.home(), fromMs);
     fleet.request(vm.name(), row -> row.setUndo(undo).getAssignmentBuilder().clearDrain());
   }
 
@@ -250,11 +249,19 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     return List.copyOf(ended);
   }
 
-  void landed(Attempt attempt) {
+  void landed(Attempt attempt, long epochMs) {
     String name = attempt.getVm();
     DrainedFrom origin = originAfter(attempt);
     if (meets(attempt)) {
       fleet.request(name, RequestedVm.Builder::clearUndo);
+    } else if (!ledger.isFormat4() && !MoveRecords.isInHall(fleet, attempt)) {
+      fleet.observe(
+          name,
+          row ->
+              row.getCrossingBuilder()
+                  .setToHall(fleet.host(attempt.getDestination()).hall())
+                  .setEpochMs(epochMs)
+                  .setDrainsOnly(attempt.getDrainsOnly()));
     }
     if (ledger.isFormat4()) {
       return;
@@ -265,10 +272,12 @@ record MovesBack(Ledger ledger, Fleet fleet) {
             ? ObservedVm.Builder::clearDrainedFrom
             : row -> row.setDrainedFrom(origin));
     VmState vm = fleet.get(name);
-    if (vm.pending()
-        && !fleet.files().isEitherHall(vm.host().hall())
-        && (vm.assignment().hasOriginalHost() || vm.askedHall().equals(fleet.files().fromHall()))) {
-      fetch(vm, vm.askedHall());
+    if (vm.pending() && !fleet.files().isEitherHall(vm.host().hall())) {
+      if (vm.assignment().hasOriginalHost() && vm.askedHall().equals(fleet.evacuationHall())) {
+        fleet.assign(name, next -> next.setFromAnyHall(true));
+      } else if (vm.askedHall().equals(fleet.files().fromHall())) {
+        fetch(vm, vm.askedHall());
+      }
     }
     follow(name);
     if (fleet.withMates(List.of(fleet.get(name))).stream().anyMatch(VmState::undoing)) {
@@ -330,7 +339,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                     && state.halls().contains(left.hall())
                     && !left.hall().equals(vm.host().hall()))
             .max(Comparator.comparingLong(vm -> origin(vm).getDrain()))
-            .orElse(null);
+            .orElse(lastDrainedAcross(members));
     if (ahead == null
         || sharedBy(members) != null
         || members.stream().anyMatch(vm -> vm.due() && vm.goal() != null && fleet.isSplit(group))) {
@@ -340,13 +349,25 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (hall.equals(fleet.files().fromHall()) && Inbound.of(ledger).filler().isEmpty()) {
       fleet.keepHallShut();
     }
-    fleet.groups().reviewDrained(group, fleet.host(origin(ahead).getHost()).hall(), hall, epochMs);
+    String behind =
+        state.halls().stream().filter(other -> !other.equals(hall)).findFirst().orElseThrow();
+    fleet.groups().reviewDrained(group, behind, hall, epochMs);
     members.stream()
         .filter(vm -> !vm.host().hall().equals(hall))
         .forEach(vm ->
             fleet.request(
                 vm.name(),
                 row -> row.setUndo(undo(vm, hall, "", origin(ahead).getWindowsFromEpochMs()))));
+  }
+
+  /** The last of these to change halls, if that was for a drain and it is still in that hall. */
+  private static @Nullable VmState lastDrainedAcross(List<VmState> members) {
+    return members.stream()
+        .max(Comparator.comparingLong(vm -> vm.observed().getCrossing().getEpochMs()))
+        .filter(vm ->
+            vm.observed().getCrossing().getDrainsOnly()
+                && vm.observed().getCrossing().getToHall().equals(vm.host().hall()))
+        .orElse(null);
   }
 
   /** The request that takes these members of one group to another hall, if any has one. */

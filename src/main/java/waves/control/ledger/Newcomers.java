@@ -61,7 +61,8 @@ record Newcomers(Fleet fleet, Set<String> names) {
    * group follows.
    */
   private static void noteColdMove(Fleet fleet, VmState before, Host host) {
-    for (HostDrains.Claim claim : fleet.hostDrains().claims(before.host(), List.of())) {
+    for (HostDrains.Claim claim :
+        fleet.hostDrains().claims(before.host(), List.of(), before.request().getFullHall())) {
       if (claim.crosses() && claim.halls().contains(host.hall()) && !before.pending()) {
         var origin =
             DrainedFrom.newBuilder()

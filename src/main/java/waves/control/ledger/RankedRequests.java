@@ -115,7 +115,7 @@ record RankedRequests(
     return new Request(
         Kind.DRAIN_WITHIN,
         claim.drain(),
-        vm.group().isEmpty() || group.isLone() ? claim.halls() : List.of(here()),
+        vm.group().isEmpty() ? claim.halls() : List.of(here()),
         false,
         activeIf(active && (group.isFree() || !fleet.isFormat4())));
   }

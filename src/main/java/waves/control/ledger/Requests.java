@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +26,7 @@ record Requests(Ledger ledger, Fleet fleet) {
 
   /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
   static boolean isMovable(VmState vm) {
-    return vm.inPlay() || !vm.present();
+    return vm.inPlay() || !vm.present() || vm.assignment().getFromAnyHall();
   }
 
   /** The VMs to ask for, if these hosts are to be empty. */
@@ -90,7 +92,10 @@ record Requests(Ledger ledger, Fleet fleet) {
     Drain drain =
         fleet
             .drains()
-            .open(asked.setAfterHostDrain(ledger.isFormat4() ? 0 : fleet.hostDrains().lastId()));
+            .open(
+                asked
+                    .setEvacuates(asked.hasEmpties() && !ledger.isFormat4())
+                    .setAfterHostDrain(ledger.isFormat4() ? 0 : fleet.hostDrains().lastId()));
     List<String> assigned = new ArrayList<>();
     for (VmState vm : fleet.withMates(vms)) {
       if (vm.request().hasUndo()) {
@@ -179,6 +184,7 @@ record Requests(Ledger ledger, Fleet fleet) {
                 vm.standing() != Standing.UNASKED && vm.askedHall().equals(fleet.evacuationHall()))
             .filter(vm ->
                 vm.assignment().hasOriginalHost()
+                    || fleet.drains().get(vm.assignment().getDrain()).getEvacuates()
                     || scope.getWholeHall()
                     || hosts.contains(vm.host().name())
                     || hosts.contains(vm.home()))
@@ -222,6 +228,14 @@ record Requests(Ledger ledger, Fleet fleet) {
       fleet.followScopes();
     }
     List<Long> open = fleet.hostDrains().open().stream().map(HostDrain::getId).toList();
+    Set<String> arrived =
+        ends || ledger.isFormat4()
+            ? Set.of()
+            : named.stream()
+                .map(VmState::group)
+                .distinct()
+                .filter(this::movesOnlyForDrains)
+                .collect(toSet());
     for (VmState vm : named) {
       List<Long> held = ends ? vm.request().getCancelledDrainsList() : open;
       fleet.request(
@@ -231,10 +245,18 @@ record Requests(Ledger ledger, Fleet fleet) {
                   .clearCancelledDrains()
                   .addAllCancelledDrains(held)
                   .getAssignmentBuilder()
-                  .setCancelled(true));
+                  .setCancelled(vm.assignment().getCancelled() || !arrived.contains(vm.group())));
     }
     named.stream().map(VmState::group).distinct().forEach(fleet.groups()::followRequests);
     return reply;
+  }
+
+  /** A cancel of such a group's moves does not keep an absent member from following it. */
+  private boolean movesOnlyForDrains(String group) {
+    List<VmState> running =
+        fleet.get(fleet.members(group)).stream().filter(VmState::present).toList();
+    return running.stream().anyMatch(VmState::hasOpenRequest)
+        && running.stream().noneMatch(vm -> vm.unmet() || ledger.attempts().mayRevert(vm.name()));
   }
 
   private List<String> namedBy(Cancel request) throws Refusal {

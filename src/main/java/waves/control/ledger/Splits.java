@@ -223,7 +223,7 @@ final class Splits {
         if (vm.confirmed()) {
           seenHalls.add(vm.host().hall());
         }
-        claims.addAll(fleet.hostDrains().claims(vm.host(), cancelled));
+        claims.addAll(fleet.hostDrains().claims(vm.host(), cancelled, vm.request().getFullHall()));
       } else if (vm.keepsPlace()) {
         absentees.merge(
             vm.host().hall(),
@@ -251,11 +251,7 @@ final class Splits {
         List.copyOf(claims),
         halls.size() > 1 && !claims.isEmpty() && !fleet.isFormat4()
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
-            : Set.of(),
-        !claims.isEmpty()
-            && !fleet.isFormat4()
-            && absentees.isEmpty()
-            && members.stream().filter(VmState::present).count() == 1);
+            : Set.of());
   }
 
   private boolean isAllEmptied(String hall, Set<Claim> claims) {

@@ -37,6 +37,9 @@ public final class Upgrade {
     Snapshot.Builder next = Snapshots.take(old).toBuilder().setVersion(Ledger.FORMAT_VERSION);
     next.getRequestedBuilder().getHostDrainsBuilderList().forEach(this::fillEmptied);
     next.getRequestedBuilder().getHostDrainsBuilderList().forEach(Upgrade::fillPauses);
+    next.getRequestedBuilder()
+        .getDrainsBuilderList()
+        .forEach(drain -> drain.setEvacuates(drain.hasEmpties()));
     next.getObservedBuilder().getAgentsBuilderList().forEach(this::fillOffAddress);
     old.agents().forEach(agent -> next.putHostKeys(agent.getHost(), ByteString.EMPTY));
     // A number may stand for the images of several VMs, so those deletions must be asked again.
@@ -141,18 +144,9 @@ public final class Upgrade {
   private void fillEmptied(HostDrain.Builder drain) {
     drain
         .addAllEmptied(drain.getBackList())
-        .addAllEmptied(Iterables.filter(drain.getOutList(), this::seemsEmptied))
+        .addAllVacantAtUpgrade(
+            Iterables.filter(drain.getOutList(), host -> old.fleet().residents(host).isEmpty()))
         .setEmptiedEpochMs(Math.max(drain.getAskedEpochMs(), drain.getLastSwitchEpochMs()));
-  }
-
-  /** Format 4 did not log that a host was found empty, only what speaks against that. */
-  private boolean seemsEmptied(String host) {
-    AgentState agent = old.agent(host);
-    return agent.getIncarnation() > 0
-        && !agent.getOccupiedOutsider()
-        && !old.excessBytes().containsKey(host)
-        && old.attempts().awaiting(host).isEmpty()
-        && old.fleet().allOn(host).stream().noneMatch(vm -> vm.present() || vm.missing());
   }
 
   /** Only its words told the pause of a failed program from the operator's. */

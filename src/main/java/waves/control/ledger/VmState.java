@@ -24,7 +24,7 @@ import waves.site.Vm;
  * @param vm that row on its owner, with all that commands have changed of its limits and rules
  * @param host its owner, or its last. Of a host that files have dropped, only the name is known
  * @param inEitherHall whether that host is in one of the evacuation's halls, or of its group's
- *     split
+ *     split, or a return fetches it from there
  * @param askedHall the first hall to which the evacuation may send it, or empty
  * @param requests all that stand for it, as {@link RankedRequests} has them
  * @param goal where it has to go now, which is back if its group has turned

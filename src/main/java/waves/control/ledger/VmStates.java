@@ -76,9 +76,17 @@ final class VmStates {
     }
     boolean present = observed.getPresence() == Presence.PRESENT;
     List<Claim> own =
-        present ? fleet.hostDrains().claims(host, request.getCancelledDrainsList()) : List.of();
+        present
+            ? fleet
+                .hostDrains()
+                .claims(
+                    host,
+                    request.getCancelledDrainsList(),
+                    listed.affinityGroup().isEmpty() ? "" : request.getFullHall())
+            : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
-    boolean inEitherHall = Splits.counts(host.hall(), files, group.split());
+    boolean fetched = assignment.getFromAnyHall() && returns(assignment, hall, files);
+    boolean inEitherHall = Splits.counts(host.hall(), files, group.split()) || fetched;
     var state =
         new VmState(
             declared,
@@ -99,7 +107,7 @@ final class VmStates {
       Absentee heldBy =
           state.due()
               ? group.absenteeIn(
-                  other -> files.isEitherHall(other) && !halls.equals(List.of(other)))
+                  other -> (fetched || files.isEitherHall(other)) && !halls.equals(List.of(other)))
               : null;
       state =
           state.heading(
@@ -262,8 +270,7 @@ final class VmStates {
     Assignment assignment = vm.assignment();
     boolean outward = vm.askedHall().equals(files.toHall());
     boolean seenSplit = !fleet.isFormat4() && group.isSplit() && group.seenHalls().size() > 1;
-    // A return from several halls leads into the hall that was emptied.
-    boolean returns = assignment.hasOriginalHost() && outward == (files.toHalls().size() == 1);
+    boolean returns = returns(assignment, vm.askedHall(), files);
     if ((outward || returns) && paused && !group.mustGoOn() && !seenSplit) {
       return null;
     }
@@ -272,5 +279,11 @@ final class VmStates {
     return outward && assignment.hasPublished()
         ? goal.like(assignment.getPublished().getHost(), assignment.getPublished().getSwitchS())
         : goal;
+  }
+
+  /** A return from several halls leads into the hall that was emptied. */
+  private static boolean returns(Assignment assignment, String askedHall, SiteIndex files) {
+    return assignment.hasOriginalHost()
+        && askedHall.equals(files.toHalls().size() == 1 ? files.toHall() : files.fromHall());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -76,5 +77,13 @@ class Format4Test {
         assertThat(ledger.apply(entries.next()).faults()).isEmpty();
       }
     }
+  }
+
+  @Test
+  void noHostThatIsOutCountsAsFoundEmptyAfterTheUpgrade() throws IOException {
+    assertThat(RecordedLogs.of(4).logs())
+        .flatMap(log -> Upgrade.of(Snapshots.restore(log.halfWay())).fleet().hostDrains().all())
+        .anyMatch(drain -> drain.getVacantAtUpgradeCount() > 0)
+        .allMatch(drain -> Collections.disjoint(drain.getEmptiedList(), drain.getOutList()));
   }
 }

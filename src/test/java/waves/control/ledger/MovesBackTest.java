@@ -156,7 +156,7 @@ class MovesBackTest {
     log.cross("spare", "b2", false);
     drain("lone", "c1");
 
-    assertThat(log.send("evacuate { back: true }").getMessage()).contains("lone");
+    assertThat(log.send("evacuate { back: true }").getVms()).isEqualTo(2);
     log.cross("lone", "a1", false);
   }
 

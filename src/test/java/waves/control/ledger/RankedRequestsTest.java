@@ -58,25 +58,118 @@ class RankedRequestsTest {
   }
 
   @Test
-  void theOnlyMemberOfAGroupMayGoToAnyHallOfItsDrain() {
+  void aGroupGoesToItsDrainsOtherHallWhileItsOwnHasNoRoom() {
     log.give("drain { hosts: 'a1' to_halls: 'a' to_halls: 'b' }");
     assertThat(log.boundFor("db1")).containsExactly("a");
 
-    log.list("a2", row("spare"));
+    log.give("cordon { host: 'a2' cordoned: true }", "cordon { host: 'a3' cordoned: true }");
+    assertThat(log.boundFor("db1")).isEqualTo(log.boundFor("db2")).containsExactly("b");
+
+    log.give("cordon { host: 'a3' }");
     assertThat(log.boundFor("db1")).containsExactly("a");
-    assertAccepted(log.resolveGone("db2"));
-    assertThat(log.boundFor("db1")).containsExactly("a", "b");
-    log.cross("db1", "b1", false);
+    assertThat(log.boundFor("db2")).isEmpty();
   }
 
-  @Test
-  void aReturnIsTakenThoughDrainsTookEveryVmToAThirdHall() {
+  private void takeLoneToAThirdHall() {
     log.give("move { vms: 'lone' }");
     log.cross("lone", "b1", false);
     drain("lone", "c1");
+  }
+
+  @Test
+  void aReturnFromAThirdHallIsPartOfItsEvacuation() {
+    takeLoneToAThirdHall();
     log.give("evacuate { back: true }");
+    assertThat(log.ledger.fleet().vmsLeft()).isOne();
+
+    log.give("steer_drain { name: 'evacuation' pause: 'wait' }");
+    assertThat(log.boundFor("lone")).isEmpty();
+    log.give(
+        "steer_drain { name: 'evacuation' resume: true }",
+        "steer_drain { name: 'evacuation' end: true }");
+    assertThat(log.boundFor("lone")).isEmpty();
+    log.give("evacuate { back: true }");
+    log.cross("lone", "a1", false);
+  }
+
+  @Test
+  void itFetchesAGuestThatWasRebooting() {
+    takeLoneToAThirdHall();
+    log.give("move { vms: 'spare' }");
+    log.cross("spare", "b1", false);
+    log.list("c1");
+    log.give("evacuate { back: true }");
+    log.list("c1", row("lone"));
 
     log.cross("lone", "a1", false);
+  }
+
+  @Test
+  void aGroupThatItHasSplitGoesOnThroughItsEnd() {
+    log.give("drain { name: 'd' hosts: 'a1' to_halls: 'c' }");
+    log.cross("db1", "c1", true);
+    log.cross("db2", "c2", true);
+    log.give("steer_drain { name: 'd' end: true }", "evacuate { back: true }");
+    log.cross("db1", "a1", true);
+    log.give("steer_drain { name: 'evacuation' end: true }");
+
+    assertThat(log.ledger.fleet().isSplit("db")).isTrue();
+    log.cross("db2", "a2", true);
+  }
+
+  private void loseDb2() {
+    log.list("a2", row("spare"));
+    assertAccepted(log.resolveGone("db2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b2", "c1"})
+  void aLateMemberFollowsAGroupThatHasMovedTwice(String second) {
+    loseDb2();
+    if (second.equals("c1")) {
+      log.give("evacuate {}");
+      log.cross("db1", "b1", false);
+    } else {
+      drain("db1", "b1");
+    }
+    drain("db1", second);
+    log.list("a2", row("spare"), row("db2"));
+
+    assertThat(log.ledger.fleet().isSplit("db")).isTrue();
+    log.cross("db2", second.equals("c1") ? "c2" : "b3", true);
+    assertThat(log.boundFor("db2")).isEmpty();
+  }
+
+  @Test
+  void andOneWhoseMoveForADrainWasCancelled() {
+    loseDb2();
+    log.give("evacuate {}");
+    log.cross("db1", "b1", false);
+    log.give("drain { hosts: 'b1' }", "cancel { vms: 'db1' }");
+    log.list("a2", row("spare"), row("db2"));
+
+    assertThat(log.boundFor("db1")).isEmpty();
+    assertThat(log.boundFor("db2")).containsExactly("b");
+  }
+
+  @Test
+  void theEndOfTheEvacuationReachesAVmThatADrainTookOffItsHost() {
+    log.give("evacuate { hosts: 'a1' start_epoch_ms: 9000000 }");
+    drain("lone", "a3");
+    log.give("steer_drain { name: 'evacuation' end: true }");
+
+    assertThat(log.boundFor("lone")).isEmpty();
+  }
+
+  @Test
+  void aVmThatHasMovedBackIsPreparedAgain() {
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    log.cross("lone", "a1", false);
+    log.give("set_preparing: true");
+
+    assertThat(log.ledger.diskRules().goal(log.get("lone"))).isNotNull();
   }
 
   @Test
