@@ -87,7 +87,8 @@ final class Advice {
     for (Unit unit : splitTooLong()) {
       binds.add(
           "group %s: it starts split, and stays so for %s, past the max_split_s of %.0f"
-              .formatted(unit.name(), Times.words(splitS(unit)), site.limits().maxSplitS()));
+              .formatted(
+                  unit.name(), Times.words(heldS(unit) + splitS(unit)), site.limits().maxSplitS()));
     }
     for (Unit unit : wholeAfterWindow()) {
       binds.add(
@@ -147,7 +148,9 @@ final class Advice {
     if (!split.isEmpty()) {
       remedies.add(
           "raise max_split_s to %.0f, or make %s whole beforehand, or give the rest of it a faster path"
-              .formatted(Math.ceil(splitS(split.getFirst())), "group " + split.getFirst().name()));
+              .formatted(
+                  Math.ceil(heldS(split.getFirst()) + splitS(split.getFirst())),
+                  "group " + split.getFirst().name()));
     }
     int late =
         blocked(Cause.WINDOW).size()
@@ -196,14 +199,23 @@ final class Advice {
   /** The groups that start split and cannot be whole within the limit, the longest first. */
   private List<Unit> splitTooLong() {
     return plan.units().stream()
-        .filter(unit -> unit.split() && splitS(unit) > site.limits().maxSplitS())
+        .filter(unit -> unit.split() && heldS(unit) + splitS(unit) > site.limits().maxSplitS())
         .filter(unit -> Double.isFinite(forecast.timeS()))
         .sorted(Comparator.comparingDouble(unit -> -unit.endS()))
         .limit(MOST_GUESTS_NAMED)
         .toList();
   }
 
-  /** How long a group that starts split may stay so. */
+  /** How long the unit waits for a start that lies ahead, from when it was asked for. */
+  private double heldS(Unit unit) {
+    Controls controls = plan.backlog().controls();
+    long startMs = controls.termsOf(unit.drain()).startEpochMs();
+    return controls.acknowledgedEpochMs() == 0 || startMs != plan.backlog().beginsEpochMs()
+        ? 0
+        : Math.max(0, (double) (startMs - controls.acknowledgedEpochMs()) / 1e3);
+  }
+
+  /** How long a group that starts split may stay so, once the plan has begun. */
   private static double splitS(Unit unit) {
     // In a window the night allows it a margin, and turns it back or calls it blocked without.
     double marginS =

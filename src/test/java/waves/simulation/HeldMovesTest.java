@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
+import waves.control.proto.SetSchedule;
 import waves.scheduler.view.StatusReader;
 import waves.site.Site;
 import waves.world.World;
@@ -75,6 +77,33 @@ class HeldMovesTest {
 
     assertThat(drill.ledger().fleet().isSplit("group")).isTrue();
     assertThat(drill.pass(60).ledger().attempts().lastId()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, true", "700, false"})
+  void aStartFitsOnlyIfAGroupThatIsInBothHallsIsWholeInTime(int inS, boolean fits) {
+    World world = Drill.hall(2, vm -> Drill.inGroup(vm.name().equals("vm1") ? vm.on("b1") : vm));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    long startMs = Scene.EPOCH_MS + 1000 * (Math.round(drill.simulation.scene.nowS()) + inS);
+
+    assertThat(
+            drill
+                .whatIf()
+                .evacuate(Evacuate.newBuilder().setStartEpochMs(startMs).build())
+                .fit()
+                .fits())
+        .isEqualTo(fits);
+  }
+
+  @Test
+  void norIsAStartPutOffPastThatLimit() {
+    Drill drill = evacuatingASplitGroup(false, 200);
+    var later = SetSchedule.newBuilder().setStartEpochMs(Scene.EPOCH_MS + 900_000);
+
+    assertThat(drill.ask(Command.newBuilder().setSetSchedule(later)).getMessage())
+        .contains("runs in both halls");
+    assertThat(drill.pass(200).finish().moved()).isOne();
   }
 
   @Test

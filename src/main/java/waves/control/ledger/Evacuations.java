@@ -342,6 +342,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     if (clock.deadlineEpochMs() != 0 && clock.deadlineEpochMs() <= clock.startEpochMs()) {
       throw new Refusal("the deadline must come after the start");
     }
+    if (!ledger.isFormat4()) {
+      SplitCheck.requireStart(ledger, clock.startEpochMs(), epochMs);
+    }
     ledger.setClock(clock);
   }
 }

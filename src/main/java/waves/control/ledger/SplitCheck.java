@@ -16,6 +16,7 @@ import waves.site.Host;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.LinkPath;
+import waves.site.Shell;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -48,6 +49,26 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
           && !open.isEmpty()
           && open.stream().allMatch(path -> path.links().contains(changed))) {
         throw refusal(split.getGroup(), "no link would have a budget left");
+      }
+    }
+  }
+
+  /** A start holds a group that no move has split, and so must not be put off past its limit. */
+  static void requireStart(Ledger ledger, long startEpochMs, long epochMs) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    for (SplitState split : fleet.splits()) {
+      String group = split.getGroup();
+      long askedLaterMs =
+          Math.max(0, ledger.clock().acknowledgedEpochMs() - split.getSinceEpochMs());
+      long endsMs = fleet.groups().endsEpochMs(split) + askedLaterMs;
+      if (!fleet.isCrossing(group)
+          && ledger.isSeenSplit(group)
+          && fleet.get(fleet.members(group)).stream().anyMatch(VmState::due)
+          && ledger.clock().beginsEpochMs(epochMs) < endsMs
+          && endsMs <= startEpochMs) {
+        throw new Refusal(
+            "group %s runs in both halls, and that start would keep it so past max_split_s; run `waves pause`, which stops every other move, and ask again once it is whole, or after `%s`"
+                .formatted(group, Shell.option("waves cancel --group", group)));
       }
     }
   }
