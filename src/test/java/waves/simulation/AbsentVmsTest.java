@@ -54,4 +54,33 @@ class AbsentVmsTest {
     drill.ask(Command.newBuilder().setResolveGone("vm0"));
     assertThat(status(drill).vms().gone()).isZero();
   }
+
+  @Test
+  void noMateTakesTheHostOfASpreadVmThatIsDownForLong() {
+    World world =
+        Drill.hall(
+            2,
+            vm ->
+                new Vm(
+                    vm.name(),
+                    vm.name().equals("vm1") ? "b0" : vm.host(),
+                    vm.memoryBytes(),
+                    2,
+                    "",
+                    "",
+                    "dns",
+                    0.3,
+                    0.99,
+                    null,
+                    null,
+                    List.of()));
+    var drill =
+        new Drill(world.withSite(world.site().withHosts(world.site().hosts().subList(0, 4))));
+    drill.evacuate().pass(5).simulation.halls.host("b0").shutDown("vm1");
+
+    assertThat(drill.pass(400).look(reader -> reader.vm("vm0")).reason())
+        .contains("spread group dns");
+    drill.ask(Command.newBuilder().setResolveGone("vm1"));
+    assertThat(drill.pass(60).runs("vm0")).containsExactly("a0", "b0");
+  }
 }

@@ -160,7 +160,7 @@ public final class Admissions {
   /** The hosts that hold a copy of the VM, or keep room for one. */
   private static List<String> places(Ledger ledger, VmState vm) {
     List<String> hosts = new ArrayList<>(2);
-    if (vm.present() || vm.keepsPlace()) {
+    if (vm.present() || vm.keepsPlace() || vm.keepsDistance()) {
       hosts.add(vm.host().name());
       hosts.add(ledger.fleet().groups().isAway(vm) ? vm.leftHost() : "");
     }

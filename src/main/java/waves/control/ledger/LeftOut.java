@@ -47,6 +47,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
     return isSingledOut(vm)
         || (!ledger.isFormat4() && (vm.request().hasUndo() || isNeededByADrain(vm)))
         || !ledger.attempts().ofVm(vm.name()).isEmpty()
+        || (hasHost && vm.keepsDistance() && !vm.inFiles())
         || (hasHost && (vm.due() || (vm.seen() && (vm.present() || vm.awaited()))))
         || (goesOn && (vm.journey().getAttempts() > 0 || (vm.seen() && vm.pending())));
   }

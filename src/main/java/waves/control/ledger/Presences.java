@@ -16,7 +16,8 @@ import waves.site.Limits;
 /**
  * Applies the coming and going of VMs, by one rule. A VM that is not seen to run keeps its room,
  * its placement rules and its place in its group, until it is seen elsewhere, the operator says
- * that it is gone, or its time is up. A VM that was never seen has no time limit.
+ * that it is gone, or its time is up. A VM that was never seen has no time limit, nor has a spread
+ * group's distance.
  */
 record Presences(Ledger ledger, EventRecords told, long epochMs) {
   /** How long a VM that has ended may only be rebooting. */
@@ -51,12 +52,16 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   /** A VM that its host does not run is gone, if its cloud says why. */
   void followCloud(VmState vm) {
     CloudRows cloud = ledger.fleet().cloud();
-    if (!vm.present() && !vm.deleted() && cloud.explainsAbsence(vm)) {
+    if (!vm.present()
+        && (!vm.deleted() || vm.observed().getMayRestart())
+        && cloud.explainsAbsence(vm)) {
       // The wait ends with the next entry, which forgets the VM unless something still needs it.
       ledger
           .fleet()
           .observe(
-              vm.name(), row -> row.setPresence(Presence.GONE).setAwaitedUntilEpochMs(epochMs));
+              vm.name(),
+              row ->
+                  row.setPresence(Presence.GONE).setAwaitedUntilEpochMs(epochMs).clearMayRestart());
       ledger.fleet().groups().review(vm.group(), epochMs);
     }
   }
@@ -85,6 +90,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         vm.name(),
         row -> {
           row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
+          row.setMayRestart(mayReboot && !ledger.isFormat4());
           row.clearProgramOwed().clearProgramFailure().clearUnwatched();
           row.getJourneyBuilder().setLeftHost(crossing ? vm.leftHost() : "");
         });
@@ -99,7 +105,9 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
               .formatted(vm.name(), vm.host().name()));
     }
     Fleet fleet = ledger.fleet();
-    fleet.observe(vm.name(), row -> row.setPresence(Presence.GONE).clearAwaitedUntilEpochMs());
+    fleet.observe(
+        vm.name(),
+        row -> row.setPresence(Presence.GONE).clearAwaitedUntilEpochMs().clearMayRestart());
     fleet.groups().review(vm.group(), epochMs);
   }
 

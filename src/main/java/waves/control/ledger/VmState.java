@@ -117,6 +117,17 @@ public record VmState(
     return missing() || awaited();
   }
 
+  /**
+   * Whether it is not seen to run, and the rest of its spread group keeps away from its host all
+   * the same. That has no time limit while files or its cloud have it.
+   */
+  public boolean keepsDistance() {
+    return !present()
+        && observed.getMayRestart()
+        && !listed.spreadGroup().isEmpty()
+        && declared.getSource() != Source.EARLIER_FILES;
+  }
+
   /** Whether a hypervisor has listed it, or taken it in. */
   boolean seen() {
     return observed.getSeen();

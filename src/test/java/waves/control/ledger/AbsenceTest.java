@@ -99,6 +99,11 @@ class AbsenceTest {
     assertThat(log.admit("lone", "b1", false)).isZero();
     assertThat(log.ledger.backlog(0).get().site().vms()).contains(resident);
     after(Duration.ofMinutes(2));
+    if (!byRoom) {
+      after(Duration.ofDays(1));
+      assertThat(log.admit("lone", "b1", false)).isZero();
+      log.resolveGone("resident");
+    }
     assertThat(log.admit("lone", "b1", false)).isPositive();
   }
 
