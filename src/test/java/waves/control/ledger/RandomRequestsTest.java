@@ -318,7 +318,9 @@ class RandomRequestsTest {
               Fleet fleet = ledger.fleet();
               for (VmState vm : fleet.all()) {
                 if (vm.goal() instanceof Goal goal
-                    && !vm.staysInHall() && !fleet.isSplit(vm.group()) && (vm.drainsOnly() || !fleet.hostDrains().beforeStart)) {
+                    && !vm.staysInHall()
+                    && !fleet.isSplit(vm.group())
+                    && (vm.drainsOnly() || !fleet.hostDrains().beforeStart)) {
                   assertThat(fleet.get(fleet.members(vm.group())))
                       .filteredOn(mate ->
                           mate.goal() instanceof Goal own
