@@ -343,4 +343,22 @@ class ServedDisksTest {
   private static Drill listing(BiConsumer<String, Listing.Builder> change) {
     return new Drill(Drill.hall(2), Spoilt.listings(change));
   }
+
+  @Test
+  void aRackIsReservedWhileADrainMaySendDisksToItsStore() {
+    World world = Drill.hall(1);
+    Site site =
+        world
+            .site()
+            .withStores(
+                List.of(
+                    new Store("old", "b", List.of("r0"), 0, "new"),
+                    new Store("new", "a", List.of("r1"), 0, "")));
+    var drill = new Drill(world.withSite(site));
+    drill.survey(site);
+    assertThat(drill.lookAtRacks().racks().get(1).state()).isEqualTo(HostStatus.State.EMPTY);
+
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0")));
+    assertThat(drill.lookAtRacks().racks().get(1).state()).isEqualTo(HostStatus.State.RESERVED);
+  }
 }

@@ -50,7 +50,7 @@ public record Evidence(
     return switch (all.kind()) {
       case CLEAR -> guests;
       case UNKNOWN -> new Verdict(State.UNKNOWN, all.reason());
-      case OCCUPIED -> new Verdict(State.RESERVED, all.reason());
+      case RESERVED, OCCUPIED -> new Verdict(State.RESERVED, all.reason());
     };
   }
 }

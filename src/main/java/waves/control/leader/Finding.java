@@ -11,6 +11,7 @@ public record Finding(Kind kind, String reason) {
   /** A later kind outranks an earlier one. */
   public enum Kind {
     CLEAR,
+    RESERVED,
     UNKNOWN,
     OCCUPIED
   }

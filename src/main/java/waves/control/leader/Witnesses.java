@@ -102,7 +102,18 @@ final class Witnesses {
     String hall = ledger.fleet().site().evacuation().from();
     return Maps.toMap(
         Iterables.filter(ledger.fleet().site().stores(), store -> store.hall().equals(hall)),
-        disks::ofStore);
+        this::ofStore);
+  }
+
+  private Finding ofStore(Store store) {
+    return disks
+        .ofStore(store)
+        .and(
+            ledger.diskRules().filled().get(store.name()) instanceof String drain
+                ? new Finding(
+                    Finding.Kind.RESERVED,
+                    "drain %s may send disks to store %s".formatted(drain, store.name()))
+                : Finding.CLEAR);
   }
 
   /** The log has no VMs on a host that files have dropped, so its listing says all. */
@@ -143,7 +154,7 @@ final class Witnesses {
     Finding ofDrain = own;
     for (Store store : ledger.fleet().site().stores()) {
       if (store.standsIn(host.hall(), host.rack())) {
-        ofRack = ofRack.and(disks.ofStore(store));
+        ofRack = ofRack.and(ofStore(store));
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }
     }

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import waves.control.proto.SetVmLimits;
 import waves.control.proto.SteerDrain;
 import waves.planner.Controls;
 import waves.planner.Goal;
+import waves.site.Host;
 import waves.site.Link;
 import waves.site.Units;
 
@@ -92,6 +94,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       }
       SiteIndex before = ledger.fleet().files();
       boolean wasShut = intake != null && Inbound.of(ledger).filler().isEmpty();
+      Set<String> openRacks = intake == null ? Set.of() : racksOfFilledStores();
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
       if (!before.equals(ledger.fleet().files())) {
         boolean fromFiles = intake != null && !command.getEvacuate().getBack();
@@ -100,6 +103,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         if (wasShut) {
           keepShut(before);
         }
+        keepStoresIdle(before, openRacks);
       }
       if (!SETTINGS_ALONE.contains(command.getBodyCase())) {
         ledger.followDrains();
@@ -138,6 +142,26 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         && !Inbound.of(ledger).filler().isEmpty()) {
       fleet.keepHallShut();
     }
+  }
+
+  /** Nor do files open a store to disks, if its rack may have been called safe. */
+  private void keepStoresIdle(SiteIndex before, Set<String> openRacks) {
+    Fleet fleet = ledger.fleet();
+    if (ledger.isFormat4() || !before.fromHall().equals(fleet.files().fromHall())) {
+      return;
+    }
+    ledger.revise();
+    for (String rack : Sets.difference(racksOfFilledStores(), openRacks)) {
+      List<String> hosts = fleet.racksToEmpty().get(rack).stream().map(Host::name).toList();
+      if (hosts.stream().allMatch(host -> fleet.residents(host).isEmpty())) {
+        fleet.drains().keepEmpty(hosts);
+        fleet.followScopes();
+      }
+    }
+  }
+
+  private Set<String> racksOfFilledStores() {
+    return ledger.diskRules().filledRacks(ledger.fleet().files());
   }
 
   /** The reply to a command that changes nothing. */

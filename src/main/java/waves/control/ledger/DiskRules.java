@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -8,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,7 @@ import waves.site.VmDisks;
  * @param drained the same for each drain of hosts, by its id
  * @param down by store, the name of a request that takes it down. No disk goes to such a store
  * @param keptIdle by store, a host beside it that is kept empty. Nor does any go to these
+ * @param filled by any other store, the name of a request that may send it disks, now or later
  */
 public record DiskRules(
     Evacuation evacuation,
@@ -43,6 +47,7 @@ public record DiskRules(
     SetMultimap<Long, String> drained,
     Map<String, String> down,
     Map<String, String> keptIdle,
+    Map<String, String> filled,
     boolean isFormat4) {
 
   static DiskRules of(Ledger ledger) {
@@ -77,6 +82,19 @@ public record DiskRules(
           .findFirst()
           .ifPresent(host -> keptIdle.put(store.name(), host));
     }
+    Map<String, String> filled = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      if (evacuated.contains(store.name())) {
+        filled.put(store.movesTo(), Goal.EVACUATION);
+      }
+      fleet.hostDrains().open().stream()
+          .filter(drain -> willTakeDown(drain, store, fleet.files()))
+          .forEach(drain -> filled.put(store.movesTo(), drain.getAsked().getName()));
+    }
+    filled
+        .keySet()
+        .removeIf(
+            store -> store.isEmpty() || down.containsKey(store) || keptIdle.containsKey(store));
     return new DiskRules(
         fleet.site().evacuation(),
         ledger.transfers().isPreparing(),
@@ -85,7 +103,24 @@ public record DiskRules(
         drained,
         down,
         keptIdle,
+        filled,
         ledger.isFormat4());
+  }
+
+  /** Whether the drain takes the store down now, or once the turn of its rack has come. */
+  static boolean willTakeDown(HostDrain drain, Store store, SiteIndex files) {
+    return takesDown(drain.toBuilder().addAllOut(drain.getWaitingList()).build(), store, files);
+  }
+
+  /** The racks of the hall that is being emptied in which a store may get disks. */
+  Set<String> filledRacks(SiteIndex files) {
+    return filled.keySet().stream()
+        .map(stores::get)
+        .filter(Objects::nonNull)
+        .flatMap(store ->
+            files.racksToEmpty().keySet().stream()
+                .filter(rack -> store.standsIn(files.fromHall(), rack)))
+        .collect(toSet());
   }
 
   /**
@@ -239,7 +274,11 @@ public record DiskRules(
   /** The stores that lose power behind the VM. */
   private Set<String> leaving(VmState vm) {
     Set<String> leaving = new HashSet<>();
+    boolean turnsBack = vm.goal() != null && !vm.due() && !vm.drainsOnly() && !isFormat4;
     vm.drains().forEach(drain -> leaving.addAll(drained.get(drain)));
+    // A store that names no other does not keep a split group from turning back.
+    leaving.removeIf(
+        name -> turnsBack && stores.get(name) instanceof Store store && store.movesTo().isEmpty());
     String hall = evacuation.from();
     if (goal(vm) instanceof Goal goal
         && vm.host().hall().equals(hall)

@@ -51,6 +51,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Fleet fleet = ledger.fleet();
     if (!ledger.isFormat4()) {
       fixReach(drain, fleet.files());
+      SplitCheck.requireStores(ledger, drain.build(), epochMs);
     }
     requireWayOut(HostDrains.inEffect(drain), hosts);
     long nightMs = fleet.vmsLeft() > 0 ? ledger.clock().acknowledgedEpochMs() : 0;

@@ -152,7 +152,9 @@ public record Inbound(
     return vm.first(kind) instanceof Request request
         && request.halls().contains(fleet.files().fromHall())
         && !vm.excluded()
-        && (request.state() != Request.State.CANCELLED || fleet.isCrossing(vm.group()));
+        && (request.state() != Request.State.CANCELLED
+            || (fleet.isCrossing(vm.group())
+                && (fleet.isFormat4() || fleet.groups().of(vm.group()).drainedTo() == null)));
   }
 
   /**

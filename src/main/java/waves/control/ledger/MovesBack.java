@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.DrainedFrom;
@@ -54,7 +55,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                 >= origin.getDrain())) {
       return null;
     }
-    Host left = requireNonNullElse(fleet.findHost(origin.getHost()), vm.host());
+    Host left = requireNonNullElse(lastKnown(origin.getHost()), vm.host());
     // Only the evacuation's own move back outranks an earlier evacuate.
     boolean evacuated = fleet.drains().emptying(left) != 0;
     return evacuated && vm.inEitherHall() && !left.hall().equals(vm.host().hall())
@@ -71,9 +72,17 @@ record MovesBack(Ledger ledger, Fleet fleet) {
             .filter(mate -> mate.host().hall().equals(here))
             .map(this::origin)
             .filter(origin ->
-                fleet.findHost(origin.getHost()) instanceof Host left && !left.hall().equals(here))
+                lastKnown(origin.getHost()) instanceof Host left && !left.hall().equals(here))
             .findFirst()
             .orElse(origin(vm));
+  }
+
+  /** A host that files have dropped stands where it stood. */
+  private @Nullable Host lastKnown(String host) {
+    AgentState agent = ledger.agent(host);
+    return fleet.findHost(host) == null && !agent.getLastHall().isEmpty()
+        ? new Host(host, agent.getLastHall(), agent.getLastRack(), 0, 0, 0)
+        : fleet.findHost(host);
   }
 
   private boolean isEvacuated(String hall) {
@@ -275,7 +284,8 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (vm.pending() && !fleet.files().isEitherHall(vm.host().hall())) {
       if (vm.assignment().hasOriginalHost() && vm.askedHall().equals(fleet.evacuationHall())) {
         fleet.assign(name, next -> next.setFromAnyHall(true));
-      } else if (vm.askedHall().equals(fleet.files().fromHall())) {
+      } else if (vm.askedHall().equals(fleet.files().fromHall())
+          && !vm.assignment().getCancelled()) {
         fetch(vm, vm.askedHall());
       }
     }
@@ -335,7 +345,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     VmState ahead =
         members.stream()
             .filter(vm ->
-                fleet.findHost(origin(vm).getHost()) instanceof Host left
+                lastKnown(origin(vm).getHost()) instanceof Host left
                     && state.halls().contains(left.hall())
                     && !left.hall().equals(vm.host().hall()))
             .max(Comparator.comparingLong(vm -> origin(vm).getDrain()))

@@ -29,7 +29,7 @@ public record Request(Kind kind, long drain, List<String> halls, boolean met, St
     ACTIVE,
     /** A pause, an exclusion, an absence or another request holds it, or it has nothing to do. */
     WAITING,
-    /** It counts again only if moves split the VM's group. */
+    /** It counts again only if the evacuation's moves split the VM's group. */
     CANCELLED
   }
 

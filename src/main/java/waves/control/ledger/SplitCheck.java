@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
+import waves.control.proto.HostDrain;
 import waves.control.proto.SplitState;
+import waves.planner.DiskMove;
 import waves.planner.PauseBudget;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
@@ -17,6 +19,7 @@ import waves.site.Limits;
 import waves.site.Link;
 import waves.site.LinkPath;
 import waves.site.Shell;
+import waves.site.Store;
 import waves.site.SwitchWindow;
 import waves.site.Vm;
 
@@ -69,6 +72,24 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
         throw new Refusal(
             "group %s runs in both halls, and that start would keep it so past max_split_s; run `waves pause`, which stops every other move, and ask again once it is whole, or after `%s`"
                 .formatted(group, Shell.option("waves cancel --group", group)));
+      }
+    }
+  }
+
+  /** No disk goes to a store that a drain takes down. */
+  static void requireStores(Ledger ledger, HostDrain drain, long epochMs) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    for (SplitState split : fleet.splits()) {
+      for (VmState vm : fleet.get(fleet.members(split.getGroup()))) {
+        if (fleet.isCrossing(vm.group())
+            && epochMs < fleet.groups().endsEpochMs(split)
+            && ledger.diskRules().move(vm) instanceof DiskMove move
+            && ledger.diskRules().stores().get(move.toStore()) instanceof Store store
+            && DiskRules.willTakeDown(drain, store, fleet.files())) {
+          throw refusal(
+              vm.group(),
+              "this takes down store %s, which %s needs".formatted(store.name(), vm.name()));
+        }
       }
     }
   }

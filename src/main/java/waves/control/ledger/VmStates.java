@@ -59,7 +59,8 @@ final class VmStates {
       standing = Standing.UNASKED;
     } else if (halls.contains(host.hall()) && !observed.getUnlanded()) {
       standing = Standing.MET;
-    } else if (assignment.getCancelled() && !group.mustGoOn()) {
+    } else if (assignment.getCancelled()
+        && (!group.mustGoOn() || (group.drainedTo() != null && !fleet.isFormat4()))) {
       standing = Standing.CANCELLED;
     } else {
       standing = Standing.PENDING;

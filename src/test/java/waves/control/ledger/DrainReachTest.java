@@ -232,4 +232,34 @@ class DrainReachTest {
 
     assertThat(log.ledger.fleet().drains().keptEmpty()).isEmpty();
   }
+
+  private static Site withStores(Site site, String hall, String rack, String movesTo) {
+    return site.withStores(
+        List.of(
+            new Store("old", "a", List.of("rack-a"), 0, movesTo),
+            new Store("new", hall, List.of(rack), 0, "")));
+  }
+
+  @Test
+  void noFilesOpenTheStoreOfAnEmptyRackToADrain() {
+    Site site = with(RACKS, LedgerFixture.row("lone").withDisks(new VmDisks("old", GIB, null)));
+    log = surveyed(withStores(site, "a", "last", ""));
+    log.give("drain { racks: 'rack-a' to_halls: 'b' }");
+    assertAccepted(log.survey(withStores(site, "a", "last", "new")));
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNotNull();
+
+    log.give("cordon { host: 'a3' }");
+    assertThat(log.ledger.diskRules().filled()).containsOnlyKeys("new");
+  }
+
+  @Test
+  void noDrainTakesDownTheStoreThatACrossingGroupIsBoundFor() {
+    Site site =
+        with(SITE.withStaging(), LedgerFixture.row("db2").withDisks(new VmDisks("old", GIB, null)));
+    log = surveyed(withStores(site, "b", "rack-b", "new"));
+    log.give("evacuate {}");
+    log.cross("db1", "b1", true);
+
+    LedgerFixture.assertRefused(log.send("drain { racks: 'rack-b' to_halls: 'c' }"), "store new");
+  }
 }

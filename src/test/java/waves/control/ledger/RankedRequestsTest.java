@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Request.Kind;
 import waves.site.Moment;
+import waves.site.Site;
 import waves.site.Vm;
 
 /** Each of a VM's requests is served in its turn, and every reader knows them all. */
@@ -192,5 +193,31 @@ class RankedRequestsTest {
     log.list("c1");
 
     assertRefused(log.survey(without(SITE.withStaging(), "a3")), "a3");
+  }
+
+  @Test
+  void aDrainThatSplitsAGroupDoesNotReviveItsCancelledMoveBack() {
+    log.move("db1", false);
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    log.give(
+        "move { vms: 'db1' back: true }",
+        "cancel { vms: 'db1' }",
+        "drain { hosts: 'b1' to_halls: 'c' }");
+    log.cross("db1", "c1", true);
+    log.cross("db2", "c2", true);
+
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
+  }
+
+  @Test
+  void aMoveBackLeadsToTheHallOfAHostThatFilesHaveDropped() {
+    Site site = with(SITE, row("lone").on("c1"));
+    log = surveyed(site);
+    drain("lone", "b1");
+    assertAccepted(log.survey(without(with(site, row("lone").on("b1")), "c1")));
+    log.move("lone", true);
+
+    assertThat(log.boundFor("lone")).containsExactly("c");
   }
 }
