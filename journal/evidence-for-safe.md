@@ -21,7 +21,7 @@ every 5 s, so that events follow reads. A QEMU that no agent can ask leaves ever
 Five tests of the page and the commands failed because their stand-in agent passed for an old release. `SeedingTest` failed on
 [the audit's rule for blocked disks](bugs/disk-lands-on-a-drained-store.md).
 
-**Tests.** `LostEvidenceTest` draws halls, checks each verdict against the truth, and then kills, freezes and ages agents and fails the leader over.
+**Tests.** `LostEvidenceTest` draws halls, checks each verdict against the truth, and then kills, freezes and ages agents and fails the leader over. It also takes a cloud away.
 13 of its 24 halls fail on the earlier code.
 
 ## The simulator's wrong answers at de4e641b

@@ -83,6 +83,9 @@ final class SimulatedControlPlane implements ControlPlane {
 
   double downUntilS;
 
+  /** The hosts on which it is building a server. */
+  Set<String> building = Set.of();
+
   private final Halls halls;
   private final Scene scene;
   private final SplittableRandom random;
@@ -244,12 +247,13 @@ final class SimulatedControlPlane implements ControlPlane {
     return Standing.DONE;
   }
 
-  /** It puts a guest on a host only by a booked move. */
+  /** It puts a guest on a host only by a booked move, or a build. */
   @Override
   public Map<String, Standing> keepEmpty(
       Set<String> hosts, Set<String> keptClosed, Set<String> off) {
     Map<String, Standing> found = new HashMap<>();
-    hosts.forEach(host -> found.put(host, Standing.DONE));
+    hosts.forEach(host ->
+        found.put(host, building.contains(host) ? Standing.pending("a build") : Standing.DONE));
     latestByVm.values().stream()
         .filter(Migration::isActive)
         .map(one -> one.booking.getDestination())

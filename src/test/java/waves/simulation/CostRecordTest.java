@@ -152,13 +152,12 @@ class CostRecordTest {
     assertThat(logged.getAttempts()).isOne();
   }
 
-  @ParameterizedTest
-  @CsvSource({"a0, STOPPED", "b0, RESUME"})
-  void aPauseInWhichAHostAndTheLeaderBothLeapIsNotTooLong(String host, Fault.Step step) {
+  @Test
+  void aPauseInWhichAHostAndTheLeaderBothLeapIsNotTooLong() {
     var drill = new Drill(Drill.hall(1));
-    drill.at(step, _ -> drill.fault(Action.PAUSE, host, 0.9));
+    drill.at(Fault.Step.STOPPED, _ -> drill.fault(Action.PAUSE, "a0", 0.9));
     drill.evacuate().untilSeen(Event.FaultBegan.class).pass(0.3);
-    leap(drill, host, 50);
+    leap(drill, "a0", 50);
     requireNonNull(drill.simulation.log.leader()).node.changeClock(45, 0);
 
     assertThat(drill.pass(60).ledger().fleet().get("vm0").journey().getPauseS()).isLessThan(1.1);

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Guest;
@@ -57,12 +58,12 @@ class LostEvidenceTest {
   void lessEvidenceMakesNothingSafeAndAFailoverChangesNothing(int seed) {
     var random = new Random(new Random(seed).nextLong());
     long layout = random.nextLong();
-    var hall = new Hall(layout);
+    var hall = new Hall(layout, false);
     Map<String, String> informed = hall.empty().verdicts();
     assertThat(safe(informed)).isEqualTo(hall.trulySafe());
     assertThat(hall.failOver().verdicts()).isEqualTo(informed);
 
-    var blind = new Hall(layout);
+    var blind = new Hall(layout, false);
     for (int i = 0; i < 3; i++) {
       String host = i == 0 ? hall.drill.runs("vm0").getLast() : pick(random, HOSTS);
       Loss loss = pick(random, List.of(Loss.values()));
@@ -74,6 +75,26 @@ class LostEvidenceTest {
       assertThat(hall.failOver().verdicts()).as("%s", hall.losses).isEqualTo(settled);
     }
     assertThat(safe(blind.empty().verdicts())).as("%s", blind.losses).isSubsetOf(safe(informed));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void norDoesACloudThatCannotBeRead(int seed) {
+    var random = new Random(new Random(seed).nextLong());
+    var hall = new Hall(random.nextLong(), true);
+    SimulatedControlPlane cloud = hall.drill.simulation.halls.controlPlane;
+    cloud.building = Set.copyOf(List.of(pick(random, HOSTS), pick(random, HOSTS)));
+    Map<String, String> informed = hall.empty().failOver().verdicts();
+    assertThat(safe(informed)).isEqualTo(Sets.difference(hall.trulySafe(), cloud.building));
+
+    cloud.downUntilS = Double.POSITIVE_INFINITY;
+    hall.drill.pass(random.nextInt(20, 60));
+    assertThat(safe(hall.verdicts())).isEmpty();
+    assertThat(safe(hall.failOver().verdicts())).isEmpty();
+
+    cloud.downUntilS = 0;
+    hall.drill.pass(60);
+    assertThat(hall.verdicts()).isEqualTo(informed);
   }
 
   private static Set<String> safe(Map<String, String> verdicts) {
@@ -89,7 +110,7 @@ class LostEvidenceTest {
     final Map<String, Loss> losses = new TreeMap<>();
     private final Map<String, List<Image>> images = new HashMap<>();
 
-    Hall(long seed) {
+    Hall(long seed, boolean managed) {
       var random = new Random(seed);
       for (String vm : List.of("vm0", "vm0", "vm1", "stray")) {
         String server = pick(random, HOSTS);
@@ -107,6 +128,7 @@ class LostEvidenceTest {
               .map(host ->
                   new Store(host, host.substring(0, 1), List.of("r" + host.substring(1)), 0, ""))
               .toList();
+      world = managed ? Drill.managed(world) : world;
       drill =
           new Drill(world.withSite(world.site().withStores(stores)), Spoilt.listings(this::list));
     }

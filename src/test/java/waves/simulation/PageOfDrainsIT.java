@@ -249,11 +249,11 @@ final class PageOfDrainsIT {
 
   @Test
   void aRackKeepsTheTimeAtWhichItsLastVmLeft() throws IOException {
-    Drill drill = new Drill(Drill.hall(1)).evacuate().pass(60);
-    drill.ask(
-        Command.newBuilder()
-            .setEvacuate(
-                Evacuate.newBuilder().setInventory(Inventories.encode(Drill.hall(1).site()))));
+    Drill drill = surveyed(Drill.hall(2));
+    for (String rack : List.of("r0", "r1")) {
+      drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks(rack)));
+      drill.pass(60);
+    }
     drill.pass(10).ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
 
     open(
