@@ -33,10 +33,12 @@ block only if both stores are being emptied at the run's end. `DisksCheck` fails
 Stricter than the product: a store in a rack that stays closed after a cancelled evacuation excuses nothing, so such trials would fail.
 Disks 15, 50, 98 and 146 did, and pass at abb7adee, where a target hall keeps no host closed.
 
-## Three more replacements
+## Further replacements
 
 | check | what was wrong | now | the nearest breach |
 | --- | --- | --- | --- |
 | `drain --end evacuation` | The client recorded it as `cancel --all`, but the manual has it leave other moves alone. | It cancels no move back, and perhaps none that `move` asked for by name. | `DrainsAuditTest.theEvacuationsEnd…` |
 | events of blocks | A block's end is announced after 10 s, and one ended 3 s before the comparison (cloud 8000284 of abb7adee). | Only a VM that was blocked 12 s before is compared again, 12 s later. | `EventFollowerTest` |
-| a store that a drain takes down | It counted as surely down only while every host of the drain was out, in whatever rack. | While all in its own racks are. That fails more landings, and lets more blocks stand. | `DrainsAuditTest.aStoreIsDownUntil…` |
+| a store that a drain takes down | It counted as surely down only while every host of the drain was out, in whatever rack. | While any of its own racks' hosts is. That fails more landings, and lets more blocks stand. | `DrainsAuditTest.aStoreIsDownUntil…` |
+| a repeated `drain` | It was taken for a new drain, though a host that files had added to the rack kept the first open (drains 8400821). | It is only perhaps new, if the last read showed the first with such a host. | `DrainsAuditTest.theSameCommandOpensNoNew…` |
+| a blocked VM's way | `Hindsight` threw if both hosts stood in one rack. | Such a move needs no uplink. | none |

@@ -284,7 +284,7 @@ At 35e58beb, from seed 5,000,001: 10,000 nights, and 2,000 of each other trial. 
 | a move went to a host that was out | drains 5000251, 5002517, 5002547; disks 5000082, and probably 5000706; cloud 5001363, 5001894 | The check's. The drain ended while the files lacked that host, and so never had it. | `DrainsAuditTest.aDrainThatEndedWhile…` |
 | the same | drains 5001892 | The host was waiting behind [one that files had dropped](retired-host-hangs-rolling-drain.md). | `EmptiedHostsTest.aHostThatFilesDrop…` |
 | a move began behind a pause | drains 5000534; disks 5000733 | [New halls dropped the pause](added-hall-drops-the-evacuations-pause.md). | see there |
-| the same | night 5009463 | The check's. Files put a VM in a group whose mate had died on a silent host of the other hall. The cluster must take that group as split. No excuse was added. | `FoundSplitTest.aMateOnASilentHost…` |
+| the same | night 5009463 | Files put a VM in a group whose mate had died on a silent host of the other hall. Such a split no longer lifts a pause. | `FoundSplitTest.aNewMateOnASilentHost…` |
 | a pause of 56 s had no fault to explain it | night 5007495 | Faults and their recovery cover all but 0.7 s. A new leader held the restarted source's join for its roll call of 5 s, since another move of that source had a dead destination. That guards against a restored log. No excuse was added. | `UnheardHostsTest.aRestartedSource…` |
 | a group was split too long | disks 5001166, 9300225; cached 5000124 | [One core compressed its disk](split-groups-disk-waits-for-one-core.md). | see there |
 | the same | night 5008581; cloud 5000279; cached 5001691 | [It was found split, and a member could not move](found-split-group-has-a-member-that-cannot-move.md). Open. | see there |

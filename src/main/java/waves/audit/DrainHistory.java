@@ -102,7 +102,8 @@ final class DrainHistory {
               .filter(drain -> drain.isNamedIn(asked))
               .filter(drain ->
                   drain.hosts.stream()
-                      .anyMatch(host -> drain.mayHold(host, asked.sentS(), asked.atS())))
+                          .anyMatch(host -> drain.mayHold(host, asked.sentS(), asked.atS()))
+                      || drain.lastHadAnAddedHost(asked.sentS()))
               .toList();
       if (open.stream()
           .noneMatch(drain ->
@@ -114,6 +115,16 @@ final class DrainHistory {
       }
     }
     return drains;
+  }
+
+  /** Whether the last read before then showed it with a host that files had added to its racks. */
+  private boolean lastHadAnAddedHost(double byS) {
+    return reads.reversed().stream()
+        .filter(read -> asked.atS() < read.sentS() && read.atS() < byS)
+        .limit(1)
+        .anyMatch(read ->
+            in(read) instanceof DrainShown shown
+                && !(hosts.containsAll(shown.waiting()) && hosts.containsAll(out(shown))));
   }
 
   @Nullable DrainShown in(DrainsRead read) {
@@ -211,13 +222,13 @@ final class DrainHistory {
             .anyMatch(rack -> rack.size() <= atOnce && hosts.containsAll(rack));
   }
 
-  /** Whether it surely had out all its hosts beside the store then, which went down with them. */
+  /** Whether it surely took the store down, and had yet to give all of its racks back then. */
   boolean surelyTakesDown(Store store, Site site, double fromS, double toS) {
     return mayTakeDown(store, site)
         && atOnce >= hosts.size()
         && site.hosts().stream()
             .filter(host -> hosts.contains(host.name()) && store.standsIn(host.hall(), host.rack()))
-            .allMatch(host -> surelyHasOut(host.name(), fromS, toS));
+            .anyMatch(host -> surelyHasOut(host.name(), fromS, toS));
   }
 
   /** The earliest that the host can have been given back. */

@@ -29,11 +29,15 @@ final class Evacuations {
   /** The acknowledged requests that changed the halls, in order. */
   static List<Request> changes(Site site, List<Request> requests, Gaps gaps) {
     List<Request> changes = new ArrayList<>();
-    List<String> halls = List.of(site.evacuation().from(), site.evacuation().to());
+    List<String> halls =
+        Stream.concat(
+                Stream.of(site.evacuation().from(), site.evacuation().to()),
+                site.evacuation().targets().stream().skip(1))
+            .toList();
     boolean returning = false;
     for (Request asked : requests) {
       Request request =
-          asked.action() == Action.RETURN && !returning && site.evacuation().targets().size() == 1
+          asked.action() == Action.RETURN && !returning && halls.size() == 2
               ? as(asked, Action.HALLS, halls.reversed(), asked.outcome())
               : asked;
       if (request.action() != Action.HALLS || request.names().equals(halls)) {
@@ -106,9 +110,13 @@ final class Evacuations {
     return run.guests().stream()
         .flatMap(guest -> guest.receivings.stream())
         .filter(start -> evacuates && start.atS() >= change.sentS())
-        .filter(start -> run.host(start.host()).hall().equals(change.names().getLast()))
+        .filter(start -> targets(change).contains(run.hall(start.host())))
         .mapToDouble(Event::atS)
         .reduce(change.atS(), Math::min);
+  }
+
+  private static List<String> targets(Request change) {
+    return change.names().subList(1, change.names().size());
   }
 
   private static Night after(
@@ -130,7 +138,7 @@ final class Evacuations {
     }
     Evacuation own = run.site.evacuation();
     String from = change.names().getFirst();
-    var halls = new Evacuation(from, change.names().getLast(), own.withinS(), own.byEpochMs());
+    var halls = new Evacuation(from, targets(change), own.withinS(), own.byEpochMs());
     Site site = run.site.withEvacuation(halls).withVms(vms);
     Set<String> behind = new HashSet<>();
     site.hosts().stream().filter(h -> h.hall().equals(from)).forEach(h -> behind.add(h.name()));
@@ -139,7 +147,8 @@ final class Evacuations {
       switch (event) {
         case Request request when request.action() == Action.RETURN -> {
           if (request.sentS() >= change.sentS()) {
-            events.addAll(forThoseThatLeft(request, earlier));
+            events.addAll(
+                targets(change).size() > 1 ? List.of(request) : forThoseThatLeft(request, earlier));
           }
         }
         case Request request -> {

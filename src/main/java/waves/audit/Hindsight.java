@@ -132,19 +132,20 @@ final class Hindsight {
       placed.put(to.name(), vm);
       double writes = peakWrites(vm);
       Map<String, Double> way =
-          Map.of(
-              "links",
-              roomBytesPerS,
-              "stream " + vm.name(),
-              limits.streamBytesPerS(),
-              "host " + from.name(),
-              from.migrationBytesPerS(),
-              "host " + to.name(),
-              to.migrationBytesPerS(),
-              "rack " + from.rackKey(),
-              limits.rackBudgetBytesPerS(),
-              "rack " + to.rackKey(),
-              limits.rackBudgetBytesPerS());
+          new HashMap<>(
+              Map.of(
+                  "links",
+                  roomBytesPerS,
+                  "stream " + vm.name(),
+                  limits.streamBytesPerS(),
+                  "host " + from.name(),
+                  from.migrationBytesPerS(),
+                  "host " + to.name(),
+                  to.migrationBytesPerS()));
+      if (!from.rackKey().equals(to.rackKey())) {
+        way.put("rack " + from.rackKey(), limits.rackBudgetBytesPerS());
+        way.put("rack " + to.rackKey(), limits.rackBudgetBytesPerS());
+      }
       way.forEach(
           (part, rate) -> spare.put(part, spare.getOrDefault(part, MARGIN * rate) - writes));
     }

@@ -57,6 +57,8 @@ final class ObedienceCheck {
       return "it was excluded";
     } else if (steering.cordoned(to).least(fromS, toS) > 0) {
       return "its destination was cordoned";
+    } else if (steering.worksOn(to).least(fromS, toS) > 0) {
+      return "a program was working on its destination";
     }
     List<Splits.Split> splits =
         Splits.perhapsKnown(night, guest, fromS, toS).filter(split -> split.fromS() < toS).toList();

@@ -386,6 +386,11 @@ final class Steering {
     return setting(host, 0, Set.of(Action.CORDON, Action.UNCORDON), is(Action.CORDON));
   }
 
+  Setting worksOn(String host) {
+    return setting(
+        host, 0, Set.of(Action.PROGRAM_STARTS, Action.PROGRAM_ENDED), is(Action.PROGRAM_STARTS));
+  }
+
   Setting staging(String group) {
     double initial = site.limits().allowStaging() ? 1 : 0;
     return setting(group, initial, Set.of(Action.ALLOW_STAGING), is(Action.ALLOW_STAGING));

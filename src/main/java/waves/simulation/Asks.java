@@ -122,7 +122,10 @@ public final class Asks {
       case PAUSE, PROGRAM_FAILED -> one(Action.PAUSE_DRAIN, name);
       case RESUME -> one(Action.RESUME_DRAIN, name);
       case RETRY -> one(Action.RETRY, List.of(asked.getName(), asked.getRetry()));
-      case PROGRAM_STARTS, PROGRAM_ENDED, CHANGE_NOT_SET -> List.of();
+      case PROGRAM_STARTS ->
+          one(Action.PROGRAM_STARTS, List.of(asked.getProgramStarts().getHost()));
+      case PROGRAM_ENDED -> one(Action.PROGRAM_ENDED, List.of(asked.getProgramEnded().getHost()));
+      case CHANGE_NOT_SET -> List.of();
     };
   }
 
@@ -163,7 +166,11 @@ public final class Asks {
   }
 
   private static List<Ask> inventory(Inventory given, Supplier<Site> site) {
-    var halls = new Ask(Action.HALLS, List.of(given.getFromHall(), given.getToHall()), 0);
+    var halls =
+        new Ask(
+            Action.HALLS,
+            after(given.getFromHall(), after(given.getToHall(), given.getMoreToHallsList())),
+            0);
     Set<String> listed = given.getHostsList().stream().map(HostSpec::getName).collect(toSet());
     List<String> others =
         site.get().hosts().stream().map(Host::name).filter(host -> !listed.contains(host)).toList();

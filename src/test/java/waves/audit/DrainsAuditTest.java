@@ -240,6 +240,29 @@ class DrainsAuditTest {
   }
 
   @Test
+  void noGuestGoesToAHostWhileAProgramWorksOnIt() {
+    History night = drained().ask(25, Action.PROGRAM_STARTS, 0, "b3");
+    breaks("durable", "a program was working", night);
+    holds(night.ask(30, Action.PROGRAM_ENDED, 0, "b3"));
+  }
+
+  @Test
+  void theSameCommandOpensNoNewDrainWhileAnAddedHostKeepsTheFirstOpen() {
+    holds(repeatedWhileEmptying("added"));
+    breaks("durable", "a drain had its destination out", repeatedWhileEmptying(""));
+  }
+
+  private static History repeatedWhileEmptying(String host) {
+    return night()
+        .ask(22, Action.DRAIN, 0, "patch", "b3")
+        .ask(23, Action.GIVE_BACK, 0, "patch", "b3")
+        .drain(24, "", host, "")
+        .ask(25, Action.DRAIN, 0, "patch", "b3")
+        .ask(30, Action.DRAIN, 0, "other", "b1")
+        .move("one", "b1", "b3", 40, 0.05);
+  }
+
+  @Test
   void eachLocalDiskNeedsItsOwnCopy() {
     History night = copied(hostDrained()).add(new Event.Attached(0, "solo", "vdb", "", 1));
     breaks("one-host", "without a whole copy", night);

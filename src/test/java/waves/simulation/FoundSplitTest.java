@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -9,7 +10,10 @@ import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
+import waves.site.Host;
+import waves.site.Link;
 import waves.site.Site;
+import waves.site.Units;
 import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.World;
@@ -56,16 +60,37 @@ class FoundSplitTest {
   }
 
   @Test
-  void aMateOnASilentHostDrawsItsGroupOnThroughAPauseUntilThatHostIsDeclaredOff() {
+  @KnownBug(value = "group-with-a-member-in-a-further-hall-stays-split", failsWith = "split groups")
+  void itIsNamedAsSplitThoughThatHallIsNoPartOfTheEvacuation() {
+    Site two = site(UnaryOperator.identity());
+    Site three =
+        two.withHosts(
+                Lists.asList(
+                    new Host("c0", "c", "c0", 64L << 30, 16, Units.GBPS),
+                    two.hosts().toArray(Host[]::new)))
+            .withLinks(List.of(two.links().getFirst(), new Link("far", "b", "c", Units.GBPS, 0)))
+            .withVms(List.of(two.vms().getFirst().on("c0"), two.vms().getLast()));
+
+    assertThat(
+            new Drill(World.asGuessed(three))
+                .evacuate()
+                .pass(2 * LIMIT_S)
+                .ledger()
+                .fleet()
+                .splits())
+        .as("split groups")
+        .isNotEmpty();
+  }
+
+  @Test
+  void aNewMateOnASilentHostStartsNoCopyInAPause() {
     Site grouped = site(UnaryOperator.identity());
     Site apart = grouped.withVms(grouped.vms().stream().map(Vm::withoutGroup).toList());
     Drill drill = new Drill(World.asGuessed(apart)).evacuate();
     drill.ask(Command.newBuilder().setSetPaused(true));
     drill.pass(25).simulation.injector.cutPower("b0");
     drill.ask(Command.newBuilder().setSurvey(Inventories.encode(grouped)));
-    assertThat(drill.pass(10).events(Event.Sending.class)).isNotEmpty();
 
-    drill.ask(Command.newBuilder().setResolveHostOff("b0"));
-    assertThat(drill.pass(60).runs("vm1")).containsExactly("a1");
+    assertThat(drill.pass(60).events(Event.Sending.class)).isEmpty();
   }
 }

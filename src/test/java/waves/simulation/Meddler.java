@@ -18,6 +18,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.Exclude;
 import waves.control.proto.Inventory;
 import waves.control.proto.MoveVms;
+import waves.control.proto.ProgramRun;
 import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
@@ -151,7 +152,15 @@ final class Meddler {
                     : null,
             Goal.EVACUATION);
     SteerDrain.Builder steer = SteerDrain.newBuilder().setName(drain);
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(21)) {
+      case 16, 17 -> {
+        retarget();
+        return;
+      }
+      case 18, 19, 20 -> {
+        runAProgram();
+        return;
+      }
       case 0, 1, 2, 3, 4, 5 -> command.setMove(MoveVms.newBuilder().addVms(vm).setBack(true));
       case 6 -> command.setMove(MoveVms.newBuilder().addVms(vm));
       case 7 -> command.setCancel(Cancel.newBuilder().addVms(vm));
@@ -168,6 +177,43 @@ final class Meddler {
     ask(command);
   }
 
+  private void retarget() {
+    if (random.nextBoolean()) {
+      ask(
+          Command.newBuilder()
+              .setSteerDrain(SteerDrain.newBuilder().setName(Goal.EVACUATION).setEnd(true)));
+    }
+    awaitAnswers();
+    simulation.pass(random.nextDouble(1));
+    List<String> all = site.evacuation().targets();
+    files.retarget(random.nextInt(3) == 0 ? all : List.of(any(all)), this::survey);
+    if (random.nextBoolean()) {
+      evacuate();
+    }
+  }
+
+  /** On each host that a drain last called empty. It may outlast the drain. */
+  private void runAProgram() {
+    simulation.evidence().reversed().stream()
+        .flatMap(event -> event instanceof Event.DrainsRead read ? Stream.of(read) : Stream.empty())
+        .limit(1)
+        .flatMap(read -> read.drains().stream())
+        .toList()
+        .forEach(drain -> drain.empty().forEach(host -> runAProgram(drain.name(), host)));
+  }
+
+  private void runAProgram(String drain, String host) {
+    ProgramRun run =
+        ProgramRun.newBuilder().setHost(host).setId(host).setRunner("operator").build();
+    SteerDrain ended = SteerDrain.newBuilder().setProgramEnded(run).build();
+    undo.add(Command.newBuilder().setSteerDrain(ended));
+    ask(
+        Command.newBuilder()
+            .setSteerDrain(SteerDrain.newBuilder().setName(drain).setProgramStarts(run)));
+    simulation.scene.agenda.after(
+        random.nextDouble(WATCH_S), () -> ask(Command.newBuilder().setSteerDrain(ended)));
+  }
+
   /** One of the names that the latest events give, or the other. */
   private String anyRecent(Function<Event, @Nullable String> name, String other) {
     Stream<String> recent =
@@ -180,7 +226,11 @@ final class Meddler {
   /** Files of the old groups must not overtake these, so the operator waits for every answer. */
   private void regroup() {
     awaitAnswers();
-    files.regroup(inventory -> insist(Command.newBuilder().setSurvey(inventory)));
+    files.regroup(this::survey);
+  }
+
+  private boolean survey(Inventory inventory) {
+    return insist(Command.newBuilder().setSurvey(inventory));
   }
 
   private void evacuate() {
@@ -207,7 +257,7 @@ final class Meddler {
     }
     awaitAnswers();
     simulation.pass(random.nextDouble(1));
-    if (site.evacuation().targets().size() > 1) {
+    if (files.halls().targets().size() > 1) {
       insist(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
       return;
     }
@@ -286,6 +336,7 @@ final class Meddler {
   /** Puts the files right, takes back every restriction, and asks for every VM again. */
   void relent() {
     awaitAnswers();
+    restoreTargets();
     insist(Command.newBuilder().setResolveHostOff(SiteFiles.GHOST_HOST));
     Reply reply = answerTo(Command.newBuilder().setSurvey(files.fresh()));
     // Each group may be found crossing once.
@@ -320,6 +371,19 @@ final class Meddler {
       simulation.pass(Hearsay.CORRECTED_WITHIN_S);
     }
     hearsay.corrected(simulation.scene.nowS());
+  }
+
+  /** Other halls are refused until the moves under way are over. */
+  private void restoreTargets() {
+    List<String> all = site.evacuation().targets();
+    double untilS = simulation.scene.nowS() + INSISTS_S;
+    while (files.halls().targets().size() < all.size() && simulation.scene.nowS() < untilS) {
+      undo.forEach(this::ask);
+      awaitAnswers();
+      insist(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+      simulation.pass(WATCH_S / 4);
+      files.retarget(all, this::survey);
+    }
   }
 
   /** Has each of these drains go on, with its cancelled VMs too. */

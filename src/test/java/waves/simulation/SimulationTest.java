@@ -58,6 +58,14 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void andUnderAnOperatorWithSecondThoughts(long seed) {
+    assertThat(new Ordeal(Ordeal.Kind.MIXED, seed, Policies.waves(Order.GRAPH)).run().failures())
+        .as("see bench/faults --mixed %d", seed)
+        .isEmpty();
+  }
+
   @Test
   void oneSeedGivesOneRun() {
     List<Event> evidence = ordeal(7).evidence();

@@ -116,6 +116,16 @@ final class SiteFiles {
         vm.disks());
   }
 
+  /** Files with other target halls. If the cluster takes them, all later files say the same. */
+  void retarget(List<String> targets, Predicate<Inventory> taken) {
+    giveUpMisreported();
+    Evacuation before = halls;
+    halls = new Evacuation(site.evacuation().from(), targets, before.withinS(), before.byEpochMs());
+    if (!taken.test(random.nextBoolean() ? stale() : rewritten())) {
+      halls = before;
+    }
+  }
+
   void swapHalls() {
     halls = new Evacuation(halls.to(), halls.from(), halls.withinS(), halls.byEpochMs());
   }

@@ -325,7 +325,7 @@ public sealed interface Event {
     START,
     /** Set the deadline to the value, a time. */
     DEADLINE,
-    /** From now on, empty the first of the named halls into the second. */
+    /** From now on, empty the first of the named halls into the others. */
     HALLS,
     /** Swap the halls, unless the last change was such a swap, and move back the VMs that left. */
     RETURN,
@@ -360,7 +360,10 @@ public sealed interface Event {
      */
     RETRY,
     /** The drain of the first name, or any for an empty one, gives back the host of the second. */
-    GIVE_BACK
+    GIVE_BACK,
+    /** The operator's program is about to work on the named host. */
+    PROGRAM_STARTS,
+    PROGRAM_ENDED
   }
 
   /** What has become of a disk image. */
