@@ -36,9 +36,10 @@ class ArchiveIT {
     String waves =
         Files.createSymbolicLink(temp.resolve("link"), home.resolve("waves/bin/waves")).toString();
 
-    // A cache would still be in the making when the test's folder is deleted.
     String site = home.resolve("waves/examples/demo").toString();
-    String plan = run("env", "WAVES_CACHE=/dev/null/none", waves, "plan", "--json", site);
+    // Its cache is still in the making when the test's own folder is deleted.
+    Path cache = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "archive-cache");
+    String plan = run("env", "WAVES_CACHE=" + cache, waves, "plan", "--json", site);
     assertThat(Json.MAPPER.readTree(plan).get("fits").asBoolean()).isTrue();
     assertThat(run(waves, "agent", "--help")).contains("--hypervisor");
     assertThat(run(waves, "completion")).contains("_picocli_waves_import_rvtools");

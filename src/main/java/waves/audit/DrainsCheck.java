@@ -136,7 +136,6 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
   private boolean mayBeUnknown(GuestHistory guest) {
     boolean listed = guest.runs.isEmpty();
     for (Request request : night.requests) {
-      listed |= request.action() == Action.HALLS && guest.diedBy(request.atS());
       listed &= request.action() != Action.GONE || !request.names().contains(guest.vm().name());
     }
     return listed;

@@ -1,5 +1,7 @@
 package waves.audit;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
@@ -28,10 +30,12 @@ final class PlacementCheck {
       guest.receivings.forEach(
           start -> checkPlace(night, places, guest, start, spread.get(vm.spreadGroup()), findings));
       String left = "";
+      Set<String> began = Sets.newHashSet(vm.host());
       for (Pause move : guest.pauses.stream().filter(Pause::moved).toList()) {
         Host to = night.host(move.to());
+        began.add(move.from());
         String wrong =
-            to.labels().containsAll(vm.rules().needs()) || guest.ranOn(to.name(), move.stopS())
+            to.labels().containsAll(vm.rules().needs()) || began.contains(to.name())
                 ? neighbour(night, guest, to, move.resumeS(), spread.get(vm.spreadGroup()))
                 : "lacks some of " + vm.rules().needs();
         if (!wrong.isEmpty() && !(move.to().equals(left) && isSplit(night, guest, move))) {

@@ -22,12 +22,10 @@ final class WindowsCheck {
     var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS));
     for (GuestHistory guest : night.guests()) {
       for (Pause move : guest.pauses) {
-        // Within a hall, each member moves by itself.
-        boolean crosses = !night.hall(move.from()).equals(night.hall(move.to()));
         List<GuestHistory> alive =
             night.unitOf(guest, move.stopS(), move.resumeS()).stream()
                 .filter(mate -> mate.vm().rules().hasWindow())
-                .filter(mate -> mate.equals(guest) || (crosses && !hadDied(mate, move.stopS())))
+                .filter(mate -> mate.equals(guest) || !hadDied(mate, move.stopS()))
                 .toList();
         boolean held =
             move.lengthS() > Night.FAILOVER_S

@@ -680,8 +680,8 @@ class AuditTest {
   @Nested
   class Placement {
     @Test
-    void needsKeepAVmOffEveryHostButThoseThatItHasRunOn() {
-      holds(bootedOnB1AndMovedTo("b1"));
+    void needsKeepAVmOffAHostOnWhichItWasOnlyOnceBooted() {
+      breaks("placement", bootedOnB1AndMovedTo("b1"));
       breaks("placement", bootedOnB1AndMovedTo("b2"));
     }
 
