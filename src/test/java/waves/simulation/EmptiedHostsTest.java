@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -113,6 +114,40 @@ class EmptiedHostsTest {
     assertThat(row().reason()).contains("waves resolve --host-off a2");
     drill.ask(Command.newBuilder().setResolveHostOff("a2"));
     assertThat(row().hostWords()).isEqualTo("empty: a2");
+  }
+
+  @Test
+  void aDrainCanBeRepeatedThoughFilesDropAHostAndIsNoSuccessWithoutIt() {
+    var rolling = Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a2").addHosts("b2").setAtOnce(1));
+    survey().ask(rolling.clone());
+    Site site = world.site();
+    List<Host> rest = site.hosts().stream().filter(host -> !host.name().equals("b2")).toList();
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(site.withHosts(rest))));
+
+    assertSoftly(each -> {
+      each.assertThat(drill.ask(rolling).getMessage()).contains("was asked for already");
+      each.assertThat(row().reason()).isEqualTo("it did not empty 1 of its hosts");
+    });
+  }
+
+  @Test
+  void aGuestThatIsBootedAfterTheDeadlineMakesNoDrainLate() {
+    survey();
+    drain(15);
+    drill.pass(30);
+    drill.simulation.halls.host("a1").shutDown("vm1");
+    drill.simulation.halls.host("a2").hypervisor.boot(world.site().vms().getLast());
+    drill.pass(60);
+    assertThat(row().moved()).isEqualTo(1);
+    assertThat(row().stateWords()).isEqualTo("done");
+  }
+
+  @Test
+  void theLastReleasesReportOfAFailedProgramIsNotTheOperatorsPause() {
+    survey();
+    drain(0);
+    steer(SteerDrain.newBuilder().setName("a2").setPause("the program failed on a2, with status 1; repeat the command to try again"));
+    assertThat(row().hosts().getFirst().programFailed()).isTrue();
   }
 
   private static void servedByA2(String host, Listing.Builder listing) {

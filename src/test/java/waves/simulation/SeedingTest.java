@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.control.proto.SteerDrain;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -527,6 +528,20 @@ final class SeedingTest {
     assertThat(stays.events(Event.Image.class)).isEmpty();
     assertThat(drained(onStores(hall(1), 0, ""), rack).look(reader -> reader.vm("vm0")).reason())
         .contains("moves_to");
+  }
+
+  @Test
+  void aPausedDrainKeepsItsSeedThoughAPreparationExpectsTheVmElsewhere() {
+    Drill drill = preparing(hall(1));
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
+    drill.until(() -> transfers(drill).all().stream().anyMatch(seed -> seed.getDestination().equals("a1")));
+
+    drill.ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setPause("lunch")));
+    drill.pass(60);
+
+    assertThat(transfers(drill).all()).extracting(Transfer::getDestination).containsExactly("a1");
+    DiskStatus disks = drill.look(StatusReader::snapshot).status().disks();
+    assertThat(List.of(disks.vms(), disks.seeded())).containsExactly(1, 0);
   }
 
   private static Drill drained(World world, AskDrain.Builder asked) {

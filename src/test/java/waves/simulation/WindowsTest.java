@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.control.proto.AskDrain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -28,6 +29,17 @@ import waves.world.World;
 
 /** Nights with windows. A guest of {@link Drill#hall} takes about 4 s, and three cross at once. */
 class WindowsTest {
+  @Test
+  void aMemberThatIsDrainedWithinItsHallKeepsItsGroupsWindow() {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm1") ? timed(Drill.inGroup(vm), 200.0, 2000) : Drill.inGroup(vm));
+    var drill = new Drill(world);
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    drill.simulation.begin(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
+
+    assertThat(drill.pass(190).runs("vm0")).containsExactly("a0");
+    assertThat(drill.pass(30).runs("vm0")).hasSize(2);
+  }
+
   @Test
   void aGroupWaitsForItsTightestWindowWhileTheOthersCross() {
     World world =

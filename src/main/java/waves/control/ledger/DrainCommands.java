@@ -32,8 +32,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
   private static final int MOST_LEFT = 1_000;
 
   Reply.Builder ask(AskDrain given) throws Refusal {
-    AskDrain asked = completed(given);
-    HostDrain known = drains().find(asked.getName());
+    HostDrain known = drains().find(HostDrains.nameOf(given));
+    // Files may since have dropped or renamed what an open drain names.
+    AskDrain asked =
+        known != null && known.getEndedEpochMs() == 0 && !ledger.isFormat4() && namesTheSame(given, known.getAsked())
+            ? given.toBuilder().setName(known.getAsked().getName()).setHall(known.getAsked().getHall()).build()
+            : completed(given);
     if (known != null && known.getEndedEpochMs() == 0) {
       put(known.toBuilder().setAsked(repeated(known, asked)), "");
       return reply(asked.getName(), "was asked for already");
@@ -65,6 +69,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
     List<String> halls =
         drains().halls(HostDrains.inEffect(drain), fleet.host(hosts.getFirst()).hall());
     return reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+  }
+
+  private static boolean namesTheSame(AskDrain given, AskDrain open) {
+    return given.getHostsList().equals(open.getHostsList())
+        && given.getRacksList().equals(open.getRacksList())
+        && (given.getHall().equals(open.getHall()) || (given.getHall().isEmpty() && given.getRacksCount() > 0));
   }
 
   /** Notes what loses power with the drain, so that no later files can hide it. */
@@ -227,7 +237,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       FailedChecks.accept(ledger, drain.getId());
       put(next.clearPaused().clearPauses(), "resumed");
     } else if (!change.getPause().isEmpty()) {
-      pause(drain, DrainPauses.by(DrainPause.Owner.OPERATOR, change.getPause()));
+      pause(drain, DrainPauses.worded(change.getPause(), drain.getOutList()));
     } else if (change.hasProgramFailed()) {
       requireBack(drain, host, false);
       pause(drain, DrainPauses.after(change.getProgramFailed()));

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import java.util.List;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -28,6 +29,15 @@ final class DrainPauses {
         "the program failed on %s, with status %d; repeat the command to try again"
             .formatted(run.getHost(), run.getStatus());
     return by(Owner.PROGRAM, why).toBuilder().setHost(run.getHost()).build();
+  }
+
+  /** The operator's, unless it has the words in which the last release reports a failed program. */
+  static DrainPause worded(String why, List<String> hostsOut) {
+    return hostsOut.stream()
+        .filter(host -> why.startsWith("the program failed on " + host + ", with status "))
+        .findAny()
+        .map(host -> by(Owner.PROGRAM, why).toBuilder().setHost(host).build())
+        .orElseGet(() -> by(Owner.OPERATOR, why));
   }
 
   static HostDrain.Builder add(HostDrain.Builder drain, DrainPause pause) {

@@ -152,11 +152,7 @@ public final class Upgrade {
   /** Only its words told the pause of a failed program from the operator's. */
   private static void fillPauses(HostDrain.Builder drain) {
     if (!drain.getPaused().isEmpty()) {
-      DrainPause.Builder pause = drain.addPausesBuilder().setReason(drain.getPaused());
-      drain.getOutList().stream()
-          .filter(host ->
-              pause.getReason().startsWith("the program failed on " + host + ", with status "))
-          .forEach(host -> pause.setOwner(DrainPause.Owner.PROGRAM).setHost(host));
+      drain.addPauses(DrainPauses.worded(drain.getPaused(), drain.getOutList()));
     }
   }
 

@@ -87,7 +87,7 @@ final class DrainRows {
     Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
     long deadline = HostDrains.deadlineEpochMs(drain);
     Long endMs = endEpochMs(drain, left);
-    long earliestEndMs = requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
+    long earliestEndMs = hasEmptiedAll(drain) ? drain.getEmptiedEpochMs() : requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
     return new DrainStatus(
         drain.getAsked().getName(),
         state,
@@ -135,15 +135,24 @@ final class DrainRows {
   }
 
   private static @Nullable String givenUp(HostDrain drain) {
-    return drain.getGivenUp() == 0
-        ? null
-        : "it did not empty %,d of its hosts".formatted(drain.getGivenUp());
+    int hosts = drain.getGivenUp() + (drain.getEndedEpochMs() == 0 ? drain.getDroppedCount() : 0);
+    return hosts == 0 ? null : "it did not empty %,d of its hosts".formatted(hosts);
+  }
+
+  /** A guest that is booted on one of its hosts afterwards changes nothing. */
+  private static boolean hasEmptiedAll(HostDrain drain) {
+    Set<String> emptied = Set.copyOf(drain.getEmptiedList());
+    return drain.getWaitingCount() + drain.getGivenUp() == 0
+        && emptied.containsAll(drain.getOutList())
+        && emptied.containsAll(drain.getBackList());
   }
 
   /** When its last host was found empty, or it was given up. */
   private static @Nullable Long endEpochMs(HostDrain drain, int left) {
     if (drain.getEndedEpochMs() != 0 && drain.getGivenUp() > 0) {
       return drain.getEndedEpochMs();
+    } else if (left == 0 && hasEmptiedAll(drain)) {
+      return drain.getEmptiedEpochMs();
     }
     boolean through =
         left + drain.getWaitingCount() == 0
