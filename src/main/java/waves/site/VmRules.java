@@ -1,5 +1,6 @@
 package waves.site;
 
+import java.util.stream.Stream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,17 @@ public record VmRules(
     return withWindow(
         notBefore == null ? null : Moment.at(notBefore.epochMs(acknowledgedEpochMs)),
         notAfter == null ? null : Moment.at(notAfter.epochMs(acknowledgedEpochMs)));
+  }
+
+  /** With the part of its window that lies in the other's, where seconds count from that time. */
+  public VmRules within(VmRules other, long epochMs) {
+    return withWindow(
+        Moment.at(epochsMs(notBefore, other.notBefore, epochMs).max(Long::compare).orElse(epochMs)),
+        epochsMs(notAfter, other.notAfter, epochMs).min(Long::compare).map(Moment::at).orElse(null));
+  }
+
+  private static Stream<Long> epochsMs(@Nullable Moment one, @Nullable Moment other, long epochMs) {
+    return Stream.concat(Stream.ofNullable(one), Stream.ofNullable(other)).map(moment -> moment.epochMs(epochMs));
   }
 
   /** The same for a rehearsal: its window in seconds from that time, on a night so much shorter. */

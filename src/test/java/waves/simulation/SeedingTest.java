@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.scheduler.view.StatusReader;
 import waves.control.proto.SteerDrain;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;

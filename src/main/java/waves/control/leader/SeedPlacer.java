@@ -239,6 +239,8 @@ final class SeedPlacer {
       return "its destination is gone";
     } else if (!rules.isExpectedToMove(vm)) {
       return "its move was called off";
+    } else if (rules.awaitsItsDrain(vm, host.hall())) {
+      return null;
     } else if (rules.goal(vm) instanceof Goal goal && !goal.halls().contains(host.hall())) {
       return "its VM is to go to another hall";
     }

@@ -148,6 +148,13 @@ public record DiskRules(
         : vm.goal();
   }
 
+  /** Whether a seed in that hall is a paused drain's, which outranks a preparation. */
+  public boolean awaitsItsDrain(VmState vm, String hall) {
+    return vm.goal() == null
+        && !evacuation.targets().contains(hall)
+        && !vm.request().getCancelledDrainsList().containsAll(vm.drains());
+  }
+
   /** Whether a request or a preparation stands for the VM, though it may rest for now. */
   public boolean isExpectedToMove(VmState vm) {
     return vm.goal() != null

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.site.VmRules;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,6 +21,7 @@ import waves.control.proto.SplitState;
  * @param seenHalls those of them in which more than files say so
  * @param claims those of host drains on any member, oldest first
  * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
+ * @param timed the rules of its running members that have a window
  */
 record GroupState(
     @Nullable SplitState split,
@@ -29,10 +31,11 @@ record GroupState(
     Set<String> halls,
     Set<String> seenHalls,
     List<Claim> claims,
-    Set<String> emptiedHalls) {
+    Set<String> emptiedHalls,
+    List<VmRules> timed) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   static final GroupState WHOLE =
-      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of());
+      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split

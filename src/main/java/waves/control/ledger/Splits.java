@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.site.VmRules;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -251,7 +252,8 @@ final class Splits {
         List.copyOf(claims),
         halls.size() > 1 && !claims.isEmpty() && !fleet.isFormat4()
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
-            : Set.of());
+            : Set.of(),
+ members.stream().filter(vm -> vm.present() && !fleet.isFormat4()).map(vm -> vm.listed().rules()).filter(VmRules::hasWindow).distinct().toList());
   }
 
   private boolean isAllEmptied(String hall, Set<Claim> claims) {

@@ -222,6 +222,12 @@ final class VmStates {
         rules = rules.withWindow(Moment.after(0), listed.notAfter());
       }
       rules = rules.onTheClock(fromMs);
+      if (halls.contains(vm.host().hall())) {
+        // It moves alone, so no mate's window is looked at later.
+        for (VmRules mate : group.timed()) {
+          rules = rules.within(mate, fromMs);
+        }
+      }
     }
     var goal =
         new Goal(halls, home, 0, null, drain == null ? Goal.MOVES : drain.getAsked().getName());
