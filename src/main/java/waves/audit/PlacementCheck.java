@@ -1,10 +1,10 @@
 package waves.audit;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Set;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
 import waves.site.Host;

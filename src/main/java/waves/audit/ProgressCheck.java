@@ -54,7 +54,10 @@ final class ProgressCheck {
       double bootedS =
           guest.boots.isEmpty() ? Double.NEGATIVE_INFINITY : guest.boots.getLast().atS();
       if (last == null || last.atS() < bootedS) {
-        if (night.closed && !guest.boots.isEmpty() && night.endS <= night.faults.heardByS(guest.hostAt(bootedS), bootedS, Night.REACTION_S)) {
+        if (night.closed
+            && !guest.boots.isEmpty()
+            && night.endS
+                <= night.faults.heardByS(guest.hostAt(bootedS), bootedS, Night.REACTION_S)) {
           continue; // The halls were changed before the cluster had to find it.
         }
         findings.doubt("%s has not moved, and no client read why", vm);

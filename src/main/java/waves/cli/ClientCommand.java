@@ -8,12 +8,16 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 import waves.scheduler.api.ApiClient;
+import waves.site.BadInput;
 
 /** A command that talks to a cluster. */
 abstract class ClientCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
   @Mixin Output output;
+
+  /** The cluster has accepted a change from it. */
+  boolean committed;
 
   /** Does the work, and returns the exit status. */
   abstract int run(ApiClient client) throws IOException, InterruptedException;
@@ -22,6 +26,12 @@ abstract class ClientCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try (ApiClient client = cluster.connect()) {
       return run(client);
+    } catch (BadInput e) {
+      if (committed) {
+        // The status of bad input says that nothing changed.
+        throw new IOException("The command was committed, but cannot go on. " + e.getMessage(), e);
+      }
+      throw e;
     }
   }
 

@@ -32,7 +32,9 @@ abstract class SteeringCommand extends ClientCommand {
     Command.Builder command = Command.newBuilder().setId(id);
     ask(command, client);
     try {
-      return cluster.send(client, command);
+      Ack ack = cluster.send(client, command);
+      committed |= ack.accepted();
+      return ack;
     } catch (ApiClient.Refused e) {
       throw e;
     } catch (IOException e) {

@@ -1,7 +1,7 @@
 package waves.site;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,11 +91,15 @@ public record VmRules(
   public VmRules within(VmRules other, long epochMs) {
     return withWindow(
         Moment.at(epochsMs(notBefore, other.notBefore, epochMs).max(Long::compare).orElse(epochMs)),
-        epochsMs(notAfter, other.notAfter, epochMs).min(Long::compare).map(Moment::at).orElse(null));
+        epochsMs(notAfter, other.notAfter, epochMs)
+            .min(Long::compare)
+            .map(Moment::at)
+            .orElse(null));
   }
 
   private static Stream<Long> epochsMs(@Nullable Moment one, @Nullable Moment other, long epochMs) {
-    return Stream.concat(Stream.ofNullable(one), Stream.ofNullable(other)).map(moment -> moment.epochMs(epochMs));
+    return Stream.concat(Stream.ofNullable(one), Stream.ofNullable(other))
+        .map(moment -> moment.epochMs(epochMs));
   }
 
   /** The same for a rehearsal: its window in seconds from that time, on a night so much shorter. */

@@ -1,7 +1,7 @@
 package waves.simulation;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -118,7 +118,9 @@ class EmptiedHostsTest {
 
   @Test
   void aDrainCanBeRepeatedThoughFilesDropAHostAndIsNoSuccessWithoutIt() {
-    var rolling = Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a2").addHosts("b2").setAtOnce(1));
+    var rolling =
+        Command.newBuilder()
+            .setDrain(AskDrain.newBuilder().addHosts("a2").addHosts("b2").setAtOnce(1));
     survey().ask(rolling.clone());
     Site site = world.site();
     List<Host> rest = site.hosts().stream().filter(host -> !host.name().equals("b2")).toList();
@@ -146,7 +148,10 @@ class EmptiedHostsTest {
   void theLastReleasesReportOfAFailedProgramIsNotTheOperatorsPause() {
     survey();
     drain(0);
-    steer(SteerDrain.newBuilder().setName("a2").setPause("the program failed on a2, with status 1; repeat the command to try again"));
+    steer(
+        SteerDrain.newBuilder()
+            .setName("a2")
+            .setPause("the program failed on a2, with status 1; repeat the command to try again"));
     assertThat(row().hosts().getFirst().programFailed()).isTrue();
   }
 

@@ -1,7 +1,5 @@
 package waves.simulation;
 
-import waves.scheduler.view.StatusReader;
-import waves.control.proto.SteerDrain;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -33,6 +31,7 @@ import waves.control.proto.Cordon;
 import waves.control.proto.DeleteSetAside;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
+import waves.control.proto.SteerDrain;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.planner.Assessment;
@@ -44,6 +43,7 @@ import waves.planner.SeedForecast;
 import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DiskStatus.SeedState;
 import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.StatusReader;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
@@ -535,9 +535,12 @@ final class SeedingTest {
   void aPausedDrainKeepsItsSeedThoughAPreparationExpectsTheVmElsewhere() {
     Drill drill = preparing(hall(1));
     drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
-    drill.until(() -> transfers(drill).all().stream().anyMatch(seed -> seed.getDestination().equals("a1")));
+    drill.until(
+        () -> transfers(drill).all().stream().anyMatch(seed -> seed.getDestination().equals("a1")));
 
-    drill.ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setPause("lunch")));
+    drill.ask(
+        Command.newBuilder()
+            .setSteerDrain(SteerDrain.newBuilder().setName("a0").setPause("lunch")));
     drill.pass(60);
 
     assertThat(transfers(drill).all()).extracting(Transfer::getDestination).containsExactly("a1");

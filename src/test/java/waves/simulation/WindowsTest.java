@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import waves.control.proto.AskDrain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.planner.Assessment;
@@ -31,7 +31,13 @@ import waves.world.World;
 class WindowsTest {
   @Test
   void aMemberThatIsDrainedWithinItsHallKeepsItsGroupsWindow() {
-    World world = Drill.hall(2, vm -> vm.name().equals("vm1") ? timed(Drill.inGroup(vm), 200.0, 2000) : Drill.inGroup(vm));
+    World world =
+        Drill.hall(
+            2,
+            vm ->
+                vm.name().equals("vm1")
+                    ? timed(Drill.inGroup(vm), 200.0, 2000)
+                    : Drill.inGroup(vm));
     var drill = new Drill(world);
     drill.ask(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
     drill.simulation.begin(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));

@@ -280,7 +280,9 @@ final class SeedScheduler {
     if ((ready && !underWay && !seed.isStale(memoryBytes, nowS))
         || !(ledger.diskRules().goal(vm) instanceof Goal goal)
         || !isInInventory(transfer)
-        || ledger.diskRules().awaitsItsDrain(vm, ledger.fleet().host(transfer.getDestination()).hall())
+        || ledger
+            .diskRules()
+            .awaitsItsDrain(vm, ledger.fleet().host(transfer.getDestination()).hall())
         || ledger.attempts().ofVm(vm.name()).stream()
             .anyMatch(one -> Attempts.awaits(one, transfer.getSource()))) {
       return null;

@@ -35,8 +35,14 @@ record DrainCommands(Ledger ledger, long epochMs) {
     HostDrain known = drains().find(HostDrains.nameOf(given));
     // Files may since have dropped or renamed what an open drain names.
     AskDrain asked =
-        known != null && known.getEndedEpochMs() == 0 && !ledger.isFormat4() && namesTheSame(given, known.getAsked())
-            ? given.toBuilder().setName(known.getAsked().getName()).setHall(known.getAsked().getHall()).build()
+        known != null
+                && known.getEndedEpochMs() == 0
+                && !ledger.isFormat4()
+                && namesTheSame(given, known.getAsked())
+            ? given.toBuilder()
+                .setName(known.getAsked().getName())
+                .setHall(known.getAsked().getHall())
+                .build()
             : completed(given);
     if (known != null && known.getEndedEpochMs() == 0) {
       put(known.toBuilder().setAsked(repeated(known, asked)), "");
@@ -74,7 +80,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
   private static boolean namesTheSame(AskDrain given, AskDrain open) {
     return given.getHostsList().equals(open.getHostsList())
         && given.getRacksList().equals(open.getRacksList())
-        && (given.getHall().equals(open.getHall()) || (given.getHall().isEmpty() && given.getRacksCount() > 0));
+        && (given.getHall().equals(open.getHall())
+            || (given.getHall().isEmpty() && given.getRacksCount() > 0));
   }
 
   /** Notes what loses power with the drain, so that no later files can hide it. */

@@ -1,11 +1,11 @@
 package waves.control.ledger;
 
-import java.util.List;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.Comparator;
+import java.util.List;
 import waves.control.proto.DrainPause;
 import waves.control.proto.DrainPause.Owner;
 import waves.control.proto.HostDrain;

@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.site.VmRules;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.SplitState;
+import waves.site.VmRules;
 
 /**
  * What a declared group's members have to know of each other.
@@ -35,7 +35,8 @@ record GroupState(
     List<VmRules> timed) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   static final GroupState WHOLE =
-      new GroupState(null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
+      new GroupState(
+          null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split

@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.site.VmRules;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import waves.control.ledger.HostDrains.Claim;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
+import waves.site.VmRules;
 
 /**
  * Each declared group's state. Only the record of a split is logged, since its start and its
@@ -253,7 +253,12 @@ final class Splits {
         halls.size() > 1 && !claims.isEmpty() && !fleet.isFormat4()
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
             : Set.of(),
- members.stream().filter(vm -> vm.present() && !fleet.isFormat4()).map(vm -> vm.listed().rules()).filter(VmRules::hasWindow).distinct().toList());
+        members.stream()
+            .filter(vm -> vm.present() && !fleet.isFormat4())
+            .map(vm -> vm.listed().rules())
+            .filter(VmRules::hasWindow)
+            .distinct()
+            .toList());
   }
 
   private boolean isAllEmptied(String hall, Set<Claim> claims) {

@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import waves.control.proto.AgentState;
-import waves.control.proto.DrainPause;
 import waves.control.proto.HostDrain;
 import waves.control.proto.HostSetAside;
 import waves.control.proto.ObservedVm;

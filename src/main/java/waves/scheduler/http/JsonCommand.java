@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
+import java.nio.charset.CharsetEncoder;
 import java.util.HashSet;
 import java.util.Set;
 import waves.control.proto.AllowStaging;
@@ -53,12 +54,15 @@ final class JsonCommand {
   /** The keys with a value, one level down. It refuses a repeated key, and a second command. */
   private static Set<String> keysOfBody(byte[] json) throws IOException {
     Set<String> keys = new HashSet<>();
+    CharsetEncoder utf8 = UTF_8.newEncoder();
     try (JsonParser parser = Json.MAPPER.createParser(json)) {
       parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         JsonStreamContext context = parser.getParsingContext();
         if (context.inRoot() && parser.nextToken() != null) {
           throw new BadInput("This body has more than one command. Send each by itself.");
+        } else if (token == JsonToken.VALUE_STRING && !utf8.canEncode(parser.getText())) {
+          throw new BadInput("A text in this command has half of a surrogate pair.");
         } else if (context.getNestingDepth() == 2
             && context.inObject()
             && token.isScalarValue()

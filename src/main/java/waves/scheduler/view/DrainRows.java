@@ -87,7 +87,10 @@ final class DrainRows {
     Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
     long deadline = HostDrains.deadlineEpochMs(drain);
     Long endMs = endEpochMs(drain, left);
-    long earliestEndMs = hasEmptiedAll(drain) ? drain.getEmptiedEpochMs() : requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
+    long earliestEndMs =
+        hasEmptiedAll(drain)
+            ? drain.getEmptiedEpochMs()
+            : requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
     return new DrainStatus(
         drain.getAsked().getName(),
         state,

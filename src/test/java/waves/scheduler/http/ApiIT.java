@@ -302,6 +302,7 @@ class ApiIT {
           {'id': 'w', 'allowStaging': {'everything': true}}               | allow_staging.allowed
           {'id': 'w', 'set_paused': false} {'id': 'x', 'set_paused': true} | more than one command
           {'id': 'w', 'set_paused': true, 'set_paused': false}            | Duplicate field
+          {'id': 'w\\ud800', 'set_paused': true}                          | surrogate
           """)
   void aCommandIsTakenWholeOrNotAtAll(String body, String cause) throws Exception {
     var answer = send(OPERATOR, post(leader("/v1/commands"), body.replace('\'', '"')));
