@@ -12,6 +12,8 @@ Of 600, 29 that fitted ended later than `time_s` plus `doubt_s`, by up to 90% of
 | With compression, a host's cores limit its seeds | They are one more limit | none of its own |
 | The night's second plan dealt the halls afresh, and gave a late, large VM the thin path | It is compared with the earlier hosts wherever one VM's hall can matter | `second-plan-deals-halls-worse` |
 | A disk's writes were taken to compress as its guest's memory does, so a group fitted that never converged | They count as they compress themselves | `compressed-group-writes-its-disks` |
+| A throttle was counted on to slow a group's writes to disk, which together passed one port | They must fit unthrottled, as a lone guest's must | `throttled-group-writes-its-disks` |
+| With no disks, a slow host idled while busier moves filled its rack or the links | The doubt covers the same worst pair, up to one and a half moves | `slow-host-starved-by-its-rack` |
 
 **The doubt.** A copy waits only while something that it needs is full. So one limit ends, at worst, after its own work and the work of another
 limit that it has no part in. `Bottlenecks` takes the worst such pair. Beyond twelve copies it fades with their square root, since the worst order

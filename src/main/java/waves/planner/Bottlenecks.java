@@ -6,10 +6,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import waves.site.HallPair;
 
 /**
- * How much longer than its busiest limit a set of copies may take. Seeds go in turn with no regard
- * to what is busiest, so one limit can idle while copies that do not need it fill another.
+ * How much longer than its busiest limit a set of copies may take. In a poor order, one limit can
+ * idle while copies that do not need it fill another.
  */
 final class Bottlenecks {
   private static final int MOST_COMPARED = 8;
@@ -17,8 +18,25 @@ final class Bottlenecks {
   /** Among more copies than this, the worst order is ever less likely. */
   private static final double FEW_COPIES = 12;
 
+  private final LinkRates usable;
+  private final double allLinksBytesPerS;
   private final List<Map<String, Double>> copies = new ArrayList<>();
   private final Map<String, Double> busyS = new LinkedHashMap<>();
+
+  Bottlenecks(LinkRates usable, List<Job> jobs) {
+    this.usable = usable;
+    allLinksBytesPerS = usable.together(jobs.stream().map(Job::pair).distinct().toList());
+  }
+
+  /** By limit, how long the links take for these bytes. The caller adds the copy's other limits. */
+  Map<String, Double> onLinksS(HallPair halls, double wireBytes) {
+    Map<String, Double> seconds = new LinkedHashMap<>();
+    if (!halls.isLocal()) {
+      seconds.put("the links", wireBytes / allLinksBytesPerS);
+      seconds.put("the paths " + halls, wireBytes / usable.between(halls));
+    }
+    return seconds;
+  }
 
   /** Adds a copy, by how long each limit that it needs would take for it alone. */
   void add(Map<String, Double> secondsByLimit) {

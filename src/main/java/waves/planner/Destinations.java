@@ -39,6 +39,9 @@ public final class Destinations {
   private final Map<String, HostCapacity> capacityOf = new HashMap<>();
   private final Set<String> pinned = new HashSet<>();
 
+  /** By VM that has lost a destination, that one's hall. */
+  private final Map<String, String> lastHalls = new HashMap<>();
+
   /** During a trial, where each VM that it has touched was booked before. */
   private @Nullable Map<Vm, @Nullable HostCapacity> beforeTrial;
 
@@ -134,7 +137,7 @@ public final class Destinations {
     }
     HostCapacity old = drop(mover);
     HostCapacity found =
-        halls(mover, old).stream()
+        halls(mover).stream()
             .map(hall -> findIn(hall(hall), mover, usable))
             .filter(Objects::nonNull)
             .findFirst()
@@ -160,15 +163,16 @@ public final class Destinations {
     return Map.copyOf(Maps.transformValues(capacityOf, capacity -> capacity.host.name()));
   }
 
-  /** The hall in which it was booked comes first, and a member of a group has no other. */
-  private List<String> halls(Vm vm, @Nullable HostCapacity booked) {
+  /** The hall in which it was last booked comes first, and a member of a group has no other. */
+  private List<String> halls(Vm vm) {
+    String last = lastHalls.get(vm.name());
     List<String> allowed = Objects.requireNonNull(backlog.goals().get(vm.name())).halls();
-    if (allowed.size() == 1 || booked == null) {
+    if (allowed.size() == 1 || last == null) {
       return allowed.size() == 1 ? allowed : List.of();
     }
     String from = Objects.requireNonNull(capacities.get(vm.host())).host.hall();
     return Stream.concat(
-            Stream.of(booked.host.hall()),
+            Stream.of(last),
             allowed.stream()
                 .filter(hall ->
                     vm.affinityGroup().isEmpty() && !backlog.site().paths(from, hall).isEmpty()))
@@ -292,6 +296,7 @@ public final class Destinations {
       beforeTrial.put(vm, capacity);
     }
     if (capacity != null) {
+      lastHalls.put(vm.name(), capacity.host.hall());
       pinned.remove(vm.name());
       capacity.planned.removeIf(other -> other.name().equals(vm.name()));
       capacity.remove(vm);

@@ -145,16 +145,47 @@ final class Predictor {
       return new Feasibility(false, false, obstacle);
     }
     double taken = links.takenBy(job.pair(), chatterBytesPerS);
-    return Feasibility.of(
-        known,
-        job.split,
-        backlog.site(),
-        backlog.controls(),
-        costs,
-        roomUnder(job, chatterBytesPerS),
-        () ->
-            links.takenBy(job.pair(), chatterBytesPerS + traffic.mostWithin(job.name, known.size()))
-                - taken);
+    Feasibility found =
+        Feasibility.of(
+            known,
+            job.split,
+            backlog.site(),
+            backlog.controls(),
+            costs,
+            roomUnder(job, chatterBytesPerS),
+            () ->
+                links.takenBy(
+                        job.pair(), chatterBytesPerS + traffic.mostWithin(job.name, known.size()))
+                    - taken);
+    return found.obstacle() == null
+            && !found.staged()
+            && ofDisksTogether(known) instanceof Obstacle obstacle
+        ? new Feasibility(false, false, obstacle)
+        : found;
+  }
+
+  /** Why the disks of members that commit at once would never all catch up. */
+  private @Nullable Obstacle ofDisksTogether(List<Member> members) {
+    if (members.size() == 1 || backlog.disks().isEmpty()) {
+      return null;
+    }
+    var resources = new Resources();
+    var load = new Load();
+    double needed = 0;
+    boolean overloaded = false;
+    for (Member member : members) {
+      Needs ports = resources.between(member.from(), member.to(), costs.limits());
+      load.add(ports, diskWireBytesPerS(member.vm()));
+      needed += diskWireBytesPerS(member.vm());
+      overloaded |= load.longestS(ports) > 1;
+    }
+    Vm first = members.getFirst().vm();
+    return overloaded || needed > room.bytesPerS()
+        ? new Obstacle(
+            "group %s writes too fast: its disks need %.0f MB/s together, which its way cannot carry; give it a faster path, or leave it out and move it cold"
+                .formatted(first.affinityGroup(), needed / Units.MB),
+            Shell.command("waves exclude", first.name()))
+        : null;
   }
 
   /** Why a member's disks would never catch up. A throttle slows vCPUs, and is no sure cure. */

@@ -44,6 +44,7 @@ final class Rehearsal implements StartRule {
   private static final double GROUP_DOUBT = 0.75;
   private static final double LONE_DOUBT = 0.55;
   private static final double RESEND_DOUBT = 0.25;
+  private static final double STARVED_MOVES = 1.5;
 
   /** Stale once its stream has been given another rate. */
   private record Ending(double atS, Transfer stream) {}
@@ -182,7 +183,7 @@ final class Rehearsal implements StartRule {
         night.chatterBytes,
         night.peakChatterBytesPerS,
         night.chokedS,
-        doubtS(movable, night.nowS),
+        doubtS(movable, links, night.nowS),
         bounds,
         night.spells,
         SeedForecast.NONE);
@@ -228,7 +229,7 @@ final class Rehearsal implements StartRule {
    * The dispatcher chooses move by move, so a long unit that is overlapped here may come last in
    * the night, with little beside it. No overlap can lose more than it has saved.
    */
-  private static double doubtS(List<Job> jobs, double nightS) {
+  private static double doubtS(List<Job> jobs, PlannedLinks links, double nightS) {
     double serialS = jobs.stream().mapToDouble(job -> job.timeS).sum();
     double busyS = Math.min(nightS, serialS);
     double lastS =
@@ -238,7 +239,32 @@ final class Rehearsal implements StartRule {
             .orElse(0);
     return flowDoubtS(busyS)
         + 2 * jobs.stream().mapToDouble(job -> job.unluckyS).max().orElse(0)
-        + Math.min(lastS, serialS - busyS + RESEND_DOUBT * busyS);
+        + Math.min(
+            Math.max(lastS, starvedS(jobs, links, nightS)), serialS - busyS + RESEND_DOUBT * busyS);
+  }
+
+  /**
+   * A slow host is served first only once it has no time to lose, and then not at the cost of a
+   * busy move. So it may idle for a move or two that it is at work beside here.
+   */
+  private static double starvedS(List<Job> jobs, PlannedLinks links, double nightS) {
+    List<PlannedMove> moves = jobs.stream().flatMap(job -> job.moves.stream()).toList();
+    double mostS = STARVED_MOVES * moves.stream().mapToDouble(PlannedMove::timeS).max().orElse(0);
+    if (mostS <= FLOW_DOUBT * nightS
+        || moves.stream().anyMatch(move -> links.usable().between(move.ports.halls()) <= 0)) {
+      return 0;
+    }
+    var bottlenecks = new Bottlenecks(links.usable(), jobs);
+    for (PlannedMove move : moves) {
+      double bytes = move.leftShare * move.bytes;
+      Map<String, Double> seconds = bottlenecks.onLinksS(move.ports.halls(), bytes);
+      Needs raw = move.ports.raw();
+      for (int i = 0; i < raw.size(); i++) {
+        seconds.put(raw.resource(i).toString(), bytes / raw.resource(i).perS());
+      }
+      bottlenecks.add(seconds);
+    }
+    return Math.min(mostS, bottlenecks.delayS());
   }
 
   /** How much longer any copying of this length may take. */

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +53,7 @@ public record SeedForecast(
     if (backlog.disks().isEmpty()) {
       return night;
     }
-    var tally = new Tally(backlog, links.usable(), Lists.transform(order, Job::pair));
+    var tally = new Tally(backlog, new Bottlenecks(links.usable(), order));
     Map<Job, Double> boundS = new LinkedHashMap<>();
     Map<Job, Double> wireBytesUpTo = new HashMap<>();
     Map<Job, Double> portsS = new HashMap<>();
@@ -153,18 +152,14 @@ public record SeedForecast(
     final Map<HallPair, Double> byHalls = new HashMap<>();
     final Map<String, Forecast.Bound> loads = new HashMap<>();
     final Map<Limit, Double> memoryBytes = new LinkedHashMap<>();
-    final Bottlenecks bottlenecks = new Bottlenecks();
+    final Bottlenecks bottlenecks;
     double bytes;
     double wireBytes;
     private final Backlog backlog;
     private final double payloadShare;
 
-    private final LinkRates usable;
-    private final double allLinksBytesPerS;
-
-    Tally(Backlog backlog, LinkRates usable, List<HallPair> pairs) {
-      this.usable = usable;
-      allLinksBytesPerS = usable.together(new LinkedHashSet<>(pairs));
+    Tally(Backlog backlog, Bottlenecks bottlenecks) {
+      this.bottlenecks = bottlenecks;
       this.backlog = backlog;
       payloadShare = backlog.site().payloadShare();
     }
@@ -188,7 +183,7 @@ public record SeedForecast(
       byHalls.merge(halls, onWire, Double::sum);
       // A lease counts on the wire, so headers take their share of a disk's rate too.
       double leasedBytes = halls.isLocal() ? ownBytes : ownBytes / payloadShare;
-      Map<String, Double> seconds = onLinksS(halls, onWire);
+      Map<String, Double> seconds = bottlenecks.onLinksS(halls, onWire);
       double longestS = 0;
       for (Limit port : ports(move)) {
         longestS = Math.max(longestS, load(port, onWire));
@@ -230,21 +225,12 @@ public record SeedForecast(
       return all;
     }
 
-    private Map<String, Double> onLinksS(HallPair halls, double onWire) {
-      Map<String, Double> seconds = new LinkedHashMap<>();
-      if (!halls.isLocal()) {
-        seconds.put("the links", onWire / allLinksBytesPerS);
-        seconds.put("the paths " + halls, onWire / usable.between(halls));
-      }
-      return seconds;
-    }
-
     /** Returns how long the busiest of the job's ports that carry disks has to work so far. */
     double addMemory(Job job) {
       double longestS = 0;
       for (Job.PlannedMove move : job.moves) {
         double onWire = move.leftShare * move.bytes;
-        Map<String, Double> seconds = onLinksS(move.ports.halls(), onWire);
+        Map<String, Double> seconds = bottlenecks.onLinksS(move.ports.halls(), onWire);
         for (Limit port : ports(move)) {
           memoryBytes.merge(port, onWire, Double::sum);
           longestS = Math.max(longestS, shared(port).map(Forecast.Bound::timeS).orElse(0.0));

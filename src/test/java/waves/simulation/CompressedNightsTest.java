@@ -257,7 +257,9 @@ class CompressedNightsTest {
     World world =
         hall.withSite(hall.site().withLinks(List.of(new Link("link", "a", "b", 615e6, 0))))
             .withMemories(Map.of("vm0", Steps.constant(new GuestMemory(0.375, 287e6))));
-    assertThat(new Drill(world, Policies.waves(Order.GRAPH), 0.043).evacuate().finish().aborts())
-        .isZero();
+    for (int seed = 1; seed <= 4; seed++) {
+      Setup apart = new Setup(seed, 3, 1, 1, Policies.waves(Order.GRAPH)).apart(0.043);
+      assertThat(new Drill(world, apart).evacuate().finish().aborts()).isZero();
+    }
   }
 }

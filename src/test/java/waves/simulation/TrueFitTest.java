@@ -29,6 +29,8 @@ class TrueFitTest {
     "preparation-leaves-whole-disks, 600",
     "last-seed-before-a-long-move, 0",
     "second-plan-deals-halls-worse, 0",
+    "slow-host-starved-by-its-rack, 0",
+    "vm-makes-way-among-halls, 0",
     "room-that-only-a-search-finds, 0"
   })
   void aHallThatFitsIsEmptiedWithinItsDoubt(String hall, double preparedS) throws Exception {
@@ -51,9 +53,10 @@ class TrueFitTest {
         .isLessThan(1.08 * fromFiles(world, 0).timeS());
   }
 
-  @Test
-  void disksAreNotTakenToCompressAsTheirGuestsMemoryDoes() throws Exception {
-    assertThat(fromFiles(stored("compressed-group-writes-its-disks"), 0).blocked())
+  @ParameterizedTest
+  @CsvSource({"compressed-group-writes-its-disks", "throttled-group-writes-its-disks"})
+  void whatShrinksAGroupsWritesToMemoryIsNotCountedOnForItsDisks(String hall) throws Exception {
+    assertThat(fromFiles(stored(hall), 0).blocked())
         .extracting(Blocked::cause)
         .containsOnly(Blocked.Cause.WRITES_TOO_FAST);
   }

@@ -72,7 +72,8 @@ final class ImpedimentTrackerTest {
     for (int i = 0; i < 2; i++) {
       Flight flight = FlightTest.flight();
       flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
-      flight.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.FAILED).build());
+      flight.reports.hearDestination(
+          AttemptReport.newBuilder().setStep(Step.FAILED).setRefusedGuest(true).build());
       tracker.decided(flight, List.of(), 0);
     }
     Flight lost = FlightTest.flight();
