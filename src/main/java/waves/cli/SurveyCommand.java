@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import waves.control.leader.SeedFinding;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.Inventory;
@@ -218,6 +219,17 @@ final class SurveyCommand extends SteeringCommand {
           ledger.vmsWithUnstatedDisks(files));
     }
     add(problems, "No word on what guests need", cpus.unanswered());
+    add(
+        problems,
+        "Upgrade the agent, which is too old to share a stream with others",
+        ledger.outdatedAgents());
+    add(
+        problems,
+        "Its disks cannot be copied (see waves disks)",
+        ledger.seeds().stream()
+            .filter(seed -> seed.failure() != null)
+            .map(SeedFinding::vm)
+            .toList());
     if (trafficFile != null && sampled.coverage().seenShare() > 0) {
       SiteWriter.writeTraffic(site.traffic(), trafficFile);
     } else if (trafficFile != null) {

@@ -1,6 +1,7 @@
 package waves.planner;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -131,7 +132,7 @@ public record Assessment(
       Predicate<String> asked,
       SideWork side) {
     Planner.Ranged ranged =
-        Planner.planRanged(backlog.atStart().narrowed(), measured, links, pastMoves, side);
+        Planner.planRanged(Fit.judged(backlog, links).narrowed(), measured, links, pastMoves, side);
     Plan plan = ranged.plan();
     Forecast forecast = plan.of(Goal.EVACUATION).forecast();
     // The range is of all the moves, of which other requests' may end later.
@@ -139,8 +140,7 @@ public record Assessment(
         Double.isFinite(forecast.timeS()) ? plan.forecast().timeS() - forecast.timeS() : 0;
     double earliestS = Math.max(0, ranged.earliestS() - laterS);
     double latestS = ranged.latestS() - laterS;
-    List<Vm> moving =
-        backlog.site().vms().stream().filter(vm -> backlog.goals().containsKey(vm.name())).toList();
+    List<Vm> moving = backlog.site().vms().stream().filter(backlog::isOfNight).toList();
     List<Vm> unmeasured = moving.stream().filter(vm -> !measured.containsKey(vm.name())).toList();
     long guessed = unmeasured.stream().filter(vm -> vm.dirtyBytesPerS() != null).count();
     double deadlineS = Fit.deadlineS(backlog);
@@ -188,7 +188,10 @@ public record Assessment(
             .toList(),
         plan.units().stream().filter(Unit::throttled).map(Unit::name).toList(),
         groups(plan),
-        plan.waves().stream().map(wave -> view(wave, ranged)).toList(),
+        plan.waves().stream()
+            .map(wave -> view(wave, ranged))
+            .filter(wave -> !wave.moves().isEmpty())
+            .toList(),
         new Basis(
             backlog.site(),
             new LinkForecast(backlog.site(), planned, forecast.spells()),
@@ -235,7 +238,7 @@ public record Assessment(
     List<MoveView> moves = new ArrayList<>();
     double memoryBytes = 0;
     for (Unit unit : wave.units()) {
-      for (Vm vm : unit.vms()) {
+      for (Vm vm : Iterables.filter(unit.vms(), ranged.plan().backlog()::isOfNight)) {
         String to = Objects.requireNonNull(ranged.plan().destinations().get(vm.name()));
         moves.add(
             new MoveView(

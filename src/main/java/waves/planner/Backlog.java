@@ -103,6 +103,16 @@ public record Backlog(
     return withSite(site.around(halls));
   }
 
+  /** Whether a drain of hosts has set the goal, and not the evacuation or a {@code move}. */
+  public boolean isOfHostDrain(Goal goal) {
+    return controls.drains().containsKey(goal.drain());
+  }
+
+  /** Whether the VM is to move, and not only for such a drain. */
+  boolean isOfNight(Vm vm) {
+    return goals.get(vm.name()) instanceof Goal goal && !isOfHostDrain(goal);
+  }
+
   /** Without the moves of these VMs. */
   public Backlog without(Set<String> vms) {
     return withGoals(new LinkedHashMap<>(Maps.filterKeys(goals, vm -> !vms.contains(vm))));

@@ -1,8 +1,13 @@
 package waves.planner;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import waves.site.HallPair;
 import waves.site.Hop;
+import waves.site.Host;
 import waves.site.Vm;
 
 /**
@@ -16,8 +21,28 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
       Map<Hop, LinkState> links,
       PastMoves pastMoves) {
     return of(
-        Planner.plan(backlog.atStart(), measured, links, pastMoves),
+        Planner.plan(judged(backlog, links), measured, links, pastMoves),
         new PlannedLinks(backlog, links));
+  }
+
+  /**
+   * The work at the night's start, less the drains whose paths are shut: they never end, but delay
+   * nothing.
+   */
+  static Backlog judged(Backlog backlog, Map<Hop, LinkState> links) {
+    LinkRates room = new PlannedLinks(backlog, links).room();
+    Map<String, Host> hosts = Maps.uniqueIndex(backlog.site().hosts(), Host::name);
+    Set<String> shut =
+        backlog.site().vms().stream()
+            .filter(vm ->
+                backlog.goals().get(vm.name()) instanceof Goal goal
+                    && backlog.isOfHostDrain(goal)
+                    && hosts.get(vm.host()) instanceof Host from
+                    && goal.halls().stream()
+                        .allMatch(to -> room.between(new HallPair(from.hall(), to)) <= 0))
+            .map(Vm::name)
+            .collect(Collectors.toSet());
+    return backlog.without(shut).atStart();
   }
 
   /** The deadline is the evacuation's, so other requests cannot keep it from fitting. */
@@ -26,8 +51,7 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
     Backlog backlog = plan.backlog();
     Forecast forecast = plan.forecast();
     double deadlineS = deadlineS(backlog);
-    boolean idle =
-        backlog.site().vms().stream().map(Vm::name).noneMatch(backlog.goals()::containsKey);
+    boolean idle = backlog.site().vms().stream().noneMatch(backlog::isOfNight);
     Advice advice = new Advice(plan, links, deadlineS);
     boolean fits = idle || (advice.isSound() && forecast.neededS() <= deadlineS);
     return new Fit(fits, advice.binds(), fits ? List.of() : advice.remedies());

@@ -183,7 +183,7 @@ final class Rehearsal implements StartRule {
         night.chatterBytes,
         night.peakChatterBytesPerS,
         night.chokedS,
-        doubtS(movable, links, night.nowS),
+        doubtS(movable, starvedS(movable, bounds, links, night.nowS), night.nowS),
         bounds,
         night.spells,
         SeedForecast.NONE);
@@ -229,7 +229,7 @@ final class Rehearsal implements StartRule {
    * The dispatcher chooses move by move, so a long unit that is overlapped here may come last in
    * the night, with little beside it. No overlap can lose more than it has saved.
    */
-  private static double doubtS(List<Job> jobs, PlannedLinks links, double nightS) {
+  private static double doubtS(List<Job> jobs, double starvedS, double nightS) {
     double serialS = jobs.stream().mapToDouble(job -> job.timeS).sum();
     double busyS = Math.min(nightS, serialS);
     double lastS =
@@ -239,18 +239,19 @@ final class Rehearsal implements StartRule {
             .orElse(0);
     return flowDoubtS(busyS)
         + 2 * jobs.stream().mapToDouble(job -> job.unluckyS).max().orElse(0)
-        + Math.min(
-            Math.max(lastS, starvedS(jobs, links, nightS)), serialS - busyS + RESEND_DOUBT * busyS);
+        + Math.min(Math.max(lastS, starvedS), serialS - busyS + RESEND_DOUBT * busyS);
   }
 
   /**
    * A slow host is served first only once it has no time to lose, and then not at the cost of a
    * busy move. So it may idle for a move or two that it is at work beside here.
    */
-  private static double starvedS(List<Job> jobs, PlannedLinks links, double nightS) {
+  private static double starvedS(
+      List<Job> jobs, List<Bound> bounds, PlannedLinks links, double nightS) {
     List<PlannedMove> moves = jobs.stream().flatMap(job -> job.moves.stream()).toList();
     double mostS = STARVED_MOVES * moves.stream().mapToDouble(PlannedMove::timeS).max().orElse(0);
     if (mostS <= FLOW_DOUBT * nightS
+        || bounds.getFirst().kind() == Kind.HOST
         || moves.stream().anyMatch(move -> links.usable().between(move.ports.halls()) <= 0)) {
       return 0;
     }

@@ -90,9 +90,7 @@ public record SeedForecast(
           Math.max(
               boundS.getOrDefault(job, 0.0) - job.startS,
               linksS * share - Math.max(0, job.releaseS()));
-      if (Double.isInfinite(job.closesS)) {
-        delayS = Math.max(delayS, portsS.getOrDefault(job, 0.0) - job.endS);
-      }
+      delayS = Math.max(delayS, portsS.getOrDefault(job, 0.0) - job.endS);
       delayS = Math.max(0, delayS) + waitS(job, backlog);
       job.startS += delayS;
       job.dueS += delayS;

@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
@@ -37,7 +38,9 @@ import waves.site.Units;
 import waves.site.Vm;
 import waves.site.VmDisks;
 import waves.world.Defects;
+import waves.world.DiskLoad;
 import waves.world.Fault;
+import waves.world.GuestLoad;
 import waves.world.LinkLoad;
 import waves.world.Steps;
 import waves.world.World;
@@ -146,9 +149,9 @@ final class SeedsFollowThePlanTest {
     assertThat(drill.judge().timeS()).isLessThan(plan.timeS() + plan.doubtS());
   }
 
-  private static Drill seededOnTheOnlyHost(Site site) {
-    var drill = new Drill(World.asGuessed(site));
-    drill.survey(site);
+  private static Drill seededOnTheOnlyHost(World world) {
+    var drill = new Drill(world);
+    drill.survey(world.site());
     drill.ask(Command.newBuilder().setSetPreparing(true));
     assertThat(seeds(drill.pass(20))).containsExactly("b0");
     return drill;
@@ -157,13 +160,47 @@ final class SeedsFollowThePlanTest {
   @Test
   void aHallDoesNotFitByASeedWhoseHostCanNoLongerTakeItsVm() {
     Site site = site(1, vm -> withDisk(vm, 1), host("b0", 6, 25));
-    Drill drill = seededOnTheOnlyHost(site);
+    Drill drill = seededOnTheOnlyHost(World.asGuessed(site));
     assertThat(drill.whatIf().ofHall(site).diskBytes()).isZero();
     Vm vm = site.vms().getFirst();
     Vm choosy = vm.withRules(vm.rules().withPlacement(List.of("gpu"), false, ""));
     assertThat(drill.whatIf().ofHall(site.withVms(List.of(choosy))).fits()).isFalse();
     drill.ask(SeedingTest.cordon("b0", true));
     assertThat(drill.whatIf().ofHall(site).fits()).isFalse();
+  }
+
+  @Test
+  void aPlanCountsWhatASeedHasFallenBehind() {
+    var disk = new VmDisks("", 5L << 30, 30 * Units.MB);
+    Site site = site(1, vm -> vm.withDisks(disk), host("b0", 6, 25));
+    var writes = new DiskLoad(new GuestLoad(30 * Units.MB, disk.bytes()), 1);
+    Drill drill = seededOnTheOnlyHost(World.asGuessed(site).withDisks(Map.of("vm0", writes)));
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    assertThat(drill.pass(120).whatIf().ofHall(site).diskBytes()).isGreaterThan(2e9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b0, 1, false", "b0, 6, true", "a0, 6, false"})
+  void aHallWhoseSeedFailsFitsOnlyIfAnotherHostWouldDo(String bad, int spareGib, boolean fits) {
+    Site site = site(1, vm -> withDisk(vm, 1), host("b0", 64, 25), host("b1", spareGib, 25));
+    var defect = new Defects.Defect(Defects.Kind.BAD_DISK, bad);
+    var drill = new Drill(World.asGuessed(site).withDefects(new Defects(Map.of(defect, 1e9))));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertThat(seeds(drill.pass(30))).containsExactly("b0");
+    assertThat(drill.whatIf().ofHall(site).fits()).isEqualTo(fits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "200, true"})
+  void windowsMustHoldTheDisksAndTheMemoryThatShareAPort(double closesS, boolean fits) {
+    Site site =
+        site(
+            4,
+            vm ->
+                until(withDisk(vm, 1.5), closesS).withMemory(3L << 29).withGuesses(Units.MB, null),
+            host("b0", 64, 1));
+    assertThat(left(World.asGuessed(site)).isEmpty()).isEqualTo(fits);
   }
 
   @Test
@@ -174,7 +211,7 @@ final class SeedsFollowThePlanTest {
     unprepared.survey(site);
     unprepared.ask(Command.newBuilder().setSteerDrain(pause));
     assertThat(unprepared.whatIf().ofHall(site).diskBytes()).isEqualTo(1L << 30);
-    Drill prepared = seededOnTheOnlyHost(site);
+    Drill prepared = seededOnTheOnlyHost(World.asGuessed(site));
     prepared.ask(Command.newBuilder().setSteerDrain(pause));
     assertThat(prepared.whatIf().ofHall(site).fits()).isTrue();
   }

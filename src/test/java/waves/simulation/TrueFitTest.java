@@ -5,14 +5,21 @@ import static waves.simulation.PlanAndNightTest.stored;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Command;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Blocked;
 import waves.planner.SeedForecast;
+import waves.site.Host;
+import waves.site.Link;
+import waves.site.Site;
+import waves.site.Units;
 import waves.world.World;
 
 /** What "Fits" says of a hall with exact inputs and no faults is true. */
@@ -86,5 +93,47 @@ class TrueFitTest {
             world, Spoilt.listings((host, listing) -> listing.setTellsNeeds(!host.equals(bare))))
         .survey(world.site())
         .unchecked();
+  }
+
+  /**
+   * The night moves vm0. An urgent drain is moving a guest of this size from another hall to b0.
+   */
+  private static Assessment besideADrainOf(long gib) {
+    Site site = Drill.hall(2).site();
+    site =
+        site.withHosts(
+                Stream.of("a", "b", "c")
+                    .map(hall -> new Host(hall + 0, hall, "r", 64L << 30, 16, 10 * Units.GBPS))
+                    .toList())
+            .withLinks(
+                List.of(site.links().getFirst(), new Link("c", "c", "b", 40 * Units.GBPS, 0)))
+            .withVms(
+                List.of(
+                    site.vms().getFirst(), site.vms().getLast().on("c0").withMemory(gib << 30)));
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(
+        Command.newBuilder()
+            .setDrain(AskDrain.newBuilder().addHosts("c0").addToHalls("b").setPriority(1)));
+    return drill.pass(1).whatIf().ofHall(site);
+  }
+
+  @Test
+  void aNightIsPlannedInTheRoomAndTheRateThatAnUrgentDrainLeaves() {
+    assertThat(besideADrainOf(62).fits()).isFalse();
+    Assessment plan = besideADrainOf(48);
+    assertThat(plan.fits()).isTrue();
+    assertThat(plan.timeS()).isGreaterThan(40);
+    assertThat(plan.vms()).isOne();
+    assertThat(plan.waves()).flatMap(Assessment.WaveView::moves).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a0, false", "b0, true"})
+  void aGuestIsPlannedOnlyForAgentsThatCanShareItsStream(String outdated, boolean fits) {
+    World world = Drill.hall(1);
+    Parts mixed =
+        Spoilt.listings((host, listing) -> listing.setStreamFormat(host.equals(outdated) ? 0 : 1));
+    assertThat(new Drill(world, mixed).survey(world.site()).fits()).isEqualTo(fits);
   }
 }

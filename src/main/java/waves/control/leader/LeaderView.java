@@ -106,6 +106,10 @@ public final class LeaderView {
     return seeder.facts(ledger, nowS);
   }
 
+  public List<SeedFinding> seedFindings() {
+    return seeder.placer().findings(nowS);
+  }
+
   public List<DiskFolders.HostFolders> diskFolders() {
     return registry.diskFolders();
   }

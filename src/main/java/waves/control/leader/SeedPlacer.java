@@ -8,6 +8,7 @@ import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -384,6 +385,10 @@ final class SeedPlacer {
         entries.remove();
       }
     }
+  }
+
+  List<SeedFinding> findings(double nowS) {
+    return seeds.findings(this::failsByItsHost, nowS);
   }
 
   Map<String, Obstacle> homeless() {

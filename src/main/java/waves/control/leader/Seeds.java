@@ -2,12 +2,13 @@ package waves.control.leader;
 
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
@@ -24,7 +25,6 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport;
 import waves.planner.Backlog;
-import waves.planner.DiskMove;
 
 /**
  * Keeps a {@link Seed} for each transfer, current with the log and the reports, and keeps the hosts
@@ -252,23 +252,24 @@ final class Seeds {
     outbox.submit(Entry.newBuilder().setSeeding(record), (_, _) -> logging = false);
   }
 
-  /** What gives a backlog the seeds' figures as they are now. Any thread may run it. */
-  UnaryOperator<Backlog> measured() {
-    record Figures(boolean seeded, double leftBytes, double packed) {}
-    Map<String, Figures> byVm = new HashMap<>();
-    all().stream()
+  /** {@code byItsHost} says whether a seed fails where another destination might do better. */
+  List<SeedFinding> findings(Predicate<Seed> byItsHost, double nowS) {
+    return all().stream()
         .filter(seed -> !seed.transfer.getEnded())
-        .forEach(seed ->
-            byVm.put(
+        .map(seed ->
+            new SeedFinding(
                 seed.transfer.getVm(),
-                new Figures(seed.isSeeded(), seed.leftBytes(), seed.packed())));
-    return backlog -> {
-      Map<String, DiskMove> disks = new LinkedHashMap<>(backlog.disks());
-      disks.replaceAll((vm, move) ->
-          byVm.get(vm) instanceof Figures seed && !move.host().isEmpty()
-              ? move.seedingOn(move.host(), seed.seeded(), seed.leftBytes(), seed.packed())
-              : move);
-      return backlog.withDisks(disks);
-    };
+                seed.isSeeded(),
+                seed.leftBytes(),
+                seed.packed(),
+                seed.failure(nowS),
+                byItsHost.test(seed)))
+        .toList();
+  }
+
+  /** Copies the seeds' progress now. The night deals with their failures as they come. */
+  UnaryOperator<Backlog> measured() {
+    List<SeedFinding> progress = findings(_ -> false, Session.LONG_AGO);
+    return backlog -> SeedFinding.appliedTo(backlog, progress);
   }
 }

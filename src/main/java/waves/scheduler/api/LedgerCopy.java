@@ -1,11 +1,14 @@
 package waves.scheduler.api;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import waves.control.leader.DiskFolders;
+import waves.control.leader.SeedFinding;
 import waves.control.ledger.Census;
 import waves.control.ledger.CloudRows;
 import waves.control.ledger.Fleet;
@@ -14,6 +17,7 @@ import waves.control.ledger.Snapshots;
 import waves.control.ledger.VmState;
 import waves.control.proto.Snapshot;
 import waves.planner.DiskMove;
+import waves.planner.Impediments.Refusal;
 import waves.planner.Obstacle;
 import waves.site.BadInput;
 import waves.site.Site;
@@ -25,7 +29,7 @@ import waves.site.Vm;
  *
  * @param ledger a snapshot with no history, in Base64
  * @param outgrown the guests that cannot move live only because their rows do not describe them
- * @param asked the hosts whose hypervisors are asked what guests need, and what they can give
+ * @param agents those that are connected, and have listed their guests
  * @param sampled there are flow samples to plan from
  */
 public record LedgerCopy(
@@ -35,8 +39,17 @@ public record LedgerCopy(
     List<Finding> hosts,
     List<Outgrown> outgrown,
     List<DiskFolders.HostFolders> folders,
-    List<String> asked,
+    List<SeedFinding> seeds,
+    List<Abilities> agents,
     boolean sampled) {
+
+  /**
+   * What one host's agent can do.
+   *
+   * @param tellsNeeds its hypervisor is asked what guests need, and what it can give them
+   * @param streamFormat it can share a stream only with agents of the same
+   */
+  public record Abilities(String host, boolean tellsNeeds, int streamFormat) {}
 
   /** Why a guest cannot move live, or a host takes none. */
   public record Finding(String name, Obstacle obstacle) {}
@@ -77,6 +90,32 @@ public record LedgerCopy(
   private static double carriedBytes(Vm vm, Map<String, DiskMove> disks) {
     return (double) vm.memoryBytes()
         + (disks.get(vm.name()) instanceof DiskMove move ? move.bytes() : 0);
+  }
+
+  /** The hosts whose agents are too old to share a stream with some others. */
+  public List<String> outdatedAgents() {
+    int newest = agents.stream().mapToInt(Abilities::streamFormat).max().orElse(0);
+    return agents.stream().filter(one -> one.streamFormat < newest).map(Abilities::host).toList();
+  }
+
+  /** By host, those with which it can share no stream, if there are any. */
+  Map<String, Refusal> streamRefusals() {
+    Map<Integer, Refusal> byFormat = new HashMap<>();
+    Map<String, Refusal> byHost = new HashMap<>();
+    agents.forEach(
+        one -> byHost.put(one.host, byFormat.computeIfAbsent(one.streamFormat, _ -> unlike(one))));
+    byHost.values().removeIf(refusal -> refusal.hosts().isEmpty());
+    return byHost;
+  }
+
+  private Refusal unlike(Abilities source) {
+    return new Refusal(
+        "an agent that can share a stream with that of %s (upgrade the older)"
+            .formatted(source.host),
+        agents.stream()
+            .filter(other -> other.streamFormat != source.streamFormat)
+            .map(Abilities::host)
+            .collect(ImmutableSet.toImmutableSet()));
   }
 
   /** A ledger of the caller's own. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.DiskFolders;
+import waves.control.leader.SeedFinding;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
@@ -31,6 +32,7 @@ import waves.control.proto.Transfer;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Compression;
+import waves.planner.DiskMove;
 import waves.planner.Fit;
 import waves.planner.Goal;
 import waves.planner.Impediments;
@@ -131,7 +133,9 @@ public record WhatIf(
               .setSteerDrain(SteerDrain.newBuilder().setName(Goal.EVACUATION).setResume(true)));
       turnsHalls = !from.equals(ledger.fleet().site().evacuation().from());
       isReturn = request.getBack();
-      backlog = DiskFolders.limiting(ledger, copy.folders(), copy.epochMs()).apply(backlog());
+      backlog =
+          DiskFolders.limiting(ledger, copy.folders(), copy.epochMs())
+              .apply(SeedFinding.appliedTo(backlog(), copy.seeds()));
     }
 
     private Reply apply(Command.Builder command) {
@@ -141,7 +145,7 @@ public record WhatIf(
 
     /** By VM, for all that would then be due. */
     public Map<String, Goal> goals() {
-      return backlog.goals();
+      return Maps.filterValues(backlog.goals(), goal -> !backlog.isOfHostDrain(goal));
     }
 
     /** Whether any of them is not due already. */
@@ -167,7 +171,11 @@ public record WhatIf(
           writes(),
           links(),
           pastMoves(),
-          Set.copyOf(copy.asked())::contains,
+          copy.agents().stream()
+                  .filter(LedgerCopy.Abilities::tellsNeeds)
+                  .map(LedgerCopy.Abilities::host)
+                  .collect(toSet())
+              ::contains,
           SideWork.IN_TURN);
     }
 
@@ -207,7 +215,8 @@ public record WhatIf(
                   0,
                   null,
                   Goal.EVACUATION);
-          goals.put(vm.name(), vm.drainsOnly() ? own : all.goals().getOrDefault(vm.name(), own));
+          Goal goal = vm.drainsOnly() ? own : all.goals().getOrDefault(vm.name(), own);
+          goals.put(vm.name(), all.isOfHostDrain(goal) ? goal.forRequest(Goal.EVACUATION) : goal);
         } else if (ledger.diskRules().leftBehind(vm) instanceof Obstacle disks) {
           goals.put(
               vm.name(), new Goal(List.of(halls.from()), vm.home(), 0, null, Goal.EVACUATION));
@@ -218,11 +227,30 @@ public record WhatIf(
           stuck.put(mate.vm(), new Impediment(mate.obstacle(), false));
         }
       }
-      Map<String, Impediments.Refusal> refusals = new HashMap<>();
-      if (!turnsHalls) {
-        measurements
-            .refused()
-            .forEach(some -> some.vms().forEach(vm -> refusals.put(vm, some.by())));
+      // Drains take room and rate from the night.
+      Map<String, Goal> drained =
+          new LinkedHashMap<>(
+              Maps.filterEntries(
+                  all.goals(),
+                  each -> !goals.containsKey(each.getKey()) && all.isOfHostDrain(each.getValue())));
+      goals.putAll(drained);
+      Map<String, Impediments.Refusal> refusals = refusals(goals.keySet());
+      for (SeedFinding seed : copy.seeds()) {
+        if (seed.failure() instanceof Obstacle failure
+            && all.disks().get(seed.vm()) instanceof DiskMove move
+            && !move.host().isEmpty()) {
+          if (seed.byItsHost()) {
+            String need =
+                "disks that do not fail its copy, as those of %s do (see waves disks)"
+                    .formatted(move.host());
+            refusals.merge(
+                seed.vm(),
+                new Impediments.Refusal(need, Set.of(move.host())),
+                Impediments.Refusal::and);
+          } else {
+            stuck.put(seed.vm(), new Impediment(failure, false));
+          }
+        }
       }
       Map<String, Compression> compressions = new HashMap<>();
       measurements
@@ -233,13 +261,30 @@ public record WhatIf(
       return new Backlog(
           Impediments.labelled(site, refusals),
           goals,
-          Map.of(),
+          Maps.filterKeys(all.inFlight(), drained::containsKey),
           all.controls(),
           all.epochMs(),
           new Impediments(stuck, inForce(copy.hosts())),
           compressions,
           roundTripsS(site),
           Maps.filterKeys(all.disks(), goals::containsKey));
+    }
+
+    private Map<String, Impediments.Refusal> refusals(Set<String> vms) {
+      Map<String, Impediments.Refusal> refusals = new HashMap<>();
+      if (!turnsHalls) {
+        measurements
+            .refused()
+            .forEach(some -> some.vms().forEach(vm -> refusals.put(vm, some.by())));
+      }
+      Map<String, Impediments.Refusal> bySource = copy.streamRefusals();
+      for (String vm : vms) {
+        if (bySource.get(ledger.fleet().get(vm).host().name())
+            instanceof Impediments.Refusal others) {
+          refusals.merge(vm, others, Impediments.Refusal::and);
+        }
+      }
+      return refusals;
     }
 
     private Map<String, Impediment> stuckGuests() {

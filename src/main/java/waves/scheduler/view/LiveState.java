@@ -10,6 +10,7 @@ import waves.control.leader.DiskFolders;
 import waves.control.leader.HypervisorTimes;
 import waves.control.leader.LeaderView;
 import waves.control.leader.SeedFacts;
+import waves.control.leader.SeedFinding;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Step;
 import waves.planner.Dispatcher;
@@ -30,6 +31,7 @@ record LiveState(
     IntSupplier relisting,
     Supplier<SeedFacts> seeds,
     Supplier<List<DiskFolders.HostFolders>> diskFolders,
+    Supplier<List<SeedFinding>> seedFindings,
     Supplier<List<String>> servedAfterwards) {
 
   static LiveState of(LeaderView view) {
@@ -46,6 +48,7 @@ record LiveState(
         view::relisting,
         view::seeds,
         view::diskFolders,
+        view::seedFindings,
         view::disksServedAfterwards);
   }
 
@@ -69,6 +72,7 @@ record LiveState(
         Impediments.NONE,
         () -> 0,
         () -> SeedFacts.of(ledger),
+        List::of,
         List::of,
         List::of);
   }

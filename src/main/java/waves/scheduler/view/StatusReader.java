@@ -25,6 +25,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.HostDrain;
+import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.control.proto.Snapshot;
 import waves.control.proto.SplitState;
@@ -201,12 +202,15 @@ public final class StatusReader {
                 && each.getValue().obstacle().equals(Impediments.declared(vm.listed())));
     List<LedgerCopy.Outgrown> outgrown = outgrown(guests.keySet());
     var folders = view.diskFolders().get();
-    List<String> asked =
-        leaderFacts.hosts().stream()
-            .filter(host ->
-                host.connected() && host.listing() != null && host.listing().getTellsNeeds())
-            .map(host -> host.host().name())
-            .toList();
+    var seeds = view.seedFindings().get();
+    List<LedgerCopy.Abilities> agents = new ArrayList<>();
+    for (HostFacts host : leaderFacts.hosts()) {
+      if (host.connected() && host.listing() instanceof Listing listing) {
+        agents.add(
+            new LedgerCopy.Abilities(
+                host.host().name(), listing.getTellsNeeds(), listing.getStreamFormat()));
+      }
+    }
     return () ->
         new LedgerCopy(
             epochMs,
@@ -215,7 +219,8 @@ public final class StatusReader {
             findings(view.impediments().hosts()),
             outgrown,
             folders,
-            asked,
+            seeds,
+            agents,
             outlook.chatter().measuredBytesPerS() != null);
   }
 

@@ -19,6 +19,7 @@ class LedgerCopyTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             false);
 
     LedgerCopy read = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(copy), LedgerCopy.class);
