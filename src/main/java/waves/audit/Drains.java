@@ -3,6 +3,7 @@ package waves.audit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoublePredicate;
 import java.util.stream.Stream;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
@@ -22,8 +23,27 @@ record Drains(Night night) {
         .filter(drain -> cancelled(drain, vm, toS).least(fromS, toS) == 0);
   }
 
-  /** Whether a move back, of the guest or a mate, may have asked to undo a drain's move so. */
+  /**
+   * Whether a move back, of the guest or a mate, may have asked to undo a drain's move so. Both
+   * outlast a change of halls, unless that move back only stands for a return.
+   */
   boolean mayUndo(GuestHistory guest, String to, double fromS, double toS) {
+    return mayUndo(guest, to, fromS, toS, _ -> true)
+        || (night.run instanceof Night run
+            && new Drains(run)
+                .mayUndo(
+                    run.named(List.of(guest.vm().name())).getFirst(),
+                    to,
+                    fromS,
+                    toS,
+                    sentS ->
+                        run.requests.stream()
+                            .noneMatch(
+                                one -> one.action() == Action.RETURN && one.sentS() == sentS)));
+  }
+
+  private boolean mayUndo(
+      GuestHistory guest, String to, double fromS, double toS, DoublePredicate sentS) {
     String vm = guest.vm().name();
     boolean crosses = !night.hall(guest.hostAt(fromS)).equals(night.hall(to));
     return !night.drains.isEmpty()
@@ -31,7 +51,8 @@ record Drains(Night night) {
             .filter(back ->
                 back.action() == Action.MOVE_BACK
                     && back.outcome() != Outcome.REFUSED
-                    && back.sentS() <= toS)
+                    && back.sentS() <= toS
+                    && sentS.test(back.sentS()))
             .filter(back ->
                 guest.pauses.stream()
                     .noneMatch(move ->

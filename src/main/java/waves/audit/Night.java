@@ -80,6 +80,9 @@ public final class Night {
   /** The run's evacuations. Most runs are just one. */
   final List<Night> evacuations;
 
+  /** Null unless it is one of several. */
+  final @Nullable Night run;
+
   final double startS;
   final double endS;
   final double bytesPerRealByte;
@@ -104,6 +107,7 @@ public final class Night {
   Night(World world, List<List<Event>> records, @Nullable Night run, boolean closed) {
     this.world = world;
     this.closed = closed;
+    this.run = run;
     site = world.site();
     listed = run == null ? world.guests().keySet() : run.listed;
     site.hosts().forEach(host -> hosts.put(host.name(), host));

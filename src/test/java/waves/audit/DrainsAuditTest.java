@@ -263,6 +263,19 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aMoveBackAfterADrainOutlastsAChangeOfHallsButNotACancel() {
+    History night =
+        drained()
+            .ask(43, Action.END_DRAIN, 0, "patch")
+            .ask(50, Action.HALLS, 0, "a", "c")
+            .racks(55)
+            .add(new Event.Receiving(60, "one", "b1"));
+    breaks("durable", "never asked for", night);
+    holds(night.ask(45, Action.MOVE_BACK, 0, "one"));
+    breaks("durable", "never asked for", night.ask(47, Action.CANCEL, 0, "one"));
+  }
+
+  @Test
   void eachLocalDiskNeedsItsOwnCopy() {
     History night = copied(hostDrained()).add(new Event.Attached(0, "solo", "vdb", "", 1));
     breaks("one-host", "without a whole copy", night);
