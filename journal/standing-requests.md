@@ -18,10 +18,26 @@ answer is wrong. `Drains.closes` is the one predicate for plans, admission and r
 
 ## One life for a move back
 
-A review proposed one ranked list of each VM's requests. That would have been a second `VmStates` beside that of format 4, which replay
-still needs. Instead `MovesBack` is the only writer that follows a move back through landings, boots, reverts and new members. Each request
-notes the last host drain before it, which orders all three kinds. The readers still ask for each kind by name, so `RandomRequestsTest` holds
-them to the rules.
+`MovesBack` is the only writer that follows a move back through landings, boots, reverts and new members. Each request
+notes the last host drain before it, which orders all three kinds.
+
+## One ranked list
+
+A review proposed one ranked list of each VM's requests. That was at first declined as a second `VmStates` beside that of format 4, which was a wrong guess: the order is the same in both formats.
+`RankedRequests` now builds the list, and the first request that is active gives the goal. Reservations, seeds, cancels and the check of new files read the same list. What is stored did not change.
+
+The rewrite was held to the old code over 4,000 random logs of 400 entries in format 4, by a digest of every goal after each entry. It first differed in 39: a cancel of a mate holds a move within the hall too.
+
+Two readers had still known too little. Files could drop the host of a member that was only to follow its group, and a cancel said that it had called nothing off while it ended a stopped guest's move back.
+The indexes of moves back stay two. In a return from several halls one holds every VM, and each read would have to search it for the few of the other.
+
+## One count of members
+
+The log and the leader each counted a commit's members by a flag of its first attempt, which is fixed at admission and so can be stale. Both now ask `Fleet.toCross`. The dispatcher cannot see the ledger, and
+counts those whose goal leaves their hall (`ClusterView.toCross`). `RandomRequestsTest` holds the two to each other.
+
+That test's logs had no command about a drain's program, and any `cancel` or `move` excused the loss of every VM's request. It now checks that each kind of command is accepted, excuses only the groups named,
+and follows the night's own requests too.
 
 ## Format 5 without a second frozen ledger
 

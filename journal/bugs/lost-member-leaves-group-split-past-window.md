@@ -38,3 +38,6 @@ keep both promises where that can be done. Only the close yields: a split that a
 A plan in which a group that starts split would pass its window does not fit, and says so.
 
 **Test.** `WindowsTest.aGroupThatLosesAMemberLateInItsWindowIsWholeInTime` and `aGroupThatStartsSplitIsMadeWholeThoughItsWindowIsTooShort`.
+
+**Why no ranking keeps both.** A member can be lost at the first moment of its window, and again at the end of each further copy. When the window closes the group is split, and
+only another switchover makes it whole. The one way to be sure is never to move a group that has a `not_after`. `WindowsTest.andKeepsThatWindow` shows the late switchover, and is expected to fail.

@@ -28,10 +28,11 @@ room, bytes could only be taken from tenants. An outage can begin just after the
 earlier choice avoids it, but for never splitting, which is the default. The same holds if chatter that no file or
 sample showed takes all the room. Moves back keep to the room of the way out, as nothing measures theirs.
 
-**Also left.** A budget that is tiny but not 0 escapes both checks if the first member is stopped in the milliseconds
-between the leader's judgement and the log's.
+**The race with the first stop.** A budget that was tiny but not 0 escaped both checks if the first member had just been ordered to stop, or was stopped between the leader's
+judgement and the log's. While a whole group is being staged, a `budget` or `limits` now shuts the gate for stops, is judged once no guest is switching, and opens the gate when it is
+applied and the dispatcher has had its word. That can delay it by a switchover, and by 1 s at most. Judging at once behind the shut gate was not enough, since an order is out before any report shows it.
 
-**Tests.** `StagedGroupsTest`, where `itIsWholeInTimeThoughTenantsLeaveNoRoom` is expected to fail. What is left
+**Tests.** `StagedGroupsTest`, where `norOnOneThatIsLoweredJustAsItsFirstMemberStops` sweeps that race. `itIsWholeInTimeThoughTenantsLeaveNoRoom` and `itIsWholeInTimeThoughThereIsNoMajority` are expected to fail. What is left
 is a stated [assumption](../../docs/promises.md#what-is-assumed). `SafeRacksTest` had a group turn towards silent hosts. It now silences them after
 the turn.
 

@@ -24,11 +24,28 @@ than the leader, but only started over after 10 s, and that join aborted the mov
 | --- | --- |
 | An era at every restart of most schedulers | It needs no proof, but a crash would then keep a `READY` guest stopped for as long as its destination is silent. |
 | An era at every upgrade with open moves | The schedulers are upgraded first, and older agents cannot answer a doubt. |
-| Wait for the destination with no limit | After an ordinary failover, a dead destination would then keep a `READY` guest stopped until the operator spoke. |
 
-**What is left.** A backup that is copied over the marks [is noticed](restore-in-place-runs-guest-twice.md). If they come back with a snapshot of their file system, or with a machine's memory, only the agents can tell. A source
-still resumes if its destination's agent has restarted too or is silent through the roll call, or if a command aborts the move before that agent is heard, and events up to then reuse indexes.
-Agents of f16facc3 know no eras.
+**The second fix.** A backup that is copied over the marks [is noticed](restore-in-place-runs-guest-twice.md). If they come back with a snapshot of their file system, only the agents
+can tell, and a source still resumed if its destination's agent had restarted, was silent through the roll call, or a command aborted the move first.
 
-**Tests.** `MarkFileTest`, and in `RestoreTest` the cases of a destination that knows more, of a source that has heard the commit, and of a release's log.
-`aSourceDoesNotResumeThoughNeitherDisksNorAgentsRememberTheCommit` shows what is left, and is expected to fail.
+Each entry of a new leader now names the inherited attempts for which neither host has ruled out a commit (`InheritedMoves`). Whatever aborts one of them leaves it doubted, and a `READY`
+source waits for the ruling. A restarted agent is a witness, as in an era, and a live one reports as usual. The abort stands once either host has taken it in, or the destination has nothing that may have run.
+
+| also considered | why not |
+| --- | --- |
+| Hold the abort back with no limit | A command or a join aborts too, and a source's join would wait for another host. |
+| Begin an era | Every agent starts over and every reader of events loses its place, after what is nearly always a plain failover. |
+| Ask the operator if the destination holds nothing | One machine that reboots with a leader and a destination on it would then leave a guest stopped. |
+
+**Cost.** A guest that is `READY` when the leader fails stays stopped for as long as its destination's agent is silent, or until that host is declared off. A doubted attempt's seed ends with it.
+
+**What is left.**
+
+- If the guest has ended at its destination, whose agent has restarted too, nothing is left of the lost commit. The source resumes, with memory that is older than its disks.
+  Disks, agents and hypervisors are then just as after a destination's reboot before any commit, where the guest must run again.
+- A leader that comes back with its memory inherits nothing, and takes a silent destination for an ordinary fault.
+- A source's agent of an earlier release does not wait for the ruling.
+- Events reuse indexes unless an agent is ahead of the log.
+
+**Tests.** `MarkFileTest`, and in `RestoreTest` the cases of a destination that knows more, has restarted or is silent, of a command, of a source that has heard the commit, and of a release's log.
+`aSourceDoesNotResumeThoughNothingIsLeftOfTheLostCommit` shows what is left, and is expected to fail.

@@ -49,7 +49,7 @@ Each of these came once or twice in some 80,000 seeds.
 | 309950 of f8281eb3 | A guest was rebooted twice in mid-copy, and then lost on two destinations. That made three destinations, which blocked it for half an hour. | Only failures at the same end count together. Forgetting them at a reboot was not chosen: a guest that each copy crashes would be crashed for ever. | `ImpedimentTrackerTest.aGuestIsGivenUpOnly…` |
 | 900236 of 4e95343a | Two members converged only compressed, behind one slow port. One crossed, and the other could not. The first one's new host had too few cores to compress it on the way back. | A group is staged only if each member would converge on its way back. | `CompressedNightsTest.aGroupIsStagedOnly…` |
 | 367820 of 4e95343a | A member died at its destination just after its commit, and stayed in doubt. The ledger counted it as across, so its mate crossed before a later start time. | The product was wrong: `resolve` would have resumed that member at its source, apart from its mate. A pause or a start now holds a split that rests only on such members. | `DoubtTest.noMateCrosses…` |
-| 362365 of 4e95343a | Files that were not yet answered put a VM in a group whose mate had died on a silent host, so it began to copy in a pause. | Open. The audit allows for each of the two, but not for both at once. d68f9b2f joined them, and was undone, since that widens an excuse. | none |
+| 362365 of 4e95343a | Files that were not yet answered put a VM in a group whose mate had died on a silent host, so it began to copy in a pause. | d68f9b2f joined two excuses of the audit, and was undone. The product was [mended instead](files-lift-a-pause-for-a-dead-mate.md). | see there |
 
 ## Not mended
 

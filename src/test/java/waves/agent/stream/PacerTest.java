@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.Tuning;
 
 class PacerTest {
@@ -51,6 +52,21 @@ class PacerTest {
     assertThat(pacer.tokens(2)).isEqualTo(50);
     assertThat(pacer.spentBytes()).isEqualTo(150);
     assertThat(pacer.unansweredBytes()).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "retransmissions-are-not-charged", failsWith = "the second's bytes")
+  void aSecondHoldsTheRetransmissionsAtItsEndToo() {
+    pacer.renew(new Lease(1000, 100, 10), 0);
+    for (int step = 0; step <= 10; step++) {
+      pacer.settle(pacer.unansweredBytes(), 1 + 0.1 * Math.max(0, step - 1));
+      pacer.spend(pacer.tokens(1 + 0.1 * step));
+    }
+
+    // The kernel sends all that is unanswered once more.
+    assertThat(pacer.spentBytes() + pacer.unansweredBytes())
+        .as("the second's bytes")
+        .isLessThanOrEqualTo(1101);
   }
 
   /** The simulator's lanes count on this. */

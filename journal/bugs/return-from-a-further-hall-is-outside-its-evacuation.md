@@ -1,0 +1,11 @@
+# A return from a third hall was outside its evacuation
+
+**Found by** a model-run test of requests, on real processes.
+
+**How it showed.** A VM that a drain had taken on to a third hall came back through `drain --pause evacuation` and `--end evacuation`. If it was blocked, the return still fitted and was called done.
+
+**Cause.** The first fix for such VMs made moves back of their requests, which no reader of the evacuation counts.
+
+**Fix.** They stay assigned to the return, with a mark that keeps the request from resting in that hall. A group that such a move splits gets a record of its two halls, as in a drain.
+
+**Test.** `RankedRequestsTest.aReturnFromAThirdHallIsPartOfItsEvacuation`, and `aGroupThatItHasSplitGoesOnThroughItsEnd`.
