@@ -1,11 +1,14 @@
 # After a restore, the runbook would have ended a guest's only copy
 
-**Found by** a model-run test of restores.
+**Found by** a model-run test of restores, with real agents and QEMU.
 
 **How it showed.** A guest had moved after the backup, and its owner had paused it. The restored cluster listed it as gone and as a stray, and the runbook said to end strays.
 
-**Cause.** A stopped guest on another host than the log's may be a stale copy, so it is not taken in. Nothing said that it may as well be the only one.
+**Cause.** A stopped guest on another host than the log's was always taken for a stale copy.
 
-**Fix.** Status says so, and the runbook ends a stray only if its guest runs elsewhere. Taking it in was not chosen: if it is stale and the real guest then boots, the running one becomes the stray.
+**Fix.** Once an era has begun, such a guest is taken in if the log has its VM nowhere, and did not see it end as any guest may. It could still be stale, so a guest of its name that runs elsewhere takes its place.
+Of any other stopped stray whose VM is gone, status says that it may be the only copy. The runbook ends a copy only if its guest runs elsewhere.
 
-**Test.** `RestoreTest.aPausedGuestWhoseWholeMoveWasLostIsSaidToBeItsOnlyCopy`.
+A first fix changed only the words, and left status calling the guest gone.
+
+**Test.** `RestoreTest.aPausedGuestWhoseWholeMoveWasLostIsFoundWhereItIs`, and `AbsenceTest.aRunningGuestTakesThePlaceOfOneThatWasFoundStoppedAfterARestore`.

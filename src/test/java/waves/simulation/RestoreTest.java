@@ -296,16 +296,15 @@ class RestoreTest {
   }
 
   @Test
-  void aPausedGuestWhoseWholeMoveWasLostIsSaidToBeItsOnlyCopy() {
+  void aPausedGuestWhoseWholeMoveWasLostIsFoundWhereItIs() {
     drill.survey(drill.simulation.scene.world.site());
     backup = drill.simulation.log.size();
-    drill.evacuate().pass(30);
-    hypervisor(drill.runs(VM).getLast()).stop(VM);
+    destination = drill.evacuate().pass(30).runs(VM).getLast();
+    hypervisor(destination).stop(VM);
     restore();
 
-    assertThat(drill.pass(60).look(StatusReader::snapshot).status().hosts().strays())
-        .singleElement()
-        .matches(stray -> stray.reason().contains("may be its only copy"));
+    assertThat(drill.pass(60).look(StatusReader::snapshot).status().hosts().strays()).isEmpty();
+    assertThat(row().host()).isEqualTo(destination);
   }
 
   @Test

@@ -67,7 +67,7 @@ public final class Census {
     for (String vm : ledger.fleet().residents(host)) {
       boolean listed = unexplained.remove(vm);
       VmState known = ledger.fleet().get(vm);
-      if (listed && (!known.confirmed() || known.unwatched())) {
+      if (listed && (!known.confirmed() || known.unwatched() || runsAgain(known, listing))) {
         record.addSeen(vm);
       } else if (!listed && isAtRest(ledger, vm, host)) {
         record.addGone(vm);
@@ -137,6 +137,12 @@ public final class Census {
                     && known.present()
                     && !known.host().name().equals(host)))
             .toList();
+  }
+
+  private static boolean runsAgain(VmState vm, Listing listing) {
+    return vm.observed().getFoundStopped()
+        && listing.getGuestsList().stream()
+            .anyMatch(one -> one.getVm().equals(vm.name()) && one.getState() == GuestState.RUNNING);
   }
 
   public static boolean holdsGuest(Listing listing) {
@@ -247,7 +253,8 @@ public final class Census {
 
   /**
    * Whether the guest should be taken for a VM that the ledger has nowhere. One that is not seen to
-   * run could be a leftover copy, so it is taken only for a VM that was last on the same host.
+   * run could be a leftover copy, so it is taken only for a VM that was last on the same host, or
+   * that a lost part of the log may have moved. A running guest of its name then takes its place.
    */
   static boolean isStray(Ledger ledger, Guest guest, String host) {
     VmState known = ledger.fleet().find(guest.getVm());
@@ -255,8 +262,16 @@ public final class Census {
         known != null
             && known.host().name().equals(host)
             && (guest.getState() == GuestState.PAUSED || guest.getState() == GuestState.UNKNOWN);
-    return (guest.getState() == GuestState.RUNNING || back)
-        && (known == null || !known.present())
+    boolean runs = guest.getState() == GuestState.RUNNING;
+    boolean movedUnlogged =
+        known != null
+            && !known.present()
+            && guest.getState() == GuestState.PAUSED
+            && ledger.era().getNumber() != 0
+            && known.observed().getPresence() != ObservedVm.Presence.GONE
+            && !ledger.isFormat4();
+    return (runs || back || movedUnlogged)
+        && (known == null || !known.present() || (runs && known.observed().getFoundStopped()))
         && isAtRest(ledger, guest.getVm(), host);
   }
 }

@@ -181,6 +181,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     } else if (start != null && !adds) {
       requireStartsAbout(start);
     }
+    if (!begins && !ledger.isFormat4()) {
+      dropFormerMates();
+    }
     returning().stream()
         .filter(this::isInFurtherHall)
         .forEach(vm -> ledger.fleet().assign(vm.name(), next -> next.setFromAnyHall(true)));
@@ -200,6 +203,21 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
 
     return reply;
+  }
+
+  /** A VM that was only to go with its group is not asked again once it has left that. */
+  private void dropFormerMates() {
+    Set<String> groups =
+        returning().stream()
+            .filter(vm -> !vm.assignment().getOriginalHost().isEmpty() && !vm.group().isEmpty())
+            .map(VmState::group)
+            .collect(toSet());
+    returning().stream()
+        .filter(vm ->
+            vm.cancelled()
+                && vm.assignment().getOriginalHost().isEmpty()
+                && !groups.contains(vm.group()))
+        .forEach(vm -> ledger.fleet().assign(vm.name(), Assignment.Builder::clear));
   }
 
   /** Whether a drain has taken it or its group to a hall that is no part of the evacuation. */

@@ -438,6 +438,9 @@ public final class Fleet {
     List<VmState> affected = withMatesOn(hosts);
     affected.stream().map(VmState::group).distinct().forEach(splits::followRequests);
     affected.forEach(vm -> refresh(get(vm.name())));
+    if (!isFormat4()) {
+      splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
+    }
   }
 
   /** Says whether that may have changed a goal. */

@@ -148,7 +148,8 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     }
     for (String vm : record.getSeenList()) {
       if (fleet.residents(host.name()).contains(vm)) {
-        fleet.observe(vm, row -> row.setHost(host.name()).setSeen(true).clearPresumed());
+        fleet.observe(
+            vm, row -> row.setHost(host.name()).setSeen(true).clearPresumed().clearFoundStopped());
         fleet.groups().followRequests(fleet.get(vm).group());
       }
     }

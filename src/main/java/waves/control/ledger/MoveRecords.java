@@ -219,7 +219,8 @@ record MoveRecords(
         vm.name(),
         row -> {
           row.setHost(attempt.getDestination()).clearPresence().clearAwaitedUntilEpochMs();
-          Journey.Builder journey = row.setSeen(true).clearPresumed().getJourneyBuilder();
+          Journey.Builder journey =
+              row.setSeen(true).clearPresumed().clearFoundStopped().getJourneyBuilder();
           if (attempt.getDrainsOnly()) {
             journey.setTurnedUp(true);
           } else if (vm.journey().getSwitchedEpochMs() == 0) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.VmSpec;
@@ -134,6 +135,10 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     if (before == null) {
       discover(guest, host);
     }
+    boolean stopped =
+        guest.getState() != GuestState.RUNNING
+            && before != null
+            && !before.host().name().equals(host.name());
     // Only wrong files ever had a VM that was never seen anywhere else.
     String home = before == null || before.missing() ? host.name() : before.home();
     fleet.observe(
@@ -142,6 +147,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
             row.setHost(host.name())
                 .setSeen(true)
                 .clearPresumed()
+                .setFoundStopped(stopped)
                 .getJourneyBuilder()
                 .setHome(home));
     noteDisks(guest);

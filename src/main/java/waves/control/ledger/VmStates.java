@@ -138,7 +138,14 @@ final class VmStates {
                   ranked.group().retreatsTo() == null
                       ? vm.request().getUndo().getToHost()
                       : vm.cameFrom();
-              yield request.met() ? null : sent(vm, request.halls(), home, urgent, fleet);
+              // A host that is out is only the last resort of a group that was told to turn.
+              boolean shunned =
+                  vm.request().hasUndo()
+                      && fleet.hostDrains().out().contains(home)
+                      && !fleet.isFormat4();
+              yield request.met()
+                  ? null
+                  : sent(vm, request.halls(), shunned ? "" : home, urgent, fleet);
             }
             case MOVE_BACK -> movedBack(vm, request.halls(), ranked);
             case DRAIN_ACROSS -> drainedAcross(vm, request, requireNonNull(urgent), ranked);

@@ -15,10 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Command;
+import waves.control.proto.Disks;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
+import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Proof;
+import waves.control.proto.Reconcile;
 import waves.control.proto.SetVmLimits;
 import waves.site.Vm;
 
@@ -159,5 +162,18 @@ class AbsenceTest {
     log.survey(with(SITE, row("spare").withLimits(0.5, 0)));
     assertThat(log.get("lone")).isSameAs(lone);
     assertThat(log.get("spare").vm().maxDowntimeS()).isEqualTo(0.5);
+  }
+
+  @Test
+  void aRunningGuestTakesThePlaceOfOneThatWasFoundStoppedAfterARestore() {
+    log.apply(Entry.newBuilder().setDisks(Disks.newBuilder().setBeginsEra(true)));
+    log.list("a1", row("db1"));
+    Reconcile.Builder stopped = Reconcile.newBuilder().setHost("b1").setIncarnation(1);
+    stopped.addFoundBuilder().setVm("lone").setState(GuestState.PAUSED);
+    log.apply(Entry.newBuilder().setReconcile(stopped));
+    assertThat(log.hostOf("lone")).isEqualTo("b1");
+
+    log.list("b2", row("lone"));
+    assertThat(log.hostOf("lone")).isEqualTo("b2");
   }
 }

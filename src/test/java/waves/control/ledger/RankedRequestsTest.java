@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.control.ledger.HostDrainsTest.SITE;
 import static waves.control.ledger.HostDrainsTest.surveyed;
@@ -12,7 +13,11 @@ import static waves.control.ledger.LedgerFixture.without;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.ledger.Request.Kind;
+import waves.control.proto.Disks;
+import waves.control.proto.Entry;
+import waves.control.proto.Ruling;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
@@ -219,5 +224,45 @@ class RankedRequestsTest {
     log.move("lone", true);
 
     assertThat(log.boundFor("lone")).containsExactly("c");
+  }
+
+  @Test
+  void aGroupThatIsToldToTurnDoesNotAimAtAHostThatIsOut() {
+    log.give("drain { hosts: 'a1' to_halls: 'b' }");
+    log.cross("db1", "b1", true);
+    log.give("steer_drain { name: 'a1' pause: 'wait' }", "move { vms: 'db1' back: true }");
+    assertThat(requireNonNull(log.get("db1").goal()).home()).isEmpty();
+
+    log.give("steer_drain { name: 'a1' end: true }");
+    assertThat(requireNonNull(log.get("db1").goal()).home()).isEqualTo("a1");
+  }
+
+  @Test
+  void aRepeatedReturnLeavesAVmThatWasOnlyToGoWithItsFormerGroup() {
+    log = surveyed(with(SITE, row("db2").on("b2")));
+    log.move("db1", false);
+    log.cross("db1", "b1", false);
+    log.give("evacuate { back: true }");
+    assertAccepted(
+        log.survey(with(log.ledger.fleet().site(), LedgerFixture.vm("db2", "b2", "", ""))));
+    log.give("cancel { everything: true }", "evacuate { back: true }");
+
+    assertThat(log.boundFor("db1")).containsExactly("a");
+    assertThat(log.boundFor("db2")).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "excluded-group-stays-split-after-a-restore", failsWith = "a move ahead")
+  void aGroupRejoinsThoughItWasExcludedBeforeARestoreShowedItsSplit() {
+    log.move("db1", false);
+    long attempt = log.admit("db1", "b1", true);
+    log.exclude("db1", true);
+    log.apply(Entry.newBuilder().setDisks(Disks.newBuilder().setBeginsEra(true)));
+    log.apply(
+        Entry.newBuilder()
+            .setRuling(Ruling.newBuilder().setAttempt(attempt).setAtDestination(true)));
+
+    assertThat(log.ledger.fleet().isSplit("db")).isTrue();
+    assertThat(log.ledger.fleet().hasWork()).as("a move ahead").isTrue();
   }
 }
