@@ -1,5 +1,10 @@
 package waves.cli;
 
+import waves.net.Role;
+import waves.net.Identity;
+import java.util.List;
+import java.util.ArrayList;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import waves.control.proto.Command.Builder;
@@ -22,5 +27,26 @@ final class RevokeCommand extends SteeringCommand {
   @Override
   void ask(Builder command, ApiClient client) {
     command.setRevoke(identity);
+  }
+
+  /** No name is refused, since no list has all who hold certificates. But a slip is no success. */
+  @Override
+  int run(ApiClient client) throws IOException, InterruptedException {
+    int status = super.run(client);
+    if (status != Exit.OK) {
+      return status;
+    }
+    Identity given = Identity.parse(identity);
+    List<Identity> known = new ArrayList<>(Identity.filedIn(cluster.cluster().credentials(), given.role()));
+    if (given.role() == Role.AGENT) {
+      client.hosts().forEach(host -> known.add(Identity.agent(host.host())));
+    }
+    for (Identity other : known) {
+      if (other.name().equalsIgnoreCase(given.name()) && !known.contains(given)) {
+        spec.commandLine().getErr().printf("But %s is another identity, and this does not revoke it.%n", other);
+        return Exit.FAILED;
+      }
+    }
+    return status;
   }
 }

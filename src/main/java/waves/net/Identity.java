@@ -88,10 +88,10 @@ public record Identity(Role role, String name) {
   }
 
   /** Those of a role that have a {@link #file} in a credentials folder. */
-  static List<Identity> filedIn(Path credentials, Role role) throws IOException {
+  public static List<Identity> filedIn(Path credentials, Role role) throws IOException {
     Path folder = credentials.resolve(role.word());
     List<Identity> filed = new ArrayList<>();
-    for (Path file : Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
+    for (Path file : Files.isReadable(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
       try {
         Identity owner = of(Pem.certificate(Files.readString(file, StandardCharsets.ISO_8859_1)));
         if (owner.file(credentials).equals(file)) {
