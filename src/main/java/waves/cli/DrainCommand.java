@@ -131,7 +131,9 @@ final class DrainCommand extends SteeringCommand {
 
   @Override
   int run(ApiClient client) throws IOException, InterruptedException {
-    if ((change == null || change.programEnded == null) && WhenEmpty.mayHaveRuns()) {
+    if (change != null && change.programEnded != null) {
+      WhenEmpty.unlock(cluster, change.programEnded);
+    } else if (WhenEmpty.mayHaveRuns()) {
       WhenEmpty.freeEnded(cluster, client, client.drains());
     }
     if (program == null && !watch) {

@@ -21,7 +21,7 @@ record LocalRun(String id, Process process) {
     String id = UUID.randomUUID().toString();
     String script = Resources.toString(Resources.getResource(LocalRun.class, "program.sh"), UTF_8);
     String lock = lock(Files.createDirectories(locks), id).toString();
-    Path ofHost = lock(Files.createDirectories(locks.resolveSibling("hosts")), cluster + host);
+    Path ofHost = lockOfHost(locks, cluster, host);
     Process process =
         new ProcessBuilder("sh", "-c", script, "waves", program, host, lock, ofHost.toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -30,6 +30,11 @@ record LocalRun(String id, Process process) {
       throw new IOException("Cannot lock " + lock);
     }
     return new LocalRun(id, process);
+  }
+
+  /** Deleting it frees the host from whatever an earlier run has left behind. */
+  static Path lockOfHost(Path locks, String cluster, String host) throws IOException {
+    return lock(Files.createDirectories(locks.resolveSibling("hosts")), cluster + host);
   }
 
   /** Whether that run was this machine's, and nothing of it is left. */

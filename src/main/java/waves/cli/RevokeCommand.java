@@ -1,13 +1,13 @@
 package waves.cli;
 
-import waves.net.Role;
-import waves.net.Identity;
-import java.util.List;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import waves.control.proto.Command.Builder;
+import waves.net.Identity;
+import waves.net.Role;
 import waves.scheduler.api.ApiClient;
 
 @Command(
@@ -37,13 +37,16 @@ final class RevokeCommand extends SteeringCommand {
       return status;
     }
     Identity given = Identity.parse(identity);
-    List<Identity> known = new ArrayList<>(Identity.filedIn(cluster.cluster().credentials(), given.role()));
+    List<Identity> known =
+        new ArrayList<>(Identity.filedIn(cluster.cluster().credentials(), given.role()));
     if (given.role() == Role.AGENT) {
       client.hosts().forEach(host -> known.add(Identity.agent(host.host())));
     }
     for (Identity other : known) {
       if (other.name().equalsIgnoreCase(given.name()) && !known.contains(given)) {
-        spec.commandLine().getErr().printf("But %s is another identity, and this does not revoke it.%n", other);
+        spec.commandLine()
+            .getErr()
+            .printf("But %s is another identity, and this does not revoke it.%n", other);
         return Exit.FAILED;
       }
     }

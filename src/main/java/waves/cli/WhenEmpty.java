@@ -112,6 +112,18 @@ final class WhenEmpty implements AutoCloseable {
     return kept;
   }
 
+  /** On the operator's word that no program works there. */
+  static void unlock(ClusterOptions cluster, String host) throws IOException {
+    if (Files.isDirectory(locks())) {
+      Files.deleteIfExists(LocalRun.lockOfHost(locks(), authority(cluster), host));
+    }
+  }
+
+  /** What tells a cluster from others, and outlasts its log. */
+  private static String authority(ClusterOptions cluster) throws IOException {
+    return Files.readString(cluster.cluster().credentials().resolve(Credentials.AUTHORITY_FILE));
+  }
+
   /** Whether any program has run here that the cluster may still have on a host. */
   static boolean mayHaveRuns() throws IOException {
     return Files.isDirectory(locks()) && !MoreFiles.listFiles(locks()).isEmpty();
@@ -172,8 +184,7 @@ final class WhenEmpty implements AutoCloseable {
     if (LocalRun.isUnloggedOneAtWork(locks(), first.askedEpochMs(), first.name(), host)) {
       return true;
     }
-    Path authority = cluster.cluster().credentials().resolve(Credentials.AUTHORITY_FILE);
-    LocalRun run = LocalRun.prepare(locks(), program, Files.readString(authority), host);
+    LocalRun run = LocalRun.prepare(locks(), program, authority(cluster), host);
     try {
       var asked = ProgramRun.newBuilder().setHost(host).setId(run.id()).setRunner(runner());
       Ack leave = steer(SteerDrain.newBuilder().setProgramStarts(asked));

@@ -8,8 +8,10 @@ read -r _ || exit 0
 # A restored cluster may have forgotten a run that is still at work.
 exec 8>"$4"
 if ! flock --nonblock 8; then
-  echo "Waiting for an earlier run of a program on $2 to end." >&2
-  flock 8 || exit
+  echo "Waiting for an earlier run of a program on $2 to end. If none is at work, delete $4" >&2
+  until flock --timeout 1 8; do
+    exec 8>"$4"
+  done
 fi
 signalled=
 trap 'signalled=1' HUP INT QUIT TERM

@@ -23,6 +23,21 @@ class LocalRunTest {
   @TempDir Path folder;
 
   @Test
+  void theOperatorsWordFreesAHostFromWhatARunLeftBehind() throws Exception {
+    LocalRun cutShort = prepare("[ -e working ] && exit; " + WORK + " >/dev/null 2>&1 & exit 255");
+    cutShort.go();
+    until(() -> Files.exists(folder.resolve("working")));
+    LocalRun repeat =
+        LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
+    repeat.go();
+
+    Files.delete(LocalRun.lockOfHost(locks(), "cluster", "h-1"));
+
+    until(() -> !repeat.process().isAlive());
+    assertThat(repeat.process().exitValue()).isZero();
+  }
+
+  @Test
   void aRunThatARestoreBringsBackIsKnownToHaveEnded() throws Exception {
     LocalRun run = prepare("true");
     run.go();
@@ -47,7 +62,8 @@ class LocalRunTest {
             || repeat
                 .process()
                 .children()
-                .anyMatch(child -> child.info().commandLine().orElse("").endsWith("flock 8")));
+                .anyMatch(
+                    child -> child.info().commandLine().orElse("").endsWith("--timeout 1 8")));
     Files.move(folder.resolve("working"), folder.resolve("again"));
 
     assertThat(repeat.process().waitFor()).isZero();

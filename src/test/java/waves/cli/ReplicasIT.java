@@ -121,7 +121,9 @@ class ReplicasIT {
 
       assertThat(waves(cluster, "revoke scheduler:s0")).startsWith("exit 2").contains("--replace");
       assertThat(waves(cluster, "revoke vera")).startsWith("exit 2").contains("viewer:NAME");
-      assertThat(waves(cluster, "revoke viewer:Vera")).startsWith("exit 1").contains("viewer:vera is another");
+      assertThat(waves(cluster, "revoke viewer:Vera"))
+          .startsWith("exit 1")
+          .contains("viewer:vera is another");
       assertThat(waves(cluster, "revoke viewer:vera")).startsWith("exit 0");
       assertThat(waves(cluster, "revoke agent:b-1")).startsWith("exit 0");
       String leader = client.status().leader();

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,6 +36,9 @@ import waves.site.Json;
 
 /** A cluster's file and certificates on loopback, and its schedulers inside this process. */
 public final class LocalCluster implements AutoCloseable {
+  /** Each keeps other tests' clusters off its TCP port, even while its scheduler is stopped. */
+  private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+
   public static final Identity OPERATOR = Identity.operator("olga");
   public static final Identity VIEWER = Identity.viewer("vera");
 
@@ -167,6 +173,7 @@ public final class LocalCluster implements AutoCloseable {
         // Below the range from which outgoing connections take theirs.
         int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
         try {
+          CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
           probes.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
         } catch (BindException taken) {
           continue;
