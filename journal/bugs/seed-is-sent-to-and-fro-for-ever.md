@@ -10,4 +10,8 @@ A host that fails or is closed still loses its seed as before. Remembering the r
 
 **Test.** `SeedsFollowThePlanTest.theSeedOfAVmThatNoHallSuitsIsNotSentToAndFroForEver`.
 
+**That fix was not whole.** Each member gives up its seed by itself, so a group's seeds came to lie in both halls, and were now kept there.
+The dispatcher judged the group by one hall and sent a member to the other, 2,900 times in an hour (cloud 8400345). A group's other seeds now follow its latest,
+and are kept together. `norAreTheSeedsOfItsGroupLeftInTwoHalls` parts them by hand, as eight scripted nights did not.
+
 **Cost.** A third seed that is in another VM's way keeps its room for that long. A failover forgets the count.

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
+import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetBudget;
@@ -281,6 +282,27 @@ final class SeedsFollowThePlanTest {
     assertThat(drill.evacuate().pass(1200).events(Event.Image.class))
         .filteredOn(image -> image.state() == Event.ImageState.PARTIAL)
         .hasSizeLessThan(5);
+  }
+
+  @Test
+  void norAreTheSeedsOfItsGroupLeftInTwoHalls() {
+    Site site =
+        site(2, vm -> withDisk(Drill.inGroup(vm), 40), host("b0", 64, 25), host("c0", 64, 25));
+    Tap parting =
+        (_, args, passOn) -> {
+          if (args.size() == 2
+              && args.getLast() instanceof Entry entry
+              && entry.getSeeding().getOpensCount() == 2) {
+            Entry.Builder parted = entry.toBuilder();
+            parted.getSeedingBuilder().getOpensBuilder(0).setDestination("b0");
+            parted.getSeedingBuilder().getOpensBuilder(1).setDestination("c0");
+            args.set(1, parted.build());
+          }
+          return passOn.get();
+        };
+    Drill drill = new Drill(World.asGuessed(site), Spoilt.schedulers(_ -> parting)).evacuate();
+
+    assertThat(seeds(drill.pass(20))).containsExactly("c0", "c0");
   }
 
   /** A drill in which what each agent says is changed on its way. */

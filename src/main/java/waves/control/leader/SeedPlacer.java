@@ -226,7 +226,10 @@ final class SeedPlacer {
   }
 
   private boolean isKept(String vm, double nowS) {
-    return reseedings.get(vm) instanceof Reseeding last && nowS < last.keptUntilS;
+    return ledger.fleet().find(vm) instanceof VmState known
+        && unitOf(known)
+            .anyMatch(one ->
+                reseedings.get(one.name()) instanceof Reseeding last && nowS < last.keptUntilS);
   }
 
   private @Nullable String whyUseless(Transfer seed, @Nullable VmState vm) {
@@ -244,10 +247,33 @@ final class SeedPlacer {
       return null;
     } else if (rules.goal(vm) instanceof Goal goal && !goal.halls().contains(host.hall())) {
       return "its VM is to go to another hall";
+    } else if (isLeftByItsGroup(seed, vm, host.hall())) {
+      return "its group is to go to another hall";
     }
     return rules.goal(vm) != null && !SeedRoom.matches(ledger, seed, vm)
         ? "other disks must go with its VM"
         : null;
+  }
+
+  /** A group lands in one hall, which is that of its latest seed. */
+  private boolean isLeftByItsGroup(Transfer seed, VmState vm, String hall) {
+    return ledger.diskRules().goal(vm) instanceof Goal goal
+        && goal.halls().size() > 1
+        && ledger.attempts().ofVm(vm.name()).isEmpty()
+        && unitOf(vm)
+            .anyMatch(mate ->
+                ledger.transfers().seedOf(mate.name()) instanceof Transfer later
+                    && later.getId() > seed.getId()
+                    && ledger.fleet().findHost(later.getDestination()) instanceof Host to
+                    && goal.halls().contains(to.hall())
+                    && !to.hall().equals(mate.host().hall())
+                    && !to.hall().equals(hall));
+  }
+
+  private Stream<VmState> unitOf(VmState vm) {
+    return vm.group().isEmpty()
+        ? Stream.of(vm)
+        : ledger.fleet().members(vm.group()).stream().map(ledger.fleet()::get);
   }
 
   /** A guest that is only shut off may be started again, and keeps its seed. */
