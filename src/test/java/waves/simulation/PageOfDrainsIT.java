@@ -261,7 +261,7 @@ final class PageOfDrainsIT {
             PastNights.snapshot("", drill.ledger().archive().records().getFirst()).night()));
 
     String empty = browser.texts(".tile").getFirst();
-    assertThat(browser.texts("#vms td")).contains(empty.replace("r0\nempty ", ""));
+    assertThat(browser.texts("#vms tbody tr:first-child td")).contains("vm0", empty.replace("r0\nempty ", ""));
   }
 
   @Test
