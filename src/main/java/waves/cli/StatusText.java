@@ -36,6 +36,11 @@ final class StatusText {
     if (status.state() == Status.State.NO_INVENTORY) {
       return;
     }
+    if (status.state() == Status.State.PAUSED && status.waiting().isEmpty()) {
+      out.println(
+          "  To go on, run: waves resume, or after a pause of the evacuation alone, waves drain"
+              + " --resume evacuation");
+    }
     printProgress(status, out);
     for (Verdict.Caveat caveat : status.verdict().caveats()) {
       if (!caveat.details().isEmpty()) {

@@ -28,12 +28,17 @@ final class NoRoom {
   private final Destinations book;
   private final List<Host> cordoned;
   private final List<Host> failing;
+  private final List<Host> drained;
 
   NoRoom(Backlog backlog, Destinations book) {
     this.backlog = backlog;
     this.book = book;
     cordoned = backlog.cordoned();
     failing = backlog.failing();
+    drained =
+        backlog.site().hosts().stream()
+            .filter(host -> backlog.controls().emptied().contains(host.name()))
+            .toList();
   }
 
   Obstacle obstacle(Job job, Vm misfit) {
@@ -53,6 +58,15 @@ final class NoRoom {
       if (job.halls.contains(host.hall()) && couldHold(host, misfit)) {
         return new Obstacle(
             reason + "; or lift a cordon", Shell.command("waves cordon --undo", host.name()));
+      }
+    }
+    for (Host host : drained) {
+      if (job.halls.contains(host.hall())
+          && !host.name().equals(misfit.host())
+          && couldHold(host, misfit)) {
+        return new Obstacle(
+            "%s; or have %s given back by the drain that keeps it".formatted(reason, host.name()),
+            "waves drains");
       }
     }
     return new Obstacle(reason, null);

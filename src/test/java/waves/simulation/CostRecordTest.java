@@ -188,6 +188,34 @@ class CostRecordTest {
     assertThat(drill.ledger().fleet().get("vm0").journey().getPauseUnknown()).isTrue();
   }
 
+  @Test
+  void thoughTheSourceIsCutOffAndFrozenJustAfterTheResume() {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.RESUME,
+        attempt ->
+            drill
+                .fault(Action.CUT_OUT, attempt.getDestination(), 5)
+                .fault(Action.CUT, "a0", 3)
+                .fault(Action.PAUSE, "a0", 0.5));
+    check(drill.evacuate());
+  }
+
+  @Test
+  void aStopThatOnlyALostLeaderAndALostSourceKnewIsNotTimed() {
+    var drill = new Drill(Drill.hall(1));
+    drill.at(
+        Fault.Step.STOPPED,
+        attempt ->
+            drill
+                .fault(Action.KILL, Kind.LEADER, 5)
+                .fault(Action.KILL, "a0", 600)
+                .fault(Action.KILL, attempt.getDestination(), 5));
+    drill.evacuate().pass(30).ask(Command.newBuilder().setResolveHostOff("a0").setAnyway(true));
+
+    assertThat(drill.ledger().fleet().get("vm0").journey().getPauseUnknown()).isTrue();
+  }
+
   /** The destination is far enough not to have heard yet. */
   private static Drill justCommitted() {
     var drill = new Drill(Drill.hall(1), Policies.waves(Order.GRAPH), 0.04);

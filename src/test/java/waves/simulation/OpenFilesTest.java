@@ -16,6 +16,7 @@ import waves.planner.Assessment;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.Verdict;
+import waves.scheduler.view.StatusReader;
 import waves.site.Site;
 import waves.site.Store;
 import waves.site.Vm;
@@ -33,6 +34,17 @@ class OpenFilesTest {
 
   private List<OpenFile> files = List.of();
   private boolean oldAgents;
+
+  @Test
+  void aSurveyWarnsOfAFileThatWillStayBesideAMovingDisk() {
+    for (boolean hasNvram : List.of(false, true)) {
+      files = List.of(file(1, "old", Trace.LOCAL), file(2, hasNvram ? "old" : "", Trace.LOCAL));
+
+      assertThat(
+              surveyed(withDiskOnOld()).look(StatusReader::measurements).get().servedAfterwards())
+          .hasSize(hasNvram ? 1 : 0);
+    }
+  }
 
   @Test
   void aMovedDiskCountsOnItsNewStoreAndNotOnItsOldUnderTheSameLeader() {

@@ -251,7 +251,12 @@ final class PageOfDrainsIT {
   void aRackKeepsTheTimeAtWhichItsLastVmLeft() throws IOException {
     Drill drill = surveyed(Drill.hall(2));
     for (String rack : List.of("r0", "r1")) {
-      drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().addRacks(rack)));
+      drill.ask(
+          Command.newBuilder()
+              .setEvacuate(
+                  Evacuate.newBuilder()
+                      .addRacks(rack)
+                      .setStartEpochMs(drill.lookAtRacks().status().epochMs() + 2000)));
       drill.pass(60);
     }
     drill.pass(10).ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
@@ -261,7 +266,8 @@ final class PageOfDrainsIT {
             PastNights.snapshot("", drill.ledger().archive().records().getFirst()).night()));
 
     String empty = browser.texts(".tile").getFirst();
-    assertThat(browser.texts("#vms tbody tr:first-child td")).contains("vm0", empty.replace("r0\nempty ", ""));
+    assertThat(browser.texts("#vms tbody tr:first-child td"))
+        .contains("vm0", empty.replace("r0\nempty ", ""));
   }
 
   @Test

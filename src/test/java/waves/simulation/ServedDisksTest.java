@@ -35,6 +35,21 @@ class ServedDisksTest {
   private String server = A1;
 
   @Test
+  void aLoggedInventoryWithAnUnmatchedRackStillPlansAndMovesAndNewFilesMakeItsRacksSafe() {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm : vm.on("b1").withStore("nfs"));
+    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r9"), 0, "")));
+    var drill = new Drill(world.withSite(site));
+    assertThat(drill.survey(site).fits()).isTrue();
+    assertSafe(drill.evacuate().pass(30));
+
+    drill.survey(
+        site.withStores(
+            List.of(new Store("nfs", "a", List.of("r9"), 0, "", List.of("r9"), List.of()))));
+
+    assertSafe(drill, "r0", "r1", "r2");
+  }
+
+  @Test
   void aHostThatServesADiskKeepsItsRackUnsafeUntilItStops() {
     Drill drill = servedByA1().evacuate().pass(30);
     assertThat(drill.ledger().fleet().vmsLeft()).isZero();

@@ -6,7 +6,9 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import waves.control.leader.StorageUsers.Kind;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.StorageCensus;
 import waves.control.ledger.VmState;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.Transfer;
 import waves.site.Addresses;
@@ -99,11 +103,36 @@ final class DiskDependents {
                     .filter(store -> store.hall().equals(hall))
                     .map(later::ofStore))
             .filter(finding -> finding.kind() == Finding.Kind.OCCUPIED);
-    return Stream.concat(served, hall.isEmpty() ? Stream.of() : Stream.of(later.inAnyRack(hall)))
+    return Streams.concat(
+            served, clashes(hall), hall.isEmpty() ? Stream.of() : Stream.of(later.inAnyRack(hall)))
         .filter(finding -> !finding.isClear())
         .map(Finding::reason)
         .sorted()
         .toList();
+  }
+
+  /** The guests with two disks that would leave the hall's stores for one place. */
+  private Stream<Finding> clashes(String hall) {
+    List<Finding> found = new ArrayList<>();
+    Map<String, Store> stores = ledger.diskRules().stores();
+    for (Listing listing : stores.size() > 2 ? listings.values() : List.<Listing>of()) {
+      for (Guest guest : listing.getGuestsList()) {
+        Set<List<String>> places = new HashSet<>();
+        for (GuestDisk disk : guest.getDisksList()) {
+          if (stores.get(disk.getStore()) instanceof Store store
+              && store.hall().equals(hall)
+              && !store.movesTo().isEmpty()
+              && !disk.getPathInFolder().isEmpty()
+              && !places.add(List.of(store.movesTo(), disk.getPathInFolder()))) {
+            found.add(
+                Finding.occupied(
+                    "two disks of %s would both be %s on store %s; rename one, or give their stores different moves_to"
+                        .formatted(guest.getVm(), disk.getPathInFolder(), store.movesTo())));
+          }
+        }
+      }
+    }
+    return found.stream();
   }
 
   /** A guest with several servers may have a disk on one that is not its store's. */
@@ -114,10 +143,29 @@ final class DiskDependents {
         && vm.host().hall().equals(hall)
         && !vm.excluded()
         && vm.diskServers().size() <= 1
+        && !hasOtherFilesOnStores(vm, hall)
         && stores.get(vm.vm().store()) instanceof Store from
         && from.hall().equals(hall)
         && stores.get(from.movesTo()) instanceof Store to
         && !to.hall().equals(hall);
+  }
+
+  /** Firmware variables and read-only images do not go with the disks. */
+  private boolean hasOtherFilesOnStores(VmState vm, String hall) {
+    Multiset<String> files = HashMultiset.create();
+    vm.observed().getStorage().getFilesList().stream()
+        .filter(file -> file.getKey() != 0)
+        .forEach(file -> files.add(file.getStore()));
+    for (GuestDisk disk : vm.observed().getDisksList()) {
+      files.remove(disk.getStore());
+      for (GuestDisk image = disk; image.hasBacking(); image = image.getBacking()) {
+        files.remove(disk.getStore());
+      }
+    }
+    return files.elementSet().stream()
+        .anyMatch(name ->
+            ledger.diskRules().stores().get(name) instanceof Store store
+                && store.hall().equals(hall));
   }
 
   private List<String> servesAt(String host) {

@@ -33,7 +33,11 @@ final class Pause {
 
   /** Takes a source's report, which can be dated only if it answers this leader's grant. */
   void hearSource(Report report, AttemptReport part, boolean answersUs) {
-    if (answersUs && report.hasSentAfterS() && Reports.isStopped(part.getStep())) {
+    // One that has left a freeze out would date the stop too late.
+    if (answersUs
+        && !part.getPauseMayBeShort()
+        && report.hasSentAfterS()
+        && Reports.isStopped(part.getStep())) {
       orderedAtS = Math.max(orderedAtS, report.getSentAfterS() - part.getStoppedForS());
     }
     lagS = Math.max(lagS, part.getStopLagS());

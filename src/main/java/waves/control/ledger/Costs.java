@@ -61,7 +61,11 @@ final class Costs {
   /** What the source of a failed move had yet to report is lost with it. */
   static void noteSourceLost(Fleet fleet, Attempt attempt) {
     boolean aborted = attempt.getOutcome() == Outcome.ABORTED;
-    boolean stopped = aborted && attempt.getStoppedEpochMs() != 0;
+    // The leader that stopped the guest may have lost its office before it could log that.
+    boolean stopped =
+        aborted
+            && (attempt.getStoppedEpochMs() != 0
+                || (attempt.getBytesSoFar() > 0 && !fleet.isFormat4()));
     noteGaps(fleet, attempt, stopped || attempt.getOutcome() == Outcome.REVERTED, aborted);
   }
 

@@ -223,6 +223,9 @@ record MoveRecords(
               row.setSeen(true).clearPresumed().clearFoundStopped().getJourneyBuilder();
           if (attempt.getDrainsOnly()) {
             journey.setTurnedUp(true);
+            if (leaves && vm.pending() && !isInHall(fleet, attempt) && !ledger.isFormat4()) {
+              journey.setDrainedOutEpochMs(epochMs);
+            }
           } else if (vm.journey().getSwitchedEpochMs() == 0) {
             journey.setFirstHost(vm.home());
           }

@@ -69,8 +69,8 @@ record Errand(
         boolean inHall = vm.host().hall().equals(rows.fromHall());
         left += state.underWay() && !vm.goalHall().equals(rows.fromHall()) ? 1 : 0;
         givenUp += state == State.CANCELLED && inHall ? 1 : 0;
-        if (state == State.MOVED && !inHall) {
-          lastSwitchEpochMs = Math.max(lastSwitchEpochMs, vm.journey().getSwitchedEpochMs());
+        if (!inHall) {
+          lastSwitchEpochMs = Math.max(lastSwitchEpochMs, switchedEpochMs(vm));
         }
       }
     }
@@ -99,6 +99,11 @@ record Errand(
       givenUp += state == State.CANCELLED && !home ? 1 : 0;
     }
     return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
+  }
+
+  /** The VM's last switchover that did the evacuation's work, even for a drain, or 0. */
+  static long switchedEpochMs(VmState vm) {
+    return Math.max(vm.journey().getSwitchedEpochMs(), vm.journey().getDrainedOutEpochMs());
   }
 
   static boolean isOf(Set<String> hosts, VmState vm) {

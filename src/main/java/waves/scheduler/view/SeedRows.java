@@ -1,5 +1,7 @@
 package waves.scheduler.view;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.IndexFacts;
@@ -27,7 +30,15 @@ final class SeedRows {
   private final SeedFacts facts;
   private final Supplier<Map<String, Transfer>> seeds;
 
-  SeedRows(SeedFacts facts) {
+  private final Supplier<Set<String>> silent;
+
+  SeedRows(SeedFacts facts, List<HostFacts> hosts) {
+    silent =
+        Suppliers.memoize(() ->
+            hosts.stream()
+                .filter(host -> !host.connected() && !host.awaited())
+                .map(host -> host.host().name())
+                .collect(toSet()));
     this.facts = facts;
     seeds =
         Suppliers.memoize(() ->
@@ -80,11 +91,15 @@ final class SeedRows {
   private SeedStatus row(Transfer seed, @Nullable Obstacle known) {
     SeedFacts.Figures figures = facts.figuresOf(seed);
     Obstacle obstacle = known != null ? known : figures.failure();
+    String reason = obstacle == null ? null : obstacle.words();
     SeedState state;
     if (seed.getEnded()) {
       state = SeedState.CLEARING;
     } else if (obstacle != null) {
       state = SeedState.BLOCKED;
+    } else if (silent.get().contains(seed.getDestination())) {
+      state = SeedState.WAITING;
+      reason = "the agent of %s does not answer".formatted(seed.getDestination());
     } else if (figures.seeded()) {
       state = SeedState.SEEDED;
     } else {
@@ -106,7 +121,7 @@ final class SeedRows {
         seed.getEnded() ? 0 : figures.leftBytes(),
         figures.leasedBytesPerS(),
         seed.getWireBytes(),
-        seed.getEnded() ? seed.getEndReason() : obstacle == null ? null : obstacle.words());
+        seed.getEnded() ? seed.getEndReason() : reason);
   }
 
   /** With no more than so many of the seeds, and of the set-aside images. */

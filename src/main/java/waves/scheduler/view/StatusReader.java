@@ -284,7 +284,7 @@ public final class StatusReader {
         view.impediments(),
         leaderFacts.waits(),
         Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId),
-        new SeedRows(view.seeds().get()),
+        new SeedRows(view.seeds().get(), leaderFacts.hosts()),
         ledger.fleet().evacuationPaused());
   }
 

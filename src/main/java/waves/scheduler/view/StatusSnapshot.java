@@ -38,6 +38,7 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.VmStatus;
 import waves.site.BadInput;
+import waves.site.Shell;
 import waves.site.Site;
 import waves.site.Store;
 
@@ -140,6 +141,11 @@ public final class StatusSnapshot {
             vmsOf(drain).toList()));
   }
 
+  /** A program keeps its host closed after its drain's end. */
+  private static boolean keepsHosts(HostDrain drain) {
+    return drain.getEndedEpochMs() == 0 || drain.getRunsCount() > 0;
+  }
+
   private Stream<VmStatus> vmsOf(HostDrain drain) {
     return index.of(drain, facts.vms()).stream().map(new DrainVms(drain, facts.rows())::row);
   }
@@ -192,7 +198,7 @@ public final class StatusSnapshot {
         facts.powerOff().closed()
             ? List.of()
             : facts.rows().drains().values().stream()
-                .filter(drain -> drain.getEndedEpochMs() != 0)
+                .filter(drain -> !keepsHosts(drain))
                 .collect(
                     Comparators.greatest(
                         MOST_ENDED, Comparator.comparingLong(HostDrain::getEndedEpochMs)))
@@ -218,7 +224,7 @@ public final class StatusSnapshot {
     Map<String, VmStatus> rows = new LinkedHashMap<>();
     Stream.concat(
             facts.rows().drains().values().stream()
-                .filter(drain -> drain.getEndedEpochMs() == 0)
+                .filter(StatusSnapshot::keepsHosts)
                 .flatMap(this::vmsOf),
             index.drained(facts.vms()).stream()
                 .filter(VmState::undoing)
@@ -278,7 +284,7 @@ public final class StatusSnapshot {
             : Stream.concat(
                     drainRows.get().movesBack(),
                     rows.drains().values().stream()
-                        .filter(drain -> drain.getEndedEpochMs() == 0)
+                        .filter(StatusSnapshot::keepsHosts)
                         .map(drainRows.get()::row))
                 .toList();
     DiskStatus disks = rows.seeds().status(rows.epochMs(), Status.MOST_LISTED);
@@ -298,7 +304,10 @@ public final class StatusSnapshot {
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
             new Caveats(facts, index, hosts.get(), state, counts)
                 .list(errand.givenUp(), splits, drains, disks),
-            drains.stream().anyMatch(drain -> drain.state() != DrainStatus.State.DONE),
+            drains.stream()
+                .anyMatch(drain ->
+                    drain.state() != DrainStatus.State.DONE
+                        && drain.state() != DrainStatus.State.ENDED),
             disks.preparingSinceEpochMs() != null);
     return new Status(
         state,
@@ -428,7 +437,10 @@ public final class StatusSnapshot {
     return facts.actions().reversed().stream()
         .map(ApiRecords::action)
         .takeWhile(action -> action.epochMs() > epochMs)
-        .anyMatch(action -> action.accepted() && action.kind().equals("cancel"));
+        .anyMatch(action ->
+            action.accepted()
+                && (action.kind().equals("cancel")
+                    || action.detail().equals(Shell.option("drain --end", Goal.EVACUATION))));
   }
 
   private List<Status.FailingHost> failingHosts() {

@@ -170,8 +170,12 @@ final class VmCounts {
       returnedVms += inHall ? 1 : 0;
       bytesMoved += bytes;
       lastSwitchEpochMs = Math.max(lastSwitchEpochMs, switchedEpochMs);
-      lastLeftEpochMs = Math.max(lastLeftEpochMs, inHall ? 0 : switchedEpochMs);
     }
+    noteLeft(hall, switchedEpochMs);
+  }
+
+  private void noteLeft(String hall, long switchedEpochMs) {
+    lastLeftEpochMs = Math.max(lastLeftEpochMs, hall.equals(rows.fromHall()) ? 0 : switchedEpochMs);
   }
 
   /** Counts any VM. */
@@ -195,6 +199,8 @@ final class VmCounts {
     }
     switch (state) {
       case GONE -> {
+        // A night stays late though the VM that made it so has since ended.
+        noteLeft(vm.host().hall(), Errand.switchedEpochMs(vm));
         if (!vm.deleted()) {
           goneVms++;
           lostVms += vm.observed().getPresence() == Presence.LOST ? 1 : 0;
@@ -206,7 +212,7 @@ final class VmCounts {
         list(unknown, vm);
       }
       case STAYING, EXCLUDED, CANCELLED, MOVED ->
-          countSettled(state, vm.host().hall(), bytes, vm.journey().getSwitchedEpochMs());
+          countSettled(state, vm.host().hall(), bytes, Errand.switchedEpochMs(vm));
       case WAITING -> enqueue(queue(rows.waiting(vm), vm), bytes);
       case BLOCKED -> {
         blockedVms++;

@@ -245,6 +245,7 @@ final class VmIndex {
         || !vm.askedHall().isEmpty()
         || vm.heldBy() != null
         || vm.journey().getAttempts() > 0
+        || vm.journey().getDrainedOutEpochMs() != 0
         || (state != State.STAYING && !vm.deleted())) {
       boolean plain = vm.present() && vm.heldBy() == null && (inHall || state != State.WAITING);
       var row =
@@ -254,7 +255,7 @@ final class VmIndex {
               plain,
               vm.host().hall(),
               vm.vm().memoryBytes(),
-              vm.journey().getSwitchedEpochMs());
+              Errand.switchedEpochMs(vm));
       involved.put(vm.id(), row);
       if (plain && state == State.WAITING) {
         queued.put(vm.id(), row);

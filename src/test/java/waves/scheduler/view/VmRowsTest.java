@@ -251,7 +251,7 @@ class VmRowsTest {
         Impediments.NONE,
         waits,
         Map.of(),
-        new SeedRows(SeedFacts.of(new Ledger())),
+        new SeedRows(SeedFacts.of(new Ledger()), List.of()),
         "");
   }
 
