@@ -142,9 +142,11 @@ final class StorageFaultsIT {
       assertCannotBootOn("b");
     }
 
-    private void assertCannotBootOn(String host) {
+    private void assertCannotBootOn(String host) throws IOException {
+      storage.ask("hold");
       assertThat(pair.image(host, 0)).doesNotExist();
       assertThat(pair.image(host, 1)).doesNotExist();
+      storage.ask("go");
     }
 
     private void write() throws IOException {
