@@ -15,6 +15,7 @@ import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
+import waves.agent.qemu.TpmStates;
 
 /** What a QEMU says of its guest. */
 final class Facts {
@@ -50,6 +51,7 @@ final class Facts {
     Hardware.obstacle(qmp).ifPresent(reasons::add);
     if (reasons.isEmpty()) {
       MemoryRisks.obstacle(qmp, _ -> false).ifPresent(reasons::add);
+      TpmStates.obstacle(qmp).ifPresent(reasons::add);
       risks.obstacle(wary).ifPresent(reasons::add);
     }
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {

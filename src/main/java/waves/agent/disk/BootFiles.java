@@ -19,8 +19,8 @@ import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.Flash;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.QemuCommands;
-import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.RamBlock;
+import waves.agent.qemu.TpmStates;
 import waves.agent.reference.ImageChain.Image;
 import waves.agent.reference.QemuPages;
 import waves.agent.storage.RealPath;
@@ -150,12 +150,7 @@ public final class BootFiles {
   }
 
   private static List<String> otherFiles(QemuCommands qmp) throws IOException {
-    List<String> files = new ArrayList<>();
-    for (String channel : qmp.call("query-tpm").findValuesAsText("chardev")) {
-      JsonNode socket =
-          qmp.call("qom-get", Map.of("path", "/chardevs/" + channel, "property", "addr"));
-      files.addAll(QemuProcess.tpmStates(socket.path("path").asText()));
-    }
+    List<String> files = new ArrayList<>(TpmStates.of(qmp));
     for (JsonNode device : qmp.call("query-memory-devices")) {
       if (device.path("type").asText().matches(PERSISTENT)) {
         for (MemoryBackend backend : MemoryBackend.withFiles(qmp)) {

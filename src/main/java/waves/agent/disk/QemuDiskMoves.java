@@ -337,6 +337,9 @@ public final class QemuDiskMoves implements DiskMoves {
       Path place = folders.place(store, disk.getPathInFolder());
       folders.requireMounted(store, disk, hadCopies);
       requireFree(place);
+      if (moved.stream().anyMatch(earlierDisk -> earlierDisk.to().equals(place))) {
+        throw new IOException("two of its disks would both become %s: rename one".formatted(place));
+      }
       if (others.naming(place).orElse(null) instanceof String other) {
         throw new IOException(
             "its domain %s names %s too, and would start on this guest's disk"

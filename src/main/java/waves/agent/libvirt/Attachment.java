@@ -33,6 +33,7 @@ final class Attachment implements Closeable {
   final Offers offers;
   final StateFiles stateFiles;
   final NvramFiles nvramFiles;
+  final Ownership ownership = new Ownership(this);
   final Path folder;
 
   /** By VM, what is set aside for it until its arrival is over. */

@@ -24,7 +24,7 @@ import waves.agent.qemu.RunState;
  * What an attempt may do to a VM here, and must undo. It goes by notes and marks alone, so a later
  * agent does the same.
  */
-record Custody(String vm, Libvirt libvirt, Notes notes) {
+record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
   private static final Logger LOG = LoggerFactory.getLogger(Custody.class);
 
   /** Makes a running guest the attempt's. It comes before the job, which would keep it out. */
@@ -94,12 +94,12 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
     if (keepsStopped(stage, found)) {
       boolean first = note != null && note.neverRan();
       // Even at a first resume: Finish has taken the disks, and says nothing if QEMU dropped one.
-      Disks.requireUsable(libvirt.monitor(domain));
+      withItsFiles(domain, () -> Disks.requireUsable(libvirt.monitor(domain)));
       if (first) {
         noteOrder(attempt);
       }
       try {
-        libvirt.resume(domain);
+        withItsFiles(domain, () -> libvirt.resume(domain));
         onRunning.run();
       } catch (Refused e) {
         State state = libvirt.state(domain);
@@ -123,6 +123,25 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       } catch (IOException e) {
         LOG.warn("cannot mark the definition of vm={} cause=\"{}\"", vm, e.getMessage());
       }
+    }
+  }
+
+  /** Repeats a step once if the other copy's death may have cost this one its files. */
+  private void withItsFiles(Domain domain, StateFiles.Step step) throws IOException {
+    try {
+      step.run();
+    } catch (Refused | ResumeRefusedException e) {
+      if (!Ownership.mayExplain(e)) {
+        throw e;
+      }
+      ownership.restore(domain, libvirt);
+      try {
+        Disks.requireUsable(libvirt.monitor(domain));
+      } catch (ResumeRefusedException still) {
+        e.addSuppressed(still);
+        throw e;
+      }
+      step.run();
     }
   }
 
@@ -154,7 +173,14 @@ record Custody(String vm, Libvirt libvirt, Notes notes) {
       notes.change(vm, attempt, running -> running.at(Stage.PAUSED));
       libvirt.suspend(domain);
     }
-    DiskRepair.mend(qmp, note.disks());
+    try {
+      DiskRepair.mend(qmp, note.disks());
+    } catch (ResumeRefusedException e) {
+      if (Ownership.mayExplain(e)) {
+        ownership.restore(domain, libvirt); // For the next try.
+      }
+      throw e;
+    }
     Disks.requireUsable(qmp);
   }
 

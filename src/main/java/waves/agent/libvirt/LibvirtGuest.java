@@ -92,6 +92,10 @@ final class LibvirtGuest implements DrivenGuest {
   private volatile Fitting fitting = new Fitting(List.of(), Map.of());
   private volatile Relocation relocation = Relocation.NONE;
   private volatile boolean preparing;
+
+  /** The latest attempt whose copy this agent has dropped, and which so did not die by itself. */
+  private long dropped;
+
   private volatile Map<Domain, List<String>> memoryPaths = Map.of();
   private volatile @Nullable Instant turnedAt;
 
@@ -260,6 +264,11 @@ final class LibvirtGuest implements DrivenGuest {
               ? standing
               : sharedFiles(domain, diskMoves.folders::isLocal).obstacle();
       standing = standing.isPresent() ? standing : unopenedDisk(domain);
+      standing =
+          standing.isPresent()
+              ? standing
+              : sharedFiles(domain, path -> diskMoves.folders.storeOf(path).isPresent())
+                  .undeclared();
       return standing.isPresent() ? standing.get() : risks.obstacle(wary(domain)).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
@@ -362,6 +371,7 @@ final class LibvirtGuest implements DrivenGuest {
     requireNone(memoryRisk(domain));
     SharedFiles files = sharedFiles(domain, path -> diskMoves.isBeingCopied(vm, path));
     requireNone(files.obstacle());
+    requireNone(files.undeclared().map(why -> "its source's " + why));
     requireNone(unopenedDisk(domain));
     List<Relocation.Chain> chains = Relocation.Chain.all(domain, client());
     Set<Disk> leftBehind =
@@ -733,6 +743,7 @@ final class LibvirtGuest implements DrivenGuest {
       if (domain != null) {
         new Phases(client())
             .discard(domain, sharedFiles(domain, diskMoves.leaving(vm, attempt)::contains));
+        dropped = attempt;
       }
       pacing.expectThrottle(false);
     } finally {
@@ -756,6 +767,13 @@ final class LibvirtGuest implements DrivenGuest {
       }
       if (ending == Ending.ARRIVED && client().find(vm).orElse(null) instanceof Domain domain) {
         attachment.nvramFiles.finishArrival(domain, client());
+      }
+      if (ending == Ending.LEFT
+          && dropped != attempt
+          && notes.read(vm, attempt).isPresent()
+          && client().find(vm).orElse(null) instanceof Domain dead
+          && !dead.isActive()) {
+        attachment.ownership.restoreAfter(dead, client());
       }
       custody().settle(attempt, ending);
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());
@@ -839,7 +857,7 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private Custody custody() throws IOException {
-    return new Custody(vm, client(), notes);
+    return new Custody(vm, client(), notes, attachment.ownership);
   }
 
   private void requireNone(Optional<String> obstacle) throws IOException {

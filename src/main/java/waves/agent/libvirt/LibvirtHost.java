@@ -115,7 +115,9 @@ final class LibvirtHost extends DrivenHost
     Optional<String> objection = attachment.daemon.objection();
     List<Guest> found = new ArrayList<>();
     for (Domain domain : attachment.daemon.active()) {
-      examine(domain.name(), objection).ifPresent(found::add);
+      if (!Set.of(NvramFiles.HELPER, Ownership.HELPER).contains(domain.name())) {
+        examine(domain.name(), objection).ifPresent(found::add);
+      }
     }
     Set<String> present = found.stream().map(Guest::vm).collect(Collectors.toSet());
     Maps.filterKeys(guests, vm -> !present.contains(vm)).values().forEach(LibvirtGuest::noteAbsent);

@@ -21,6 +21,9 @@ final class Places {
   private static final Pattern DECLARED =
       Pattern.compile("(?m)^\\s*shared_filesystems\\s*=\\s*\\[([^\\]]*)]");
   private static final Pattern QUOTED = Pattern.compile("[\"']([^\"']+)[\"']");
+  private static final Pattern FIXED_OWNERS =
+      Pattern.compile("(?m)^\\s*dynamic_ownership\\s*=\\s*0");
+  private static final String UNKNOWN_TO_LIBVIRT = "lustre|fuse\\.(ceph-fuse|vstorage)";
   private static final Path DEVICES = Path.of("/dev");
 
   /** The administrator's list. Each line is a path, or a part of a definition. */
@@ -29,6 +32,7 @@ final class Places {
   private final Mounts mounts;
   private final List<String> allowed;
   private final List<String> declared;
+  private final boolean changesOwners;
 
   /**
    * Reads the settings afresh.
@@ -44,7 +48,9 @@ final class Places {
             ? Files.readAllLines(list).stream().map(String::strip).toList()
             : List.of();
     Path settings = root.resolve("etc/libvirt/qemu.conf");
-    Matcher shared = DECLARED.matcher(readIfAble(settings).replaceAll("#.*", ""));
+    String text = readIfAble(settings).replaceAll("#.*", "");
+    changesOwners = !FIXED_OWNERS.matcher(text).find();
+    Matcher shared = DECLARED.matcher(text);
     declared =
         shared.find()
             ? QUOTED.matcher(shared.group(1)).results().map(one -> one.group(1)).toList()
@@ -80,15 +86,26 @@ final class Places {
    * as the nearest folder that it can.
    */
   boolean admits(String text) {
-    return isSharedOrIn(text, Stream.concat(declared.stream(), allowed.stream()));
+    return isSharedOrIn(text, Stream.concat(declared.stream(), allowed.stream()), "");
   }
 
   /** As {@link #admits}, but only for storage that other hosts reach too. */
   boolean isShared(String text) {
-    return isSharedOrIn(text, declared.stream());
+    return isSharedOrIn(text, declared.stream(), "");
   }
 
-  private boolean isSharedOrIn(String text, Stream<String> lines) {
+  boolean isSharedToLibvirt(String text) {
+    return isSharedOrIn(text, declared.stream(), UNKNOWN_TO_LIBVIRT);
+  }
+
+  /**
+   * Whether libvirt would give the file back to its first owner as it ends even a migrating copy.
+   */
+  boolean isTakenBack(String text) {
+    return changesOwners && !isSharedToLibvirt(text);
+  }
+
+  private boolean isSharedOrIn(String text, Stream<String> lines, String butTypes) {
     Path path = RealPath.parse(text);
     List<String> folders = lines.filter(line -> line.startsWith("/")).toList();
     if (path.startsWith(DEVICES)
@@ -104,7 +121,9 @@ final class Places {
         return new BlockDevices(Path.of("/")).isShared(real.path());
       }
       Mounts.Mount mount = mounts.of(real);
-      return mount.isShared() && !mount.device().equals(mounts.of(RealPath.of("/")).device());
+      return mount.isShared()
+          && !mount.type().matches(butTypes)
+          && !mount.device().equals(mounts.of(RealPath.of("/")).device());
     } catch (IOException dangling) {
       return false;
     }

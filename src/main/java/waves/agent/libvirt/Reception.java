@@ -183,6 +183,12 @@ final class Reception {
             vm, "its source has not said what " + disk.words() + " is");
       }
     }
+    if (SharedFiles.of(host, live, path -> relocation.isCopy(Disk.file(path, false)))
+            .undeclared()
+            .orElse(null)
+        instanceof String why) {
+      throw GuestRefusedException.because(vm, "its " + why);
+    }
   }
 
   /** The disks of the arriving guest, of which libvirt tells nothing until its job has ended. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.w3c.dom.Element;
+import waves.agent.qemu.TpmStates;
 import waves.agent.storage.Disk;
 
 /**
@@ -22,40 +23,67 @@ import waves.agent.storage.Disk;
  * @param lockedDisk QEMU locks one of them as a disk
  * @param nvram QEMU locks this one too
  * @param unlocked the others, in words
+ * @param tpm the place of a TPM's state, if that is shared
+ * @param takenBack a disk that {@linkplain Places#isTakenBack libvirt would take} from the other
+ *     copy
  */
-record SharedFiles(boolean lockedDisk, Optional<Disk> nvram, List<String> unlocked) {
+record SharedFiles(
+    boolean lockedDisk,
+    Optional<Disk> nvram,
+    List<String> unlocked,
+    Optional<String> tpm,
+    Optional<String> takenBack) {
   private static final String USUAL_TPM_FOLDER = "/var/lib/libvirt/swtpm/";
 
   /** {@code copied} tells the images of which the other copy has its own. */
   static SharedFiles of(Need.Host host, Domain domain, Predicate<String> copied)
       throws IOException {
-    Element xml = Xml.parse(host.libvirt().xml(domain, 0));
+    return of(host, Xml.parse(host.libvirt().xml(domain, 0)), copied);
+  }
+
+  static SharedFiles of(Need.Host host, Element xml, Predicate<String> copied) throws IOException {
+    return of(host.places(), disk -> DomainDisks.outOfItsPool(disk, host.libvirt()), xml, copied);
+  }
+
+  /** See {@link DomainDisks#outOfItsPool}. */
+  interface Pools {
+    Disk resolve(Disk disk) throws IOException;
+  }
+
+  static SharedFiles of(Places places, Pools pools, Element xml, Predicate<String> copied)
+      throws IOException {
+    Optional<String> takenBack = Optional.empty();
     boolean lockedDisk = false;
     List<String> unlocked = new ArrayList<>();
     for (Element disk : DomainDisks.elements(xml)) {
       for (Disk named : DomainDisks.imagesOf(disk).stream().limit(1).toList()) {
-        Disk top = named.readOnly() ? named : DomainDisks.outOfItsPool(named, host.libvirt());
+        Disk top = named.readOnly() ? named : pools.resolve(named);
         if (top.readOnly() || !top.hasPath() || !isFile(top.name()) || copied.test(top.name())) {
           continue;
         } else if (child(disk, "shareable") == null) {
           lockedDisk = true;
+          if (places.isTakenBack(top.name())
+              && !Xml.attribute(child(disk, "source"), "seclabel", "relabel").equals("no")) {
+            takenBack = Optional.of(top.name());
+          }
         } else {
           unlocked.add("the shareable disk " + top.name());
         }
       }
     }
-    Predicate<String> shared = path -> isFile(path) && host.places().isShared(path);
+    Predicate<String> shared = path -> isFile(path) && places.isShared(path);
     Element devices = child(xml, "devices");
     children(devices, "memory").stream()
         .map(memory -> Xml.text(child(memory, "source"), "path"))
         .filter(shared)
         .forEach(path -> unlocked.add("the memory file " + path));
-    tpmStates(xml).stream().filter(shared).forEach(path -> unlocked.add("the TPM state " + path));
+
     Optional<Disk> nvram =
         Optional.of(DomainDisks.nvram(xml).name())
             .filter(shared)
             .map(path -> Disk.file(path, false));
-    return new SharedFiles(lockedDisk, nvram, unlocked);
+    return new SharedFiles(
+        lockedDisk, nvram, unlocked, tpmStates(xml).stream().filter(shared).findFirst(), takenBack);
   }
 
   static List<String> tpmStates(Element domain) {
@@ -66,7 +94,7 @@ record SharedFiles(boolean lockedDisk, Optional<Disk> nvram, List<String> unlock
   }
 
   /** A device's owner and label are its host's own. */
-  private static boolean isFile(String path) {
+  static boolean isFile(String path) {
     return path.startsWith("/") && !path.startsWith("/dev/");
   }
 
@@ -80,8 +108,22 @@ record SharedFiles(boolean lockedDisk, Optional<Disk> nvram, List<String> unlock
     return nvram.filter(_ -> !lockedDisk);
   }
 
-  /** Why neither way of dropping a copy is safe, if so. */
+  /**
+   * libvirt checks this only at a source, and not for a guest with a disk that the agent can copy.
+   */
+  Optional<String> undeclared() {
+    return takenBack.map(disk ->
+        "libvirt does not know that %s is on shared storage, so a failed move would lock the guest out of it. Add its folder to shared_filesystems in qemu.conf"
+            .formatted(disk));
+  }
+
+  /**
+   * Why the two copies cannot stand side by side, or neither way of dropping one is safe, if so.
+   */
   Optional<String> obstacle() {
+    if (tpm.isPresent()) {
+      return tpm.map(TpmStates::sharedInWords);
+    }
     return unlocked.stream()
         .filter(_ -> !haveLock())
         .findFirst()

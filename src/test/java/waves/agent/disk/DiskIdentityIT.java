@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -165,6 +166,16 @@ final class DiskIdentityIT {
     pair.defined.add(Disk.file(pair.image("b", 1).toString(), false));
     assertThatIOException().isThrownBy(() -> pair.copy(2)).withMessageContaining("rescue names");
     assertThat(pair.image("b", 1)).doesNotExist();
+  }
+
+  @Test
+  void twoDisksThatWouldGetOneNameAreNotSeeded() throws IOException {
+    var sender = (DiskSender) pair.source.send(pair.transfer, 0);
+    var twice = Collections.nCopies(2, sender.offer().getFirst());
+    sender.end();
+    assertThatIOException()
+        .isThrownBy(() -> pair.destination.receive(pair.transfer, 0, twice, _ -> {}).close())
+        .withMessageContaining("would both become");
   }
 
   @Test

@@ -1616,6 +1616,29 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   /** Its destination is prepared too. */
+  /** These daemons change no owners, so the image stays closed until the test opens it. */
+  @Test
+  void aSourceThatIsLockedOutOfItsImageHasLibvirtTakeItAgain() throws IOException {
+    Path image = bootWithImage();
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    source.stopAndFinish(WITH_IMAGE);
+    ByteStreams.exhaust(Channels.newInputStream(out));
+    Files.setAttribute(image, "unix:mode", 0400);
+    assertThatIOException()
+        .isThrownBy(() -> source.resume(WITH_IMAGE, 1))
+        .withMessageContaining("Permission denied");
+    try (var logs =
+        Files.find(
+            hosts.daemon(SOURCE).home,
+            5,
+            (file, _) -> file.endsWith("waves-ownership-helper.log"))) {
+      assertThat(logs.findAny().orElseThrow()).content().contains(image.toString(), "-incoming");
+    }
+    Files.setAttribute(image, "unix:mode", 0600);
+    source.resume(WITH_IMAGE, 1);
+    assertThat(source.guests()).extracting(Guest::state).containsOnly(Guest.State.RUNNING);
+  }
+
   private Path bootWithImage() throws IOException {
     return bootWithImage("");
   }

@@ -1,0 +1,54 @@
+package waves.agent.libvirt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import waves.agent.storage.Mounts;
+
+final class SharedFilesTest {
+  private static final String DISK = "<disk type='file'><source file='STORE/disk'/></disk>";
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({
+    "nfs4, '', false",
+    "lustre, '', true",
+    "fuse.other, '', true",
+    "lustre, shared_filesystems = [\"STORE\"], false",
+    "lustre, dynamic_ownership = 0, false"
+  })
+  void libvirtMustKnowThatADiskWhichStaysIsShared(String type, String setting, boolean refused)
+      throws IOException {
+    assertThat(of(type, setting, DISK).undeclared().isPresent()).isEqualTo(refused);
+  }
+
+  @Test
+  void aSharedTpmKeepsAGuestFromMovingLive() throws IOException {
+    String tpm = DISK + "<tpm><backend><source path='STORE/tpm'/></backend></tpm>";
+    assertThat(of("nfs4", "", tpm).obstacle().orElse("")).contains("on local storage");
+    assertThat(of("ext4", "", tpm).obstacle()).isEmpty();
+  }
+
+  private SharedFiles of(String type, String setting, String devices) throws IOException {
+    String store = root + "/store";
+    Files.writeString(
+        Files.createDirectories(root.resolve("etc/libvirt")).resolve("qemu.conf"),
+        setting.replace("STORE", store));
+    Path table =
+        Files.writeString(
+            root.resolve("mounts"),
+            "1 1 999:1 / / rw - ext4 /dev/sda rw\n2 1 999:2 / %s rw - %s filer:/vms rw"
+                .formatted(store, type));
+    String xml =
+        "<domain><devices>%s</devices></domain>".formatted(devices.replace("STORE", store));
+    return SharedFiles.of(
+        new Places(root, new Mounts(table)), disk -> disk, Xml.parse(xml), _ -> false);
+  }
+}
