@@ -15,3 +15,18 @@ image's header or a link at a local file, with or without a move.
 as mock-ups.
 
 **Cost.** Guests with unusual definitions need a line on each destination before they move.
+
+## What a destination cannot tie to a guest
+
+A destination refuses a path outside shared storage and its own folders, any file that exists where a copy would go, and a disk's name or an NVRAM that another of its domains
+has. What is left needs a second witness of what belongs to a VM, and there is none.
+
+| witness | why not |
+| --- | --- |
+| the log, or an earlier listing | It has only what the same agent said, and disks may rightly be attached at any time. |
+| the site's files | They name no image or network. |
+| the image's owner or lock | All guests run as one user, and the source's host can take any lock. |
+| an image's header, read before the start | Whoever can write it can change it before libvirt reads it, or before the next boot. |
+
+A stolen disk and a rightly attached one so give the same description. `LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused` and
+`SeedHazardsIT.aSourceCannotMakeAFileUnderAnotherGuestsName` are expected to fail.

@@ -61,3 +61,7 @@ them with that QEMU's memory just before it is dropped, and compares the two end
 **Test.** `MovedMemoryIT`.
 `GuestPartsIT.anEmulatedGuestLosesNoWriteToALookThatFindsNothingNew` is expected to fail. To fail the attempt after such a look was weighed:
 QEMU's figures do not tell one look from the next between two polls, and the second race would remain.
+
+**Tried: no prompted look under emulation.** With that one change the expected failure no longer showed, and the driver's tests of throttles passed. It was not kept.
+QEMU's timer must never find a look due, so the watchdog ends a copy that has had none for 3.5 s. Every throttled guest with longer rounds would so never move, and those
+are the ones that need a throttle. The race at any look would remain, which nothing outside QEMU can close.

@@ -20,3 +20,6 @@ then cut off an agent that is only slow.
 **Test.** `QemuHazardsIT.theTimerOfAFrozenQemuIsDeletedThoughItsAgentAndItsWatchdogHaveDied`. It shows the deletion, and not the
 abort, which is a race.
 `theTimerIsDeletedThoughTheStandbyHasDiedToo` is expected to fail. No process is left to act then, and a further one could be killed as well.
+
+**Tried: a throttle with no timer.** QEMU's only other one is `dirty-limit`, which 10.0.2 refused: it "requires KVM with accelerator property 'dirty-ring-size' set".
+That is chosen at a guest's boot. With `auto-converge` the timer can be deleted only through the monitor, so no fix exists for the case in which no process is left to use that.

@@ -22,3 +22,6 @@ Waiting longer would keep the source's rack from being safe. To turn autostart o
 **Test.** `LibvirtDriverIT.anEditAfterTheStopTravels`, `aLateEditThatTheDestinationMustRefuseStaysAtTheSource` and `LateEditRelayTest`.
 `autostartThatIsTurnedOffInThePauseStaysOff` is expected to fail. Autostart must be off by then, or a reboot would start a second copy, and
 to turn it off again leaves no trace.
+
+**Tried: remove only the link.** On libvirt 11.3, a domain whose link in `autostart` was deleted still showed "enable", so an owner's `--disable` would leave a trace. But after a
+reload of the daemon it showed "disable" with nobody's order. The agent would then take a restart for that order, and lose the autostart of a guest that nobody touched.

@@ -13,3 +13,6 @@
 | probe the trunk itself | An agent would need an address, or raw frames, on each tenant's VLAN. |
 
 **Test.** `CanariesTest.aTrunkThatOnlySomeHostsHaveCutsOffThree`, which is expected to fail.
+
+**Tried: no pass speaks for a silent guest.** That test then passed, but `oneGuestThatPassesFreesTheSilentOnesOfItsNetwork` failed: on a sound network the silent
+guests stayed until an operator accepted them. The two halls give the schedulers the same reports, so any rule that empties the one cuts guests off in the other.

@@ -13,3 +13,13 @@ between, or that no such queue shows, as on SATA.
 **Test.** `SeedHazardsIT.aCheckpointDoesNotWaitForTheRequestsOfAnotherDisk` and `DiskQueuesTest`.
 
 **Cost.** About two more monitor commands for each disk in the pause, and two for each queue in each round of a seed.
+
+**Tried for other disks,** on QEMU 10.0.2, with an IDE disk whose read was stalled.
+
+| option | outcome |
+| --- | --- |
+| see the stall in `query-blockstats`, `query-block` or the block graph | Each answer was the same as with no request. |
+| keep one export, and refill its bitmap for each round | QEMU refuses to change a bitmap that it serves. |
+| read each controller's registers | Not built. It needs code for each kind, and a mere look has [stopped a disk](seed-stops-a-vhost-user-disk-for-good.md) before. |
+
+`SeedHazardsIT.aSeedDoesNotStopQemuForAStallThatNoVirtioQueueShows` is expected to fail.

@@ -81,7 +81,7 @@ record Ownership(Attachment attachment) {
     }
   }
 
-  /** Its QEMU ends at once. libvirt would crash if it lived, since the arrival has no cookie. */
+  /** Its QEMU ends at once. With one that lived and was cancelled, libvirt 11.3 died. */
   private static String helper(List<String> files) {
     var disks = new StringBuilder();
     for (int i = 0; i < files.size(); i++) {
