@@ -1,5 +1,6 @@
 package waves.agent.bare;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,13 @@ import waves.site.Json;
  */
 record Description(OpenDisks disks, List<String> memoryFiles) {
   static Description read(byte[] message) throws IOException {
-    return new Description(Json.MAPPER.readValue(message, OpenDisks.class), Postscript.of(message));
+    ObjectNode first = Json.MAPPER.readValue(message, ObjectNode.class);
+    List<String> files = new ArrayList<>(Postscript.of(message));
+    first
+        .path("memory_files")
+        .forEach(file -> files.add(file.asText())); // One release has them there.
+    return new Description(
+        Json.MAPPER.treeToValue(first.without("memory_files"), OpenDisks.class), files);
   }
 
   byte[] write() throws IOException {

@@ -29,7 +29,7 @@ final class Incoming implements WritableByteChannel {
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;
-  private final BootFiles bootFiles;
+  final BootFiles bootFiles;
   private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
   private final AtomicBoolean toldToRun = new AtomicBoolean();
   private volatile boolean hasRun;

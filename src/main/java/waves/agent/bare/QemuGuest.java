@@ -477,6 +477,7 @@ final class QemuGuest implements DrivenGuest {
     held.require(attempt);
     Incoming under = incoming;
     if (under != null && under.waitsAt(qmp)) {
+      under.bootFiles.requireTpms();
       held.resume(under.isFirstResume());
       BootFiles.sync(qmp);
     } else if (held.note().phase().isAtSource()) {

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.Flash;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.RamBlock;
 import waves.agent.qemu.TpmStates;
 import waves.agent.reference.ImageChain.Image;
@@ -44,7 +46,9 @@ public final class BootFiles {
   /** By the folder of a TPM's state, its {@link #savedState} before the copy. */
   private final Map<Path, List<Object>> tpms = new HashMap<>();
 
+  private final List<QemuProcess> swtpms;
   private boolean memoryEnded;
+  private boolean storedEarly;
 
   /**
    * For a guest whose QEMU has started, and whose copy has yet to begin. It syncs the files with
@@ -55,12 +59,13 @@ public final class BootFiles {
    */
   public BootFiles(Map<String, Image> flashes, List<String> others) throws IOException {
     this.others = others;
+    swtpms = others.isEmpty() ? List.of() : QemuProcess.swtpmsOf(others);
     for (Map.Entry<String, Image> flash : flashes.entrySet()) {
       Nvram.of(flash.getValue()).ifPresent(nvram -> nvrams.put(chip(flash.getKey()), nvram));
-      sync(flash.getValue().name(), true);
+      sync(flash.getValue().name());
     }
     for (String name : others) {
-      sync(name, true);
+      sync(name);
       if (name.startsWith("/") && Files.isDirectory(RealPath.parse(name))) {
         try {
           tpms.put(RealPath.parse(name), savedState(RealPath.parse(name)));
@@ -125,27 +130,60 @@ public final class BootFiles {
                 .formatted(tpm.getKey()));
       }
     }
+    // Syncs that run side by side share one commit of a file system's journal.
+    List<Workers.Task> steps = new ArrayList<>();
     for (Nvram nvram : nvrams.values()) {
       nvram.requireRoom();
-      if (memoryEnded && nvram.isStale()) {
-        keeper.keep(nvram);
+      if (memoryEnded) {
+        steps.add(() -> nvram.keepWith(keeper));
       }
     }
     for (String name : others) {
-      sync(name, false);
+      for (Path part : partsOf(name, false)) {
+        steps.add(() -> syncIfThere(part));
+      }
+    }
+    for (var step :
+        steps.stream()
+            .map(step ->
+                Workers.begin(() -> {
+                  step.run();
+                  return true;
+                }))
+            .toList()) {
+      var _ = Workers.await(step);
+    }
+  }
+
+  /**
+   * Follows {@link #see}. It keeps a flash as its first pass brings it, which spares most pauses
+   * that.
+   */
+  public synchronized void storeEarly(Keeper keeper) throws IOException {
+    if (stream.hasKeptLastPage() && !storedEarly) {
+      storedEarly = true;
+      for (Nvram nvram : nvrams.values()) {
+        nvram.keepWith(keeper);
+      }
+    }
+  }
+
+  /** QEMU would run the guest though its swtpm has died since it took the state. */
+  public void requireTpms() throws ResumeRefusedException {
+    if (!swtpms.isEmpty() && swtpms.stream().noneMatch(QemuProcess::isAlive)) {
+      throw new ResumeRefusedException("the swtpm of its TPM has ended");
     }
   }
 
   /** For a guest that has arrived and been resumed, when QEMU writes its NVRAM itself. */
   public static void sync(QemuCommands qmp) throws IOException {
     for (Flash flash : Flash.all(qmp)) {
-      sync(
-          flash.file(),
-          true); // QEMU's own flush, which an image's tables need, would hide an error.
+      sync(flash.file());
+      // QEMU's own flush, which an image's tables need, would hide an error.
       var _ = qmp.human("qemu-io %s flush".formatted(flash.node()));
     }
     for (String name : otherFiles(qmp)) {
-      sync(name, true);
+      sync(name);
     }
   }
 
@@ -165,40 +203,54 @@ public final class BootFiles {
 
   /** Syncs a file and its name, if the agent can see it. */
   public static void syncFile(Path file) throws IOException {
-    sync(file.toUri().getPath(), true);
+    sync(file.toUri().getPath());
   }
 
-  /** Syncs a file, or a folder's files, and perhaps the folders that lead there. */
-  private static void sync(String name, boolean withFolders) throws IOException {
+  /** Syncs the names in a folder, if the agent can see it. */
+  public static void syncFolder(Path folder) throws IOException {
+    syncIfThere(folder);
+  }
+
+  private static void sync(String name) throws IOException {
+    for (Path part : partsOf(name, true)) {
+      syncIfThere(part);
+    }
+  }
+
+  /** A file, or a folder with its files, and perhaps the folders that lead there. */
+  private static List<Path> partsOf(String name, boolean withFolders) throws IOException {
+    List<Path> parts = new ArrayList<>();
     if (!name.startsWith("/") || name.startsWith("/dev/")) {
-      return;
+      return parts;
     }
     try {
       Path path = RealPath.parse(name).toRealPath();
       if (Files.isDirectory(path)) {
-        for (Path file : MoreFiles.listFiles(path)) {
-          syncIfFile(file);
-        }
+        MoreFiles.listFiles(path).stream().filter(Files::isRegularFile).forEach(parts::add);
       }
       Object device = Files.getAttribute(path, "unix:dev");
       for (Path part = path;
           part != null && Files.getAttribute(part, "unix:dev").equals(device);
           part = withFolders ? part.getParent() : null) {
-        Folders.sync(part);
+        parts.add(part);
       }
     } catch (AccessDeniedException | NoSuchFileException hidden) {
-      LOG.warn(
-          "cannot sync {}, which the agent may not read cause=\"{}\"", name, hidden.toString());
+      warn(hidden);
     }
+    return parts;
   }
 
-  private static void syncIfFile(Path file) throws IOException {
+  private static void syncIfThere(Path file) throws IOException {
     try {
-      if (Files.isRegularFile(file)) {
-        Folders.sync(file);
-      }
+      Folders.sync(file);
+    } catch (AccessDeniedException hidden) {
+      warn(hidden);
     } catch (NoSuchFileException renamed) {
       // swtpm replaces its files through temporary ones.
     }
+  }
+
+  private static void warn(IOException hidden) {
+    LOG.warn("cannot sync a file that the agent may not read cause=\"{}\"", hidden.toString());
   }
 }

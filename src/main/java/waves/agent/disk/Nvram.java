@@ -45,9 +45,13 @@ public final class Nvram {
   private final Image image;
   private final byte[] before;
 
+  /** What was last made to outlast a power cut. */
+  private byte[] kept;
+
   private Nvram(Image image, byte[] before, byte[] arrived) {
     this.image = image;
     this.before = before;
+    kept = before;
     this.arrived = arrived;
   }
 
@@ -84,11 +88,14 @@ public final class Nvram {
   }
 
   /**
-   * Whether the file lacks what has arrived, and is not the source's too, whose guest may be
-   * running again. That one has the flash already, or has changed since the copy began.
+   * Has what has arrived kept, unless the file is the source's too, whose guest may be running.
+   * That one has the flash already, or has changed since the copy began.
    */
-  boolean isStale() throws IOException {
-    return !Arrays.equals(arrived, before) && Arrays.equals(read(image), before);
+  void keepWith(BootFiles.Keeper keeper) throws IOException {
+    if (!Arrays.equals(arrived, kept) && Arrays.equals(read(image), before)) {
+      keeper.keep(this);
+      kept = arrived.clone();
+    }
   }
 
   /** An image may grow as QEMU writes it at the resume, and QEMU tells nobody if that fails. */

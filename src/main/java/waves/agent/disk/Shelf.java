@@ -129,7 +129,11 @@ record Shelf(Folders folders) {
       Path folder = folders.of(store);
       Path target = folder.resolve(folder.toRealPath().relativize(image.toRealPath()));
       if (folders.storeOf(target.toString()).equals(Optional.of(store))) {
-        expect(vm, attempt, TARGETS + index, store, target, mostBytes);
+        try {
+          expect(vm, attempt, TARGETS + index, store, target, mostBytes);
+        } catch (IOException e) {
+          LOG.warn("the target of a link will stay vm={} cause=\"{}\"", vm, e.getMessage());
+        }
       }
     }
   }

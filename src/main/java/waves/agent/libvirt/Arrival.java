@@ -35,6 +35,7 @@ final class Arrival implements WritableByteChannel {
   private final String vm;
   private final Libvirt libvirt;
   private final Keeper keeper;
+  private final BootFiles.Keeper flashKeeper;
   private final SocketChannel socket = DestinationSocket.open();
   private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -49,8 +50,15 @@ final class Arrival implements WritableByteChannel {
   }
 
   /** Connects to the QEMU that Prepare has started. */
-  Arrival(String vm, Libvirt libvirt, Path path, Keeper keeper, BootFiles bootFiles)
+  Arrival(
+      String vm,
+      Libvirt libvirt,
+      Path path,
+      Keeper keeper,
+      BootFiles bootFiles,
+      BootFiles.Keeper flashKeeper)
       throws IOException {
+    this.flashKeeper = flashKeeper;
     this.bootFiles = bootFiles;
     this.vm = vm;
     this.libvirt = libvirt;
@@ -122,6 +130,7 @@ final class Arrival implements WritableByteChannel {
       return;
     }
     bootFiles.see(part);
+    bootFiles.storeEarly(flashKeeper);
     try {
       while (part.hasRemaining()) {
         socket.write(part);

@@ -318,6 +318,10 @@ final class LibvirtGuest implements DrivenGuest {
     }
     Element xml = Xml.parse(client().xml(domain, 0));
     List<Disk> disks = disksOf(xml);
+    if (Xml.child(Xml.child(xml, "os"), "nvram") instanceof Element nvram
+        && nvram.getAttribute("type").matches("block|network")) {
+      disks.addAll(DomainDisks.imagesOf(nvram));
+    }
     // Its next boot needs the disks of its stored definition, which does not name their backing
     // images.
     Set<Disk> open = Set.copyOf(disks);
@@ -558,7 +562,9 @@ final class LibvirtGuest implements DrivenGuest {
     preparing = true;
     try {
       byte[] cookie = reception.prepare(socket);
-      arrival = new Arrival(vm, libvirt, socket, reception::keep, reception.bootFiles());
+      arrival =
+          new Arrival(
+              vm, libvirt, socket, reception::keep, reception.bootFiles(), reception::keepFlash);
       return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {
       preparing = false;
@@ -700,6 +706,7 @@ final class LibvirtGuest implements DrivenGuest {
   private void finishArrival(Domain domain) throws IOException {
     Arrival under = arrival;
     if (under != null && under.isWhole()) {
+      under.bootFiles.requireTpms();
       arrival = null;
       try {
         new Phases(client()).finish(vm, under.awaitFullState());

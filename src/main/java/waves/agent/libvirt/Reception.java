@@ -19,7 +19,6 @@ import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
-import waves.agent.storage.RealPath;
 
 /**
  * Gives libvirt what a source says of a guest. The definition is stored before the commit, so one
@@ -42,11 +41,12 @@ final class Reception {
   private final Definitions definitions;
   private final Description description;
   final Element live;
-  private final Path storedFile;
+  private final Path storedIn;
   private final Domain expected;
   private final boolean found;
   private Definition described;
   private boolean stored;
+  private @Nullable String flash;
 
   /** Throws if this host will not take the guest. It changes nothing. */
   Reception(
@@ -62,8 +62,7 @@ final class Reception {
     this.description = description;
     this.libvirt = libvirt;
     notes = attachment.notes;
-    storedFile =
-        RealPath.parse(Places.root(attachment.folder) + "/etc/libvirt/qemu/" + vm + ".xml");
+    storedIn = Places.root(attachment.folder).resolve("etc/libvirt/qemu");
     Need.Host host = attachment.host(libvirt);
     check = new DefinitionCheck(vm, host.places(), libvirt::pool);
     definitions = new Definitions(libvirt);
@@ -131,7 +130,11 @@ final class Reception {
     List<String> states = new ArrayList<>();
     for (Element tpm : Xml.children(Xml.child(live, "devices"), "tpm")) {
       String path = Xml.attribute(Xml.child(tpm, "backend"), "source", "path");
-      states.addAll(path.isEmpty() ? QemuProcess.tpmStates(expected.uuid()) : List.of(path));
+      if (Xml.attribute(tpm, "backend", "type").equals("external")) {
+        states.addAll(QemuProcess.tpmStates(path));
+      } else {
+        states.addAll(path.isEmpty() ? QemuProcess.tpmStates(expected.uuid()) : List.of(path));
+      }
     }
     return new BootFiles(Map.of("flash1", DomainDisks.nvram(live)), states);
   }
@@ -198,7 +201,7 @@ final class Reception {
   }
 
   /** Stores the definition, unless it is the one that was stored last. */
-  void keep(Definition definition) throws IOException {
+  synchronized void keep(Definition definition) throws IOException {
     if (!definition.checkpoints().equals(described.checkpoints())) {
       throw new IOException("the checkpoints of " + vm + " were changed during its copy");
     }
@@ -208,18 +211,19 @@ final class Reception {
       return;
     }
     notes.change(vm, attempt, note -> note.owing(definition.autostart()));
-    store(definition, null);
+    store(definition);
   }
 
   /** The agent may not write the NVRAM, and libvirt would replace it under its QEMU. */
-  void keepFlash(Nvram nvram) throws IOException {
+  synchronized void keepFlash(Nvram nvram) throws IOException {
     if (stored) {
-      store(described, nvram.pack());
-      BootFiles.syncFile(storedFile);
+      flash = nvram.pack();
+      store(described);
+      BootFiles.syncFolder(storedIn);
     }
   }
 
-  private void store(Definition definition, @Nullable String flash) throws IOException {
+  private void store(Definition definition) throws IOException {
     Origin origin =
         found ? Origin.FOUND : definition.xml().isEmpty() ? Origin.STAND_IN : Origin.BROUGHT;
     definitions.store(

@@ -64,10 +64,21 @@ public record QemuProcess(long pid, List<String> words) {
       throws IOException {
     return all(SWTPM.asMatchPredicate(), text).stream()
         .filter(wanted)
-        .flatMap(swtpm -> swtpm.parts("tpmstate"))
-        .filter(part -> part.matches(TPM_STATE + ".+"))
-        .map(part -> part.replaceFirst(TPM_STATE, ""))
+        .flatMap(QemuProcess::ownTpmStates)
         .toList();
+  }
+
+  /** The swtpm processes that keep their state at one of these places. */
+  public static List<QemuProcess> swtpmsOf(List<String> states) throws IOException {
+    return all(SWTPM.asMatchPredicate(), "").stream()
+        .filter(swtpm -> swtpm.ownTpmStates().anyMatch(states::contains))
+        .toList();
+  }
+
+  private Stream<String> ownTpmStates() {
+    return parts("tpmstate")
+        .filter(part -> part.matches(TPM_STATE + ".+"))
+        .map(part -> part.replaceFirst(TPM_STATE, ""));
   }
 
   private static List<QemuProcess> all(Predicate<String> program, String text) throws IOException {
@@ -154,7 +165,7 @@ public record QemuProcess(long pid, List<String> words) {
     return Optional.empty();
   }
 
-  boolean isAlive() {
+  public boolean isAlive() {
     return !commandLine(PROC.resolve(Long.toString(pid))).isEmpty();
   }
 

@@ -55,6 +55,7 @@ public final class QemuPages implements PageFinder {
   private final boolean toTheEnd;
   private @Nullable Function<String, byte @Nullable []> keptBlocks;
   private byte @Nullable [] kept;
+  private boolean keptLastPage;
   private boolean inLastSection;
   private boolean found;
   private int ramSection = -1;
@@ -88,6 +89,11 @@ public final class QemuPages implements PageFinder {
     QemuPages pages = toTheEnd();
     pages.keptBlocks = blocks;
     return pages;
+  }
+
+  /** Whether the first pass has been through a block that it keeps. */
+  public boolean hasKeptLastPage() {
+    return keptLastPage;
   }
 
   /** A section that sends a whole block. No page may follow it, since that may not name its own. */
@@ -275,6 +281,7 @@ public final class QemuPages implements PageFinder {
             () -> {
               Arrays.fill(block, (int) address, (int) address + PAGE_BYTES, (byte) 0);
               field.get(block, (int) address, bytes);
+              keptLastPage |= address + PAGE_BYTES == block.length;
               recordAfter(0);
             });
       }

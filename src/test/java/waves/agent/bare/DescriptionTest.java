@@ -1,5 +1,6 @@
 package waves.agent.bare;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,5 +26,9 @@ final class DescriptionTest {
   void thatOfAnEarlierAgentIsRead() throws IOException {
     assertThat(Description.read(Json.MAPPER.writeValueAsBytes(new Earlier(disks.drives()))))
         .isEqualTo(new Description(disks, List.of()));
+    assertThat(
+            Description.read("{\"drives\":[],\"memory_files\":[\"f\"]}".getBytes(UTF_8))
+                .memoryFiles())
+        .containsExactly("f");
   }
 }

@@ -55,4 +55,17 @@ final class ShelfTest {
         .extracting(aside -> Files.readString(Path.of(aside.getPath())))
         .containsExactlyInAnyOrder("first", "second");
   }
+
+  /** A folder in the place of its trial file closes the target's folder even to root. */
+  @Test
+  void aLinkIsSetAsideThoughItsTargetCannotBe(@TempDir Path folder) throws IOException {
+    var shelf = new Shelf(new Folders(Map.of("", folder), "a"));
+    Path closed = folder.resolve("closed");
+    Files.createDirectories(shelf.folders().hiddenIn(closed, "trial-" + Folders.key("vm")));
+    Path target = Files.createFile(closed.resolve("target"));
+    shelf.expect("vm", 2, 0, "", Files.createSymbolicLink(folder.resolve("image"), target), 1);
+    shelf.take("vm", 2, List.of(""), OtherGuests.NONE);
+    assertThat(folder.resolve("image")).doesNotExist();
+    assertThat(target).exists();
+  }
 }

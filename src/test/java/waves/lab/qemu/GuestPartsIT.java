@@ -163,6 +163,10 @@ final class GuestPartsIT extends OrdinaryQemus {
       copy.relay();
       if (stored) {
         finish(1);
+        here.destroyForcibly().onExit().join();
+        assertThatIOException()
+            .isThrownBy(() -> destination.resume(VM, 1))
+            .withMessageContaining("swtpm");
       } else {
         assertThatIOException().isThrownBy(() -> finish(1));
       }

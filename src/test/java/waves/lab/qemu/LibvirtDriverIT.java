@@ -316,7 +316,8 @@ final class LibvirtDriverIT extends HypervisorContract {
       boolean newer, @TempDir Path local) throws IOException {
     Path nvram = copyWithLocalNvram(local);
     assertThat(Syncs.during(() -> destination.awaitFullState(VM)))
-        .contains(hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu"));
+        .as("the syncs of the pause")
+        .noneMatch(path -> path.startsWith(root));
     if (newer) {
       Files.write(nvram, variables(8));
     }
@@ -358,8 +359,10 @@ final class LibvirtDriverIT extends HypervisorContract {
     actAs(SOURCE, local);
     ReadableByteChannel out = source.startSending(VM, 1);
     source.stopAndFinish(VM);
-    ByteStreams.copy(out, destination.startReceiving(VM, 1, MEMORY_BYTES));
+    var stream = ByteBuffer.wrap(Channels.newInputStream(out).readAllBytes());
     actAs(DESTINATION, local);
+    assertThat(Syncs.during(() -> destination.startReceiving(VM, 1, MEMORY_BYTES).write(stream)))
+        .contains(hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu"));
     return nvram;
   }
 
@@ -1615,7 +1618,6 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(monitoring(destination).awaitGuestsOtherThan(Set.of())).containsExactly(VM);
   }
 
-  /** Its destination is prepared too. */
   /** These daemons change no owners, so the image stays closed until the test opens it. */
   @Test
   void aSourceThatIsLockedOutOfItsImageHasLibvirtTakeItAgain() throws IOException {
@@ -1639,6 +1641,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(source.guests()).extracting(Guest::state).containsOnly(Guest.State.RUNNING);
   }
 
+  /** Its destination is prepared too. */
   private Path bootWithImage() throws IOException {
     return bootWithImage("");
   }
