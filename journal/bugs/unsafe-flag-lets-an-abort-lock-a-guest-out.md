@@ -5,6 +5,7 @@
 **Cause.** Any disk in a disk folder turned off libvirt's check of shared storage for the whole guest. The destination's libvirt then gave the image back to root as it ended its copy.
 
 **Fix.** Both agents check that their libvirt knows each disk file that is not copied as shared, unless it changes no owners. The refusal names `shared_filesystems`.
+A later test added that line and did not restart libvirt, so it counts only if the file is older than the daemon.
 
 **Test.** `SharedFilesTest.libvirtMustKnowThatADiskWhichStaysIsShared`.
 

@@ -33,6 +33,7 @@ final class Places {
   private final List<String> allowed;
   private final List<String> declared;
   private final boolean changesOwners;
+  private final boolean editedSinceStart;
 
   /**
    * Reads the settings afresh.
@@ -50,6 +51,7 @@ final class Places {
     Path settings = root.resolve("etc/libvirt/qemu.conf");
     String text = readIfAble(settings).replaceAll("#.*", "");
     changesOwners = !FIXED_OWNERS.matcher(text).find();
+    editedSinceStart = isNewerThanDaemon(settings, root);
     Matcher shared = DECLARED.matcher(text);
     declared =
         shared.find()
@@ -77,6 +79,15 @@ final class Places {
     }
   }
 
+  /** libvirt reads its settings only as it starts. */
+  private static boolean isNewerThanDaemon(Path settings, Path root) {
+    long startedMs =
+        Math.max(
+            root.resolve("run/libvirtd.pid").toFile().lastModified(),
+            root.resolve("run/virtqemud.pid").toFile().lastModified());
+    return startedMs > 0 && settings.toFile().lastModified() > startedMs;
+  }
+
   boolean allowsPart(String part) {
     return allowed.contains(part);
   }
@@ -102,7 +113,9 @@ final class Places {
    * Whether libvirt would give the file back to its first owner as it ends even a migrating copy.
    */
   boolean isTakenBack(String text) {
-    return changesOwners && !isSharedToLibvirt(text);
+    return changesOwners
+        && !isSharedOrIn(
+            text, editedSinceStart ? Stream.empty() : declared.stream(), UNKNOWN_TO_LIBVIRT);
   }
 
   private boolean isSharedOrIn(String text, Stream<String> lines, String butTypes) {

@@ -216,10 +216,9 @@ final class Reception {
 
   /** The agent may not write the NVRAM, and libvirt would replace it under its QEMU. */
   synchronized void keepFlash(Nvram nvram) throws IOException {
+    flash = nvram.pack();
     if (stored) {
-      flash = nvram.pack();
       store(described);
-      BootFiles.syncFolder(storedIn);
     }
   }
 
@@ -229,6 +228,9 @@ final class Reception {
     definitions.store(
         admit(definition.xml()),
         new Definitions.Label(attempt, origin, definition.autostart(), "", false, flash));
+    if (flash != null) {
+      BootFiles.syncFolder(storedIn);
+    }
     described = definition;
     stored = true;
   }

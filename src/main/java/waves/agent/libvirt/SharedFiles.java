@@ -113,7 +113,7 @@ record SharedFiles(
    */
   Optional<String> undeclared() {
     return takenBack.map(disk ->
-        "libvirt does not know that %s is on shared storage, so a failed move would lock the guest out of it. Add its folder to shared_filesystems in qemu.conf"
+        "libvirt does not know that %s is on shared storage, so a failed move would lock the guest out of it. Add its folder to shared_filesystems in qemu.conf, and then restart libvirt"
             .formatted(disk));
   }
 

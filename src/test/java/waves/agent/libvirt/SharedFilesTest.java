@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,15 @@ final class SharedFilesTest {
   void libvirtMustKnowThatADiskWhichStaysIsShared(String type, String setting, boolean refused)
       throws IOException {
     assertThat(of(type, setting, DISK).undeclared().isPresent()).isEqualTo(refused);
+  }
+
+  @Test
+  void aLineCountsOnlyOnceLibvirtHasBeenRestarted() throws IOException {
+    Files.setLastModifiedTime(
+        Files.createFile(Files.createDirectory(root.resolve("run")).resolve("libvirtd.pid")),
+        FileTime.fromMillis(1000));
+    assertThat(of("lustre", "shared_filesystems = [\"STORE\"]", DISK).undeclared().orElse(""))
+        .contains("restart libvirt");
   }
 
   @Test
