@@ -133,8 +133,21 @@ final class Splits {
         && !toHall.isEmpty()
         && (split.getToHall().isEmpty() || (!fleet.isFormat4() && !of(group).isCrossing()))) {
       split = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs()).build();
+    } else if (split != null && isMerelyFound(split)) {
+      split = split.toBuilder().clearToHall().build();
     }
     update(group, split != null || !runsInBothHalls(group, begun) ? split : begun);
+  }
+
+  /**
+   * Whether nobody is left in the hall to which a drain had begun to take it, as after a revert.
+   */
+  private boolean isMerelyFound(SplitState split) {
+    return !fleet.isFormat4()
+        && !of(split.getGroup()).isCrossing()
+        && takingPart(split.getGroup(), split)
+            .noneMatch(vm -> vm.host().hall().equals(split.getToHall()))
+        && runsInBothHalls(split.getGroup(), null);
   }
 
   /**

@@ -1,0 +1,35 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.vm;
+import static waves.control.ledger.LedgerFixture.with;
+
+import org.junit.jupiter.api.Test;
+import waves.control.proto.Entry;
+import waves.control.proto.Outcome;
+import waves.control.proto.Revert;
+
+class RevertedCrossingTest {
+  @Test
+  void aDrainsCommitThatWasRevertedGivesAFoundSplitNoDirection() {
+    LedgerFixture log =
+        HostDrainsTest.surveyed(
+            with(HostDrainsTest.INTO_TWO.withStaging(), vm("db3", "b1", "db", "")));
+    log.give("drain { hosts: 'a1' to_halls: 'c' }");
+    long attempt = log.admit("db1", "c1", true);
+    log.commit(attempt);
+    log.apply(
+        Entry.newBuilder()
+            .setRevert(
+                Revert.newBuilder()
+                    .setAttempt(attempt)
+                    .setIncarnation(log.ledger.agent("c1").getIncarnation())));
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.REVERTED);
+    log.settle(attempt, "a1", "c1");
+
+    log.give("steer_drain { name: 'a1' end: true }", "evacuate {}");
+    log.cross("db1", "b2", true);
+
+    assertThat(log.boundFor("db2")).containsExactly("b");
+  }
+}
