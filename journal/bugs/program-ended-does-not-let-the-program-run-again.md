@@ -4,6 +4,6 @@
 
 **Cause.** That job kept the host's new lock, which the operator's word did not reach.
 
-**Fix.** `--program-ended` deletes that lock on its machine, and a run that waits opens the file anew each second and names it.
+**Fix.** `--program-ended` deletes that lock on its machine, as the waiting command advises.
 
 **Test.** `LocalRunTest.theOperatorsWordFreesAHostFromWhatARunLeftBehind`. **Cost.** None.

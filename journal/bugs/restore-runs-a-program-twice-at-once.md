@@ -7,4 +7,4 @@
 **Fix.** A run also takes a lock of its machine that is named for the cluster's authority and the host, and waits for it. A command whose drain has vanished exits with 1, and
 names the hosts on which its program may still work.
 
-**Test.** `LocalRunTest.aRunWaitsForOneOnItsHostThatTheClusterHasForgotten`. **Cost.** One empty file a host.
+**Test.** `LocalRunTest.noRunAsksForLeaveWhileOneThatTheClusterHasForgottenHasItsHost`. **Cost.** One empty file a host.

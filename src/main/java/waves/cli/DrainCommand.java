@@ -136,17 +136,23 @@ final class DrainCommand extends SteeringCommand {
     } else if (WhenEmpty.mayHaveRuns()) {
       WhenEmpty.freeEnded(cluster, client, client.drains());
     }
+    String drain = HostDrains.nameOf(scope().setName(name).build());
     if (program == null && !watch) {
       return super.run(client);
     } else if (program != null) {
       WhenEmpty.requireRunnable(program);
+      for (DrainStatus known : client.drains()) {
+        if (known.name().equals(drain) && known.state() != DrainStatus.State.ENDED) {
+          // A second command is refused before it has changed anything.
+          new WhenEmpty(cluster, client, known, program, _ -> {}).close();
+        }
+      }
     }
     output.oneLine = true;
     int status = super.run(client);
     if (status != Exit.OK) {
       return status;
     }
-    String drain = HostDrains.nameOf(scope().setName(name).build());
     var follower = new Watch(spec.commandLine().getOut(), output.json);
     if (program == null) {
       return follower.follow(() -> frame(client.drain(drain)));

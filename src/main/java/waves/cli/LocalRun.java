@@ -9,14 +9,18 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the operator's program on this machine. It holds a lock that outlives the command,
  * from before the cluster hears of it, so a later command can tell whether it has ended.
  */
 record LocalRun(String id, Process process) {
-  /** Takes the lock. The program runs only once it is told to {@link #go}. */
-  static LocalRun prepare(Path locks, String program, String cluster, String host)
+  /**
+   * Takes the locks, or gives null if another run has the host's. The program runs only once it is
+   * told to {@link #go}.
+   */
+  static @Nullable LocalRun prepare(Path locks, String program, String cluster, String host)
       throws IOException {
     String id = UUID.randomUUID().toString();
     String script = Resources.toString(Resources.getResource(LocalRun.class, "program.sh"), UTF_8);
@@ -26,7 +30,11 @@ record LocalRun(String id, Process process) {
         new ProcessBuilder("sh", "-c", script, "waves", program, host, lock, ofHost.toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    if (process.getInputStream().read() < 0) {
+    int word = process.getInputStream().read();
+    if (word == 'B') {
+      Files.delete(lock(locks, id));
+      return null;
+    } else if (word < 0) {
       throw new IOException("Cannot lock " + lock);
     }
     return new LocalRun(id, process);

@@ -26,6 +26,7 @@ import waves.scheduler.api.DrainStatus.DrainedHost;
 import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.DrainStatus.State;
 import waves.site.BadInput;
+import waves.site.Shell;
 
 /**
  * Runs the operator's program on each empty host of a drain, and gives the host back. The ledger
@@ -46,6 +47,7 @@ final class WhenEmpty implements AutoCloseable {
   private final Map<String, LocalRun> started = new TreeMap<>();
 
   private final Set<String> awaited = new HashSet<>();
+  private final Set<String> locked = new HashSet<>();
   private final Set<String> failed = new HashSet<>();
 
   WhenEmpty(
@@ -185,6 +187,14 @@ final class WhenEmpty implements AutoCloseable {
       return true;
     }
     LocalRun run = LocalRun.prepare(locks(), program, authority(cluster), host);
+    if (run == null) {
+      if (locked.add(host)) {
+        notes.accept(
+            "Not yet run on %s: a program of this machine may still work there. If none does, run `%s` here."
+                .formatted(host, Shell.option("waves drain --program-ended", host)));
+      }
+      return true;
+    }
     try {
       var asked = ProgramRun.newBuilder().setHost(host).setId(run.id()).setRunner(runner());
       Ack leave = steer(SteerDrain.newBuilder().setProgramStarts(asked));

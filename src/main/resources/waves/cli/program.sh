@@ -3,16 +3,11 @@
 # Given the program, the host, the run's lock and the host's.
 exec 9>"$3"
 flock 9 || exit
-echo
-read -r _ || exit 0
 # A restored cluster may have forgotten a run that is still at work.
 exec 8>"$4"
-if ! flock --nonblock 8; then
-  echo "Waiting for an earlier run of a program on $2 to end. If none is at work, delete $4" >&2
-  until flock --timeout 1 8; do
-    exec 8>"$4"
-  done
-fi
+flock --nonblock 8 || exec printf B
+echo
+read -r _ || exit 0
 signalled=
 trap 'signalled=1' HUP INT QUIT TERM
 # Standard output is kept for the command's own words or JSON.

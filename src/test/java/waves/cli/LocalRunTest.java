@@ -1,6 +1,7 @@
 package waves.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -23,18 +25,29 @@ class LocalRunTest {
   @TempDir Path folder;
 
   @Test
+  void noRunAsksForLeaveWhileOneThatTheClusterHasForgottenHasItsHost() throws Exception {
+    LocalRun forgotten = prepare(WORK);
+    forgotten.go();
+    until(() -> Files.exists(folder.resolve("working")));
+    assertThat(again()).isNull();
+
+    Files.delete(folder.resolve("working"));
+    forgotten.process().waitFor();
+
+    assertThat(again()).isNotNull().satisfies(LocalRun::callOff);
+  }
+
+  @Test
   void theOperatorsWordFreesAHostFromWhatARunLeftBehind() throws Exception {
-    LocalRun cutShort = prepare("[ -e working ] && exit; " + WORK + " >/dev/null 2>&1 & exit 255");
+    LocalRun cutShort = prepare(WORK + " >/dev/null 2>&1 & exit 255");
     cutShort.go();
     until(() -> Files.exists(folder.resolve("working")));
-    LocalRun repeat =
-        LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
-    repeat.go();
+    cutShort.process().waitFor();
+    assertThat(again()).isNull();
 
     Files.delete(LocalRun.lockOfHost(locks(), "cluster", "h-1"));
 
-    until(() -> !repeat.process().isAlive());
-    assertThat(repeat.process().exitValue()).isZero();
+    assertThat(again()).isNotNull().satisfies(LocalRun::callOff);
   }
 
   @Test
@@ -46,27 +59,6 @@ class LocalRunTest {
     LocalRun.forget(locks(), run.id());
 
     assertThat(LocalRun.hasEnded(locks(), run.id())).isTrue();
-  }
-
-  @Test
-  void aRunWaitsForOneOnItsHostThatTheClusterHasForgotten() throws Exception {
-    LocalRun forgotten = prepare("[ -e working ] && exit 7; [ -e again ] && exit; " + WORK);
-    LocalRun repeat =
-        LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
-    forgotten.go();
-    until(() -> Files.exists(folder.resolve("working")));
-
-    repeat.go();
-    until(() ->
-        !repeat.process().isAlive()
-            || repeat
-                .process()
-                .children()
-                .anyMatch(
-                    child -> child.info().commandLine().orElse("").endsWith("--timeout 1 8")));
-    Files.move(folder.resolve("working"), folder.resolve("again"));
-
-    assertThat(repeat.process().waitFor()).isZero();
   }
 
   @Test
@@ -130,7 +122,11 @@ class LocalRunTest {
     Path program =
         Files.writeString(folder.resolve("patch"), "#!/bin/sh\ncd \"${0%/*}\"\n" + lines + "\n");
     Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-    return LocalRun.prepare(locks(), program.toString(), "cluster", "h-1");
+    return requireNonNull(again());
+  }
+
+  private @Nullable LocalRun again() throws IOException {
+    return LocalRun.prepare(locks(), folder.resolve("patch").toString(), "cluster", "h-1");
   }
 
   private Path locks() {
