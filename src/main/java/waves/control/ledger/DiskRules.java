@@ -95,6 +95,11 @@ public record DiskRules(
         .keySet()
         .removeIf(
             store -> store.isEmpty() || down.containsKey(store) || keptIdle.containsKey(store));
+    for (HostDrain drain : fleet.hostDrains().all()) {
+      fleet.site().stores().stream()
+          .filter(store -> isHeldByProgram(drain, store, fleet))
+          .forEach(store -> down.putIfAbsent(store.name(), drain.getAsked().getName()));
+    }
     return new DiskRules(
         fleet.site().evacuation(),
         ledger.transfers().isPreparing(),
@@ -105,6 +110,15 @@ public record DiskRules(
         keptIdle,
         filled,
         ledger.isFormat4());
+  }
+
+  /** A program that outlasts its host's turn may still cut the power of that host's rack. */
+  private static boolean isHeldByProgram(HostDrain drain, Store store, Fleet fleet) {
+    return drain.getRunsList().stream()
+        .anyMatch(run ->
+            fleet.findHost(run.getHost()) instanceof Host host
+                && store.standsIn(host.hall(), host.rack())
+                && takesDown(drain.toBuilder().addOut(host.name()).build(), store, fleet.files()));
   }
 
   /** Whether the drain takes the store down now, or once the turn of its rack has come. */
@@ -247,7 +261,7 @@ public record DiskRules(
   private @Nullable Obstacle stranded(Store store, Set<String> leaving) {
     if (!leaving.contains(store.movesTo()) && down.get(store.movesTo()) instanceof String drain) {
       return new Obstacle(
-          "its disks must go to store %s, which drain %s takes down. End that once the store is to keep its power, or change the moves_to of %s in site.yaml"
+          "its disks must go to store %s, which drain %s takes down. End that and its program once the store is to keep its power, or change the moves_to of %s in site.yaml"
               .formatted(store.movesTo(), drain, store.name()),
           Shell.option("waves drain --end", drain));
     } else if (keptIdle.get(store.movesTo()) instanceof String host) {

@@ -9,6 +9,7 @@ import waves.control.ledger.VmState.Standing;
 import waves.control.proto.Assignment;
 import waves.control.proto.DrainedFrom;
 import waves.control.proto.Journey;
+import waves.control.proto.ObservedVm;
 import waves.site.Host;
 
 /**
@@ -61,16 +62,33 @@ record Newcomers(Fleet fleet, Set<String> names) {
    * group follows.
    */
   private static void noteColdMove(Fleet fleet, VmState before, Host host) {
+    noteStop(fleet, before);
+    ObservedVm now = fleet.get(before.name()).observed();
+    if (now.hasStoppedFor()) {
+      fleet.observe(
+          before.name(),
+          row -> {
+            if (now.getStoppedForHallsList().contains(host.hall()) && !before.pending()) {
+              row.setDrainedFrom(now.getStoppedFor());
+            }
+            row.clearStoppedFor().clearStoppedForHalls();
+          });
+    }
+  }
+
+  /** Notes where drains were to take the VM from its host, since they may end before it boots. */
+  static void noteStop(Fleet fleet, VmState vm) {
     for (HostDrains.Claim claim :
-        fleet.hostDrains().claims(before.host(), List.of(), before.request().getFullHall())) {
-      if (claim.crosses() && claim.halls().contains(host.hall()) && !before.pending()) {
+        fleet.hostDrains().claims(vm.host(), List.of(), vm.request().getFullHall())) {
+      if (claim.crosses() && !fleet.isFormat4()) {
         var origin =
             DrainedFrom.newBuilder()
-                .setHost(before.host().name())
+                .setHost(vm.host().name())
                 .setDrain(claim.drain())
                 .setWindowsFromEpochMs(
                     fleet.hostDrains().get(claim.drain()).getWindowsFromEpochMs());
-        fleet.observe(before.name(), row -> row.setDrainedFrom(origin));
+        fleet.observe(
+            vm.name(), row -> row.setStoppedFor(origin).addAllStoppedForHalls(claim.halls()));
       }
     }
   }

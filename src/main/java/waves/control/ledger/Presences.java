@@ -41,6 +41,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
 
   /** Its host does not list it. */
   void vanished(VmState vm) {
+    Newcomers.noteStop(ledger.fleet(), vm);
     long switchedMs = vm.switchedEpochMs();
     boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
     boolean lost = justMoved || vm.unwatched();

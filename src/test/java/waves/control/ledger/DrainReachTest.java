@@ -262,4 +262,17 @@ class DrainReachTest {
 
     LedgerFixture.assertRefused(log.send("drain { racks: 'rack-b' to_halls: 'c' }"), "store new");
   }
+
+  @Test
+  void aStoreStaysDownWhileAProgramWorksInItsRack() {
+    log = surveyed(withStores(RACKS, "a", "last", "new"));
+    log.give(
+        "drain { racks: 'last' }",
+        "steer_drain { name: 'last' program_starts { host: 'a3' id: 'run' } }",
+        "steer_drain { name: 'last' end: true }");
+    assertThat(log.ledger.diskRules().down()).containsOnlyKeys("new");
+
+    log.give("steer_drain { program_ended { host: 'a3' id: 'run' } }");
+    assertThat(log.ledger.diskRules().down()).isEmpty();
+  }
 }

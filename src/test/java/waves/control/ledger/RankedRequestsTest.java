@@ -265,4 +265,15 @@ class RankedRequestsTest {
     assertThat(log.ledger.fleet().isSplit("db")).isTrue();
     assertThat(log.ledger.fleet().hasWork()).as("a move ahead").isTrue();
   }
+
+  @Test
+  void aGroupFollowsAMemberThatIsMovedColdThoughItsDrainHasEnded() {
+    log.list("a1", row("lone"), row("db1"));
+    log.give("drain { hosts: 'a1' to_halls: 'c' }");
+    log.list("a1");
+    log.give("steer_drain { done: 'a1' }");
+    log.list("c1", row("db1"));
+
+    assertThat(log.boundFor("db2")).containsExactly("c");
+  }
 }
