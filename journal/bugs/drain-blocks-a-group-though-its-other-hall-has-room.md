@@ -6,7 +6,7 @@
 
 **Cause.** A drain that allowed a group's own hall never sent it to another.
 
-**Fix.** After each command, and whenever the leader logs a block, `FullHalls` asks whether any host of the hall could take each such member. If none could, that member's
+**Fix.** After each entry that can change the room, `FullHalls` asks whether any host of the hall could take each such member. If none could, that member's
 claim passes over the hall, and so takes the group along. That is undone if room comes before the group has set out.
 
 A first fix let a group with only one running member choose as a lone VM does. It passed the seed, did nothing for real groups, and was removed.
@@ -14,3 +14,13 @@ A first fix let a group with only one running member choose as a lone VM does. I
 **Test.** `RankedRequestsTest.aGroupGoesToItsDrainsOtherHallWhileItsOwnHasNoRoom`.
 
 **Cost.** The log knows memory, cores and placement rules. A member that only its CPU or the space for its disks keeps out of its own hall stays blocked, with that reason.
+
+**What the fix broke.** A model-run test of it found three faults.
+
+| fault | mended by |
+| --- | --- |
+| With 900 members and 1,500 full hosts, each command took 30 s, since every pair was judged in full. | The hall's free room is reckoned once, and only the 16 roomiest hosts that suit a member are judged. |
+| A group stayed bound for a full hall after a landing had freed room in its own. | It is judged after landings and churn too, and not only after commands and findings (`aGroupStaysInItsHallOnceAGuestHasLeftRoomThere`). |
+| A group with room for one member of two stayed blocked. | The same (`aGroupLeavesItsHallOnceAMateHasTakenTheLastRoomThere`). The first member then moves twice. To turn while it copies would free its room, and undo the judgement. |
+
+The log does not know that a host is silent, so a group whose only room is on one waits for it, or for a cordon.

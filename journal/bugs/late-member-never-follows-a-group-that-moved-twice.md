@@ -11,3 +11,6 @@
 **Test.** `RankedRequestsTest.aLateMemberFollowsAGroupThatHasMovedTwice`.
 
 **Cost.** Landings under earlier releases left no such record, so only their last move counts.
+
+**Two more ways.** If a drain and then the night had moved the group, a member in the drain's hall stayed there. Each VM now also keeps the halls that drains took it from (`aLateMemberFollowsADrainAndThenANight`).
+And the mates of a member that was moved cold followed it only if the drain was still open when it booted. Its claim is now noted when it stops (`aGroupFollowsAMemberThatIsMovedColdThoughItsDrainHasEnded`).

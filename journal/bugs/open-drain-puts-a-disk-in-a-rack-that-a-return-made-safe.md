@@ -12,3 +12,5 @@ add a store of an empty rack to these leave it closed until `cordon --undo`.
 **Test.** `ServedDisksTest.aRackIsReservedWhileADrainMaySendDisksToItsStore`, and `DrainReachTest.noFilesOpenTheStoreOfAnEmptyRackToADrain`.
 
 **Cost.** The rack is reserved for as long as the drain is open, even if no disk is left to move.
+
+**Elsewhere.** A store also stays closed after `drain --end` while that drain's program still works in its rack (`DrainReachTest.aStoreStaysDownWhileAProgramWorksInItsRack`).

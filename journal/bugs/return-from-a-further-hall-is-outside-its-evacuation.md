@@ -9,3 +9,7 @@
 **Fix.** They stay assigned to the return, with a mark that keeps the request from resting in that hall. A group that such a move splits gets a record of its two halls, as in a drain.
 
 **Test.** `RankedRequestsTest.aReturnFromAThirdHallIsPartOfItsEvacuation`, and `aGroupThatItHasSplitGoesOnThroughItsEnd`.
+
+**What the fix broke.** A model-run test of it found that a `move` of such a VM, or an `evacuate` of some other host, left its request resting for good. The first is refused, and the second
+makes a move back of it (`neitherAMoveNorAnotherHostsEvacuationStrandsAVmThatAReturnFetches`). And a staged group's later members moved as if for a drain, so the return's report lacked them.
+They keep the return's goal while the group goes that way.

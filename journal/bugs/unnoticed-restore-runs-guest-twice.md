@@ -39,6 +39,9 @@ source waits for the ruling. A restarted agent is a witness, as in an era, and a
 
 **Cost.** A guest that is `READY` when the leader fails stays stopped for as long as its destination's agent is silent, or until that host is declared off. A doubted attempt's seed ends with it.
 
+At first any running guest at the destination turned the abort into a commit. In `bench/faults --cached 8500163` a tenant had booted it there, and a switchover was logged that never happened. The abort now stands
+if that guest is not the attempt's copy, the source holds nothing, and no disk moved.
+
 **What is left.**
 
 - If the guest has ended at its destination, whose agent has restarted too, nothing is left of the lost commit. The source resumes, with memory that is older than its disks.

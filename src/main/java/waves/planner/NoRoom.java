@@ -2,6 +2,9 @@ package waves.planner;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ final class NoRoom {
   private final List<Host> cordoned;
   private final List<Host> failing;
   private final List<Host> drained;
+  private final ListMultimap<String, Vm> stoppedByGroup;
 
   NoRoom(Backlog backlog, Destinations book) {
     this.backlog = backlog;
@@ -39,6 +43,8 @@ final class NoRoom {
         backlog.site().hosts().stream()
             .filter(host -> backlog.controls().emptied().contains(host.name()))
             .toList();
+    stoppedByGroup =
+        Multimaps.index(Iterables.filter(backlog.site().vms(), Vm::takesNoRoom), Vm::spreadGroup);
   }
 
   Obstacle obstacle(Job job, Vm misfit) {
@@ -67,6 +73,14 @@ final class NoRoom {
         return new Obstacle(
             "%s; or have %s given back by the drain that keeps it".formatted(reason, host.name()),
             "waves drains");
+      }
+    }
+    for (Vm mate : stoppedByGroup.get(misfit.spreadGroup())) {
+      if (book.hall(hall).stream().anyMatch(free -> free.host.name().equals(mate.host()))) {
+        return new Obstacle(
+            "%s; or say that %s is gone, which has stopped and keeps its spread group off %s"
+                .formatted(reason, mate.name(), mate.host()),
+            Shell.option("waves resolve --gone", mate.name()));
       }
     }
     return new Obstacle(reason, null);

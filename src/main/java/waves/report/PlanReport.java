@@ -42,7 +42,11 @@ public final class PlanReport {
     Set<String> due = new HashSet<>();
     plan.waves().forEach(wave -> wave.moves().forEach(move -> due.add(move.vm())));
     plan.blocked().forEach(vm -> due.add(vm.vm()));
-    return inHall.stream().map(Vm::name).filter(vm -> !due.contains(vm)).toList();
+    return inHall.stream()
+        .filter(vm -> !vm.takesNoRoom())
+        .map(Vm::name)
+        .filter(vm -> !due.contains(vm))
+        .toList();
   }
 
   /** The plan is for the whole hall, and the doubts are a cluster's about what else that holds. */

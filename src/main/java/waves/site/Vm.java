@@ -217,4 +217,18 @@ public record Vm(
         ownUuid,
         ownDisks);
   }
+
+  /**
+   * What a plan has of a VM that has stopped: it takes no room, and keeps its spread group away.
+   */
+  public Vm asPlaceholder() {
+    return new Vm(
+            name, host, 0, 0, "", "", spreadGroup, maxDowntimeS, maxThrottle, null, null, List.of())
+        .withRules(new VmRules(List.of(), rules.spreadByRack(), "", null, null));
+  }
+
+  /** Whether {@link #asPlaceholder} made it. */
+  public boolean takesNoRoom() {
+    return memoryBytes == 0 && vcpus == 0 && !spreadGroup.isEmpty();
+  }
 }

@@ -78,8 +78,8 @@ class AbsentVmsTest {
         new Drill(world.withSite(world.site().withHosts(world.site().hosts().subList(0, 4))));
     drill.evacuate().pass(5).simulation.halls.host("b0").shutDown("vm1");
 
-    assertThat(drill.pass(400).look(reader -> reader.vm("vm0")).reason())
-        .contains("spread group dns");
+    assertThat(drill.pass(400).look(reader -> reader.vm("vm0")).fix())
+        .isEqualTo("waves resolve --gone vm1");
     drill.ask(Command.newBuilder().setResolveGone("vm1"));
     assertThat(drill.pass(60).runs("vm0")).containsExactly("a0", "b0");
   }

@@ -274,6 +274,26 @@ class RestoreTest {
   }
 
   @Test
+  void aGuestThatIsBootedOnItsDestinationAcrossAFailoverHasNotSwitchedOver() {
+    backUpInMidCopy();
+    drill
+        .fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 2)
+        .fault(Fault.Action.KILL, SOURCE, 12)
+        .fault(Fault.Action.KILL, destination, 4);
+    drill.simulation.halls.host(SOURCE).shutDown(VM);
+    drill.simulation.halls.host(destination).shutDown(VM);
+    drill
+        .simulation
+        .halls
+        .host(destination)
+        .hypervisor
+        .boot(drill.simulation.scene.world.site().vms().getFirst());
+
+    assertThat(drill.pass(30).ledger().fleet().get(VM).switchedEpochMs()).isZero();
+    assertThat(row().host()).isEqualTo(destination);
+  }
+
+  @Test
   void soItDoesIfACommandAbortsItsMove() {
     switchOverWhileSourceIs(Fault.Action.CUT);
     drill.fault(Fault.Action.KILL, destination, 40);

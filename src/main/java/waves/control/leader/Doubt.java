@@ -71,10 +71,16 @@ record Doubt(Flight flight, Held source, Held destination) {
    */
   private boolean isAbortConfirmed() {
     AttemptReport arrival = flight.reports.destination();
+    boolean wasBootedThere =
+        source == Held.NOTHING
+            && destination == Held.RUNNING_GUEST
+            && arrival.getCopy() == GuestState.ABSENT
+            && !flight.movesStoredData();
     return flight.attempt.getUnconfirmed()
         && (flight.reports.source().getOutcome() == Outcome.ABORTED
             || arrival.getOutcome() == Outcome.ABORTED
             || destination == Held.NOTHING
+            || wasBootedThere
             || (destination == Held.STOPPED_COPY && arrival.getNeverResumed()));
   }
 

@@ -28,7 +28,6 @@ import waves.planner.Goal;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
-import waves.site.VmRules;
 
 /** Turns the ledger into the planner's input. */
 public final class Backlogs {
@@ -157,7 +156,7 @@ public final class Backlogs {
         if (vm.present() || vm.keepsPlace()) {
           vms.add(toPlace(vm, retreating));
         } else if (vm.keepsDistance() && files.findHost(vm.host().name()) != null) {
-          vms.add(weightless(vm.vm()));
+          vms.add(vm.vm().asPlaceholder());
         }
         Transfer seed = seeds.get(vm.name());
         Goal goal = !moving.test(vm.name()) ? null : withPrepared ? rules.goal(vm) : vm.goal();
@@ -218,24 +217,6 @@ public final class Backlogs {
         site.hosts().stream()
             .map(host -> host.beside(byHost.get(host.name()), site.limits()))
             .toList());
-  }
-
-  /** It takes no room, and has no rule but its spread group's. */
-  private static Vm weightless(Vm vm) {
-    return new Vm(
-            vm.name(),
-            vm.host(),
-            0,
-            0,
-            "",
-            "",
-            vm.spreadGroup(),
-            vm.maxDowntimeS(),
-            vm.maxThrottle(),
-            null,
-            null,
-            List.of())
-        .withRules(new VmRules(List.of(), vm.rules().spreadByRack(), "", null, null));
   }
 
   private static Vm toPlace(VmState vm, Set<String> retreating) {

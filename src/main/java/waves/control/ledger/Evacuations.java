@@ -118,6 +118,11 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
             journey -> journey.setHome(vm.assignment().getOriginalHost()).setOwedHome(true));
       }
       fleet.assign(vm.name(), next -> next.clearOriginalHost().clearFromAnyHall());
+      if (vm.assignment().getFromAnyHall()
+          && vm.pending()
+          && !fleet.files().isEitherHall(vm.host().hall())) {
+        new MovesBack(ledger).fetch(fleet.get(vm.name()), vm.askedHall());
+      }
     }
   }
 

@@ -200,11 +200,12 @@ public final class Ledger {
     }
     told.ofPreparation(wasPreparing);
     boolean started = fleet.setBeforeStart(epochMs < settings.getStartEpochMs());
-    // Findings come whenever a VM is blocked.
-    boolean redirected =
-        ((reply != null && reply.getResult() == Reply.Result.ACCEPTED) || entry.hasFindings())
-            && !isFormat4()
-            && new FullHalls(this, fleet).review();
+    boolean mayChangeRoom =
+        (reply != null && reply.getResult() == Reply.Result.ACCEPTED)
+            || entry.hasFindings()
+            || entry.hasSettle()
+            || workRevision != workBefore;
+    boolean redirected = mayChangeRoom && !isFormat4() && new FullHalls(this).review();
     if (fleet.groups().takeGoalsChanged() || started || redirected) {
       revise();
       moves.abortUnwanted("its group is no longer to move that way");

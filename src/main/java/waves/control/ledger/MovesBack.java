@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
+import waves.control.proto.Crossing;
 import waves.control.proto.DrainedFrom;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.Outcome;
@@ -231,7 +233,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   }
 
   /** Takes over the move back of a VM that runs in neither of the evacuation's halls. */
-  private void fetch(VmState vm, String hall) {
+  void fetch(VmState vm, String hall) {
     Assignment asked = vm.assignment();
     long fromMs =
         asked.getWindowsFromEpochMs() != 0
@@ -271,6 +273,11 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                   .setToHall(fleet.host(attempt.getDestination()).hall())
                   .setEpochMs(epochMs)
                   .setDrainsOnly(attempt.getDrainsOnly()));
+      String left = fleet.host(attempt.getSource()).hall();
+      if (attempt.getDrainsOnly()
+          && !fleet.get(name).observed().getCrossing().getDrainedOutOfList().contains(left)) {
+        fleet.observe(name, row -> row.getCrossingBuilder().addDrainedOutOf(left));
+      }
     }
     if (ledger.isFormat4()) {
       return;
@@ -370,14 +377,24 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                 row -> row.setUndo(undo(vm, hall, "", origin(ahead).getWindowsFromEpochMs()))));
   }
 
-  /** The last of these to change halls, if that was for a drain and it is still in that hall. */
-  private static @Nullable VmState lastDrainedAcross(List<VmState> members) {
-    return members.stream()
-        .max(Comparator.comparingLong(vm -> vm.observed().getCrossing().getEpochMs()))
-        .filter(vm ->
-            vm.observed().getCrossing().getDrainsOnly()
-                && vm.observed().getCrossing().getToHall().equals(vm.host().hall()))
-        .orElse(null);
+  /**
+   * The last of these to change halls, if it is still there. A drain must have asked for that, or
+   * have taken it earlier from the hall of a mate that the evacuation does not reach.
+   */
+  private @Nullable VmState lastDrainedAcross(List<VmState> members) {
+    VmState last =
+        Collections.max(
+            members, Comparator.comparingLong(vm -> vm.observed().getCrossing().getEpochMs()));
+    Crossing crossing = last.observed().getCrossing();
+    boolean drained =
+        crossing.getDrainsOnly()
+            || members.stream()
+                .map(vm -> vm.host().hall())
+                .anyMatch(hall ->
+                    !fleet.files().isEitherHall(hall)
+                        && !hall.equals(crossing.getToHall())
+                        && crossing.getDrainedOutOfList().contains(hall));
+    return drained && crossing.getToHall().equals(last.host().hall()) ? last : null;
   }
 
   /** The request that takes these members of one group to another hall, if any has one. */

@@ -26,7 +26,7 @@ record RankedRequests(
    */
   List<Request> list() {
     List<Request> ranked = new ArrayList<>(1 + claims.size());
-    if (group.drainedTo() instanceof String hall && mayMove()) {
+    if (group.drainedTo() instanceof String hall && mayMove() && vm.goal() == null) {
       ranked.add(new Request(Kind.REJOIN, 0, List.of(hall), hall.equals(here()), State.ACTIVE));
     }
     if (vm.request().hasUndo()) {

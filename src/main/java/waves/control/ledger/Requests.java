@@ -142,7 +142,10 @@ record Requests(Ledger ledger, Fleet fleet) {
         throw new Refusal(
             "a drain moved %s last, and not all the others; move it back by itself"
                 .formatted(vm.name()));
-      } else if (!(undoes ? vm.present() : vm.inPlay())) {
+      } else if (!(vm.present()
+          && (undoes
+              || Splits.counts(
+                  vm.host().hall(), fleet.files(), fleet.groups().of(vm.group()).split())))) {
         throw new Refusal(
             vm.name() + (vm.present() ? " is in neither hall" : " is no longer running"));
       }

@@ -178,7 +178,7 @@ final class Splits {
   boolean retreat(String group) {
     Optional<VmState> due =
         takingPart(group)
-            .filter(of(group).drainedTo() == null ? VmState::due : VmState::drainsOnly)
+            .filter(of(group).drainedTo() == null ? VmState::due : vm -> vm.goal() != null)
             .filter(vm -> fleet.isFormat4() || !vm.staysInHall())
             .findFirst();
     if (!fleet.mayRetreat(group)

@@ -104,7 +104,8 @@ final class VmStates {
             null,
             List.of(),
             false);
-    if (state.requested() && group.drainedTo() == null) {
+    boolean onItsWay = fetched && hall.equals(group.drainedTo()) && group.retreatsTo() == null;
+    if (state.requested() && (group.drainedTo() == null || onItsWay)) {
       Absentee heldBy =
           state.due()
               ? group.absenteeIn(

@@ -10,6 +10,7 @@ import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.with;
 import static waves.control.ledger.LedgerFixture.without;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import waves.control.ledger.Request.Kind;
 import waves.control.proto.Disks;
 import waves.control.proto.Entry;
 import waves.control.proto.Ruling;
+import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
@@ -117,6 +119,7 @@ class RankedRequestsTest {
     log.cross("db2", "c2", true);
     log.give("steer_drain { name: 'd' end: true }", "evacuate { back: true }");
     log.cross("db1", "a1", true);
+    assertThat(log.get("db2").drainsOnly()).isFalse();
     log.give("steer_drain { name: 'evacuation' end: true }");
 
     assertThat(log.ledger.fleet().isSplit("db")).isTrue();
@@ -275,5 +278,58 @@ class RankedRequestsTest {
     log.list("c1", row("db1"));
 
     assertThat(log.boundFor("db2")).containsExactly("c");
+  }
+
+  @Test
+  void aGroupStaysInItsHallOnceAGuestHasLeftRoomThere() {
+    Vm large = LedgerFixture.vm("large", "a3", "", "").withMemory(30 * LedgerFixture.GIB);
+    log = surveyed(with(SITE, large));
+    log.give("move { vms: 'large' }", "drain { hosts: 'a1' to_halls: 'a' to_halls: 'b' }");
+    assertThat(log.boundFor("db1")).containsExactly("b");
+
+    log.cross("large", "b1", false);
+    assertThat(log.boundFor("db1")).containsExactly("a");
+  }
+
+  @Test
+  void aLateMemberFollowsADrainAndThenANight() {
+    log = surveyed(with(with(SITE.withStaging(), row("db1").on("c1")), row("db2").on("c2")));
+    log.list("c2");
+    log.resolveGone("db2");
+    drain("db1", "a1");
+    log.give("evacuate {}");
+    log.cross("db1", "b1", false);
+    log.list("c2", row("db2"));
+
+    assertThat(log.boundFor("db2")).containsExactly("b");
+  }
+
+  @Test
+  void neitherAMoveNorAnotherHostsEvacuationStrandsAVmThatAReturnFetches() {
+    Site site = with(HostDrainsTest.INTO_TWO, LedgerFixture.host("d1", "d"));
+    log =
+        surveyed(
+            site.withLinks(
+                Stream.concat(
+                        site.links().stream(),
+                        Stream.of(
+                            new Link("ad", "a", "d", 5e9, 0), new Link("bd", "b", "d", 5e9, 0)))
+                    .toList()));
+    log.move("lone", false);
+    log.cross("lone", "b1", false);
+    drain("lone", "d1");
+    log.give("evacuate { back: true }");
+    assertRefused(log.move("lone", false), "neither hall");
+    log.give("evacuate { hosts: 'a3' }");
+
+    log.cross("lone", "a1", false);
+  }
+
+  @Test
+  void aGroupLeavesItsHallOnceAMateHasTakenTheLastRoomThere() {
+    log.give("drain { hosts: ['a1', 'a2'] to_halls: 'a' to_halls: 'b' }");
+    log.cross("db1", "a3", false);
+
+    assertThat(log.boundFor("db2")).containsExactly("b");
   }
 }
