@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.GuestHistory;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -214,6 +215,25 @@ class CostRecordTest {
     drill.evacuate().pass(30).ask(Command.newBuilder().setResolveHostOff("a0").setAnyway(true));
 
     assertThat(drill.ledger().fleet().get("vm0").journey().getPauseUnknown()).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the logged pause")
+  void aShortLeapThatNoOtherClockSawDoesNotCount() {
+    Drill drill = justCommitted();
+    String destination = owner(drill);
+    drill
+        .fault(Action.CUT, destination, 2)
+        .fault(Action.KILL, "a0", 30)
+        .fault(Action.KILL, Kind.LEADER, 5);
+    leap(drill, destination, 1);
+
+    Journey logged = drill.pass(60).ledger().fleet().get("vm0").journey();
+
+    double trueS =
+        drill.events(Event.Running.class).getLast().atS()
+            - drill.events(Event.Stopped.class).getFirst().atS();
+    assertThat(logged.getPauseS()).as("the logged pause").isLessThan(trueS + 0.1);
   }
 
   /** The destination is far enough not to have heard yet. */

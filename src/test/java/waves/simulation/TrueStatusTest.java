@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Cancel;
@@ -37,6 +38,19 @@ import waves.world.World;
 
 /** What status, the report and the check of a hall say, against what has happened. */
 class TrueStatusTest {
+  @Test
+  @KnownBug(value = "stopped-guest-forgotten-at-failover", failsWith = "the stopped guests")
+  void aGuestThatItsCutOffSourceHasResumedIsNotListedAsStopped() {
+    var drill = new Drill(Drill.hall(1));
+    drill
+        .at(Fault.Step.STOPPED, _ -> drill.fault(Fault.Action.CUT_OUT, "a0", 300))
+        .evacuate()
+        .pass(60);
+
+    assertThat(drill.runs("vm0")).containsExactly("a0", "a0");
+    assertThat(status(drill).stopped()).as("the stopped guests").isEmpty();
+  }
+
   @Test
   void aVmThatIsGoneNamesTheHostOfAStoppedGuestOfItsName() {
     var drill =

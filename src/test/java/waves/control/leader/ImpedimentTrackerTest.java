@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -45,6 +46,23 @@ final class ImpedimentTrackerTest {
     }
     assertThat(tracker.current().hosts().values().stream().anyMatch(host -> host.atFault()))
         .isEqualTo(startsNothing);
+  }
+
+  @Test
+  @KnownBug(value = "only-destination-is-not-called-failing", failsWith = "the closed hosts")
+  void anOnlyDestinationThatCannotTryAnEmptyGuestIsBlamedToo() {
+    var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
+    for (int i = 0; i < 6; i++) {
+      Flight flight = FlightTest.flight();
+      flight.vm = new Vm("vm" + i, "a0", 1, 1, "", "", "", 1, 0, null, null, List.of());
+      flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
+      flight.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.FAILED).build());
+      tracker.decided(flight, List.of(), 0);
+    }
+    assertThat(tracker.current().hosts().values())
+        .hasSize(1)
+        .as("the closed hosts")
+        .allMatch(host -> host.atFault());
   }
 
   @ParameterizedTest
