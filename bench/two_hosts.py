@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+GIVEN_ADDRESSES: set[str] = set()
 MIB = 1 << 20
 SHARE = 0.7
 PAUSE_MS = 300
@@ -23,8 +24,13 @@ def spawn(work: Callable[..., object], *arguments: object) -> None:
 
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return "%s:%d" % probe.getsockname()
+    """Never the same twice. The kernel may offer a port again until its process has bound it."""
+    while True:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            address = "%s:%d" % probe.getsockname()
+        if address not in GIVEN_ADDRESSES:
+            GIVEN_ADDRESSES.add(address)
+            return address
 
 
 def loopback_bytes() -> int:

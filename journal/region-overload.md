@@ -78,3 +78,20 @@ Changes 5 and 7 have no test of their own.
   out. The burst of 500 VMs fell into that phase in both, and into the earlier one in A.
 - `FitCheck` reads every VM and listing on the loop after each drain, join and failover. The benchmark's agents never call for it.
 - Checking the agents' certificates was 95% of the Java samples of the handshakes in the stuck run.
+
+## A tenth of a region on four cores
+
+One run had 100,000 VMs, 1,800 agents and a hall of 18,000, with the flight recorder on.
+
+| | |
+| --- | --- |
+| link time lost: leader frozen for 5 s; killed | 5.5 s; 1.1 s |
+| 127 agents come back; followers restart | 3.1 s; 27 and 32 s |
+| the longest pause | 213 ms |
+| the loop: busy; its longest turn | 73%; 3.95 s |
+| `status` at p99; the slowest of 14 urgent drains | 3.1 s; 12.1 s |
+| commands lost | 0 of 157 |
+
+So the long turns and the stalls of reads show at this size. The idle links after a freeze and the long pauses do not. Of the loop's 9,577 samples, 33% were in steering, 23% in comparing
+listings with the ledger, and 18% in applying entries. A quarter of the steering was `Backlogs.near`, which reads every VM of a side plan's hosts. The planning threads took as much again as the loop.
+No one step is large enough that mending it would end the stalls.

@@ -10,3 +10,10 @@ That left 106 s on two busy cores, nearly all in looking up each path's links by
 **Test.** `LinkRatesTest.pathsThatMeetInOneCoreNeedNoLinearProgram`. The test beside it holds every answer to the program's, on random meshes.
 
 **Cost.** None. As many paths in an irregular mesh may still need the program often.
+
+## The night
+
+A lab of 48 VMs on 256 paths had hardly begun after 80 s, with the leader's decision thread in the solver. `PathShares` gave it three variables and three rows for every path, though most carry
+nothing. It now leaves those out. And `PathPacking` gave up whenever moves that stand ready had been promised more than the links have, which is the usual case. It now answers that too, in the same test.
+
+On four cores that thread then took 8% of one. The night still missed its 30 s, with 10 and 18 VMs left after 80, since the lab's 40 relays took 2.4 cores. Simulated, it takes 30.8 s.

@@ -3,6 +3,7 @@ package waves.planner;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import waves.site.HallPair;
 
@@ -28,6 +29,20 @@ final class PathPacking {
 
   /** See {@link LinkRates#beside}. */
   double beside(HallPair halls, Map<HallPair, Double> others) {
+    double most = mostBeside(halls, others);
+    double lacking = most - fill(halls, most);
+    Map<HallPair, Double> carried = new LinkedHashMap<>(others);
+    carried.replaceAll(this::fill);
+    for (Map.Entry<HallPair, Double> other : others.entrySet()) {
+      lacking += other.getValue() - carried.getOrDefault(other.getKey(), 0.0);
+    }
+    // Others that were promised too much leave nothing, if even what they can carry does.
+    return lacking < ROUNDING_BYTES_PER_S || mostBeside(halls, carried) < ROUNDING_BYTES_PER_S
+        ? most
+        : Double.NaN;
+  }
+
+  private double mostBeside(HallPair halls, Map<HallPair, Double> others) {
     double most = Double.POSITIVE_INFINITY;
     for (int step = 0; step < topology.steps(halls).size(); step++) {
       double left = capacity(topology.steps(halls).get(step));
@@ -36,11 +51,7 @@ final class PathPacking {
       }
       most = Math.min(most, Math.max(0, left));
     }
-    double lacking = most - fill(halls, most);
-    for (Map.Entry<HallPair, Double> other : others.entrySet()) {
-      lacking += other.getValue() - fill(other.getKey(), other.getValue());
-    }
-    return lacking < ROUNDING_BYTES_PER_S ? most : Double.NaN;
+    return most;
   }
 
   /** See {@link LinkRates#together}. */

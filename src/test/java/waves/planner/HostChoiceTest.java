@@ -2,6 +2,7 @@ package waves.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import waves.KnownBug;
 import waves.site.Host;
 import waves.site.Moment;
 import waves.site.Units;
@@ -35,6 +37,20 @@ class HostChoiceTest {
     add("two", 32, "", VmRules.NONE.withWindow(null, Moment.after(41)));
     hall.add("web", "a0", 32, "");
     assertThat(plan().blocked()).singleElement().matches(vm -> vm.cause() == Blocked.Cause.WINDOW);
+  }
+
+  @Test
+  @KnownBug(value = "rack-spread-blocks-vm-in-empty-hall", failsWith = "blocked VMs")
+  void aLargeHallThatFitsToTheLastByteIsPlaced() {
+    var dice = new Random(1);
+    for (int host = 0; host < 60; host++) {
+      int[] sizesGib = dice.ints(3, 20, 120).toArray();
+      hall.host("b" + host, Arrays.stream(sizesGib).sum(), 256, 25);
+      for (int i = 0; i < sizesGib.length; i++) {
+        hall.add("vm" + host + "-" + i, "a0", sizesGib[i], "");
+      }
+    }
+    assertThat(plan().blocked()).as("blocked VMs").isEmpty();
   }
 
   @Test

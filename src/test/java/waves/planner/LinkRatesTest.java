@@ -85,5 +85,8 @@ class LinkRatesTest {
         used.put(halls, dice.nextDouble() * best);
       }
     }
+    var tooMuch = Map.of(new HallPair("a", "c"), 2e9, new HallPair("a", "d"), 2e9);
+    LinkRates even = new Topology(site.withPaths(paths)).rates(_ -> 1e9);
+    assertThat(new PathPacking(even).beside(new HallPair("a", "b"), tooMuch)).isZero();
   }
 }

@@ -70,6 +70,17 @@ class StopGateNightTest {
   }
 
   @Test
+  @KnownBug(value = "overload-stops-the-night", failsWith = "guests that landed")
+  void aLogThatTurnsRatherSlowDoesNotStopTheNight() {
+    var drill = new Drill(Drill.hall(30)).evacuate().pass(5);
+    drill.simulation.log.commitS = 0.1;
+    int before = drill.pass(2).ledger().fleet().vmsLeft();
+    assertThat(before - drill.pass(12).ledger().fleet().vmsLeft())
+        .as("guests that landed")
+        .isPositive();
+  }
+
+  @Test
   void aLogThatIsAlwaysRatherSlowIsNotWaitedFor() {
     var drill = new Drill(Drill.hall(30));
     drill.simulation.log.commitS = 0.08;
