@@ -3,6 +3,7 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -10,11 +11,13 @@ import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
+import waves.planner.Directives;
 import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -92,5 +95,26 @@ class FoundSplitTest {
     drill.ask(Command.newBuilder().setSurvey(Inventories.encode(grouped)));
 
     assertThat(drill.pass(60).events(Event.Sending.class)).isEmpty();
+  }
+
+  @Test
+  void itTurnsRoundAgainThoughTheMemberThatStayedHasASeed() {
+    Site site = site(vm -> vm.withDisks(new VmDisks("", 20L << 30, null)));
+    Vm stuck = site.vms().getFirst().withColdMoveReason("it has a GPU");
+    List<String> toTurn = new ArrayList<>();
+    Tap turning =
+        (_, _, passOn) -> {
+          Object result = passOn.get();
+          if (result instanceof Directives directives && !toTurn.isEmpty()) {
+            directives.retreats.add(toTurn.removeFirst());
+          }
+          return result;
+        };
+    World world = World.asGuessed(site.withVms(List.of(stuck, site.vms().getLast())));
+    Drill drill = new Drill(world, Spoilt.dispatchers(() -> turning)).evacuate().pass(5);
+    toTurn.add("group");
+    drill.until(() -> drill.ledger().fleet().get("vm0").goal() != null);
+
+    assertThat(drill.pass(3 * LIMIT_S).runs("vm1")).hasSize(2);
   }
 }

@@ -281,7 +281,7 @@ final class LiveClusterView implements ClusterView {
         && reachable(host)
         && streamMismatch(tracked.host().name(), host) == null
         && registry.impediments.mayGoTo(vm, host)
-        && SeedRoom.hasDisksOn(ledger, tracked, host)
+        && (tracked.goal() == null || SeedRoom.hasDisksOn(ledger, tracked, host))
         && Admissions.fits(ledger, tracked, destination)
         && !registry.sightings.bars(vm, host);
   }

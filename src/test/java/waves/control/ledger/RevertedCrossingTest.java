@@ -5,6 +5,7 @@ import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
 
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Revert;
@@ -12,9 +13,7 @@ import waves.control.proto.Revert;
 class RevertedCrossingTest {
   @Test
   void aDrainsCommitThatWasRevertedGivesAFoundSplitNoDirection() {
-    LedgerFixture log =
-        HostDrainsTest.surveyed(
-            with(HostDrainsTest.INTO_TWO.withStaging(), vm("db3", "b1", "db", "")));
+    LedgerFixture log = foundSplit();
     log.give("drain { hosts: 'a1' to_halls: 'c' }");
     long attempt = log.admit("db1", "c1", true);
     log.commit(attempt);
@@ -31,5 +30,24 @@ class RevertedCrossingTest {
     log.cross("db1", "b2", true);
 
     assertThat(log.boundFor("db2")).containsExactly("b");
+  }
+
+  @Test
+  @KnownBug(
+      value = "move-back-sends-a-split-group-to-a-third-hall",
+      failsWith = "the member that never left")
+  void aMoveBackLeadsToOneOfTheGroupsTwoHalls() {
+    LedgerFixture log = foundSplit();
+    log.give("drain { hosts: 'a1' to_halls: 'c' }");
+    log.cross("db3", "c1", true);
+    log.cross("db1", "c2", true);
+    log.give("steer_drain { name: 'a1' end: true }", "move { vms: 'db1' back: true }");
+
+    assertThat(log.boundFor("db2")).as("the member that never left").doesNotContain("b");
+  }
+
+  private static LedgerFixture foundSplit() {
+    return HostDrainsTest.surveyed(
+        with(HostDrainsTest.INTO_TWO.withStaging(), vm("db3", "b1", "db", "")));
   }
 }

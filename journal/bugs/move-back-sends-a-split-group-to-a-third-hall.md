@@ -1,0 +1,8 @@
+# A move back sends a split group to a third hall
+
+**Open. Found by** `bench/faults --mixed`, seed 8500289. A staged group was found in halls a and b, and a drain had taken part of it to c, its only member in b included.
+A `move --back` of a member that came from a then sent all of them to b, so that the group ran in three halls for a time.
+
+**Cause,** from the code. The split's record has one hall that the group is leaving, and that is the hall of whichever member crossed first. No fix was tried.
+
+**Test.** `RevertedCrossingTest.aMoveBackLeadsToOneOfTheGroupsTwoHalls` is expected to fail.
