@@ -13,3 +13,5 @@
 **What the fix broke.** A model-run test of it found that a `move` of such a VM, or an `evacuate` of some other host, left its request resting for good. The first is refused, and the second
 makes a move back of it (`neitherAMoveNorAnotherHostsEvacuationStrandsAVmThatAReturnFetches`). And a staged group's later members moved as if for a drain, so the return's report lacked them.
 They keep the return's goal while the group goes that way.
+A mate that turned up in the further hall after the `return` was left out of its group's commit, and now gets the mark too (`aReturnFetchesAMateThatFilesAddInAFurtherHall`).
+And the rewrite had dropped the line by which a return opens the hosts that its night kept empty.

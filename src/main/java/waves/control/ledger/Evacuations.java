@@ -196,6 +196,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().evacuationHall()));
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
+    ledger.fleet().reopen(host -> host.hall().equals(ledger.fleet().evacuationHall()));
     List<String> displaced =
         returning().stream()
             .filter(vm -> vm.due() && !isOpen(vm.assignment().getOriginalHost()))

@@ -111,7 +111,8 @@ record Newcomers(Fleet fleet, Set<String> names) {
   }
 
   private void takeIn(VmState vm) {
-    List<VmState> all = fleet.withMates(List.of(vm));
+    joinReturn(fleet.withMates(List.of(vm)));
+    List<VmState> all = fleet.withMates(List.of(fleet.get(vm.name())));
     if (all.stream().anyMatch(VmState::excluded)) {
       all.stream()
           .filter(one -> !one.excluded())
@@ -132,6 +133,18 @@ record Newcomers(Fleet fleet, Set<String> names) {
       ask(List.of(vm), stays, cancelled);
     } else if (emptying > own) {
       ask(all, emptying, cancelled);
+    }
+  }
+
+  /** A return that has yet to fetch one member from a further hall fetches every member there. */
+  private void joinReturn(List<VmState> group) {
+    if (group.stream().anyMatch(vm -> vm.assignment().getFromAnyHall() && vm.unmet())) {
+      group.stream()
+          .filter(vm -> !fleet.files().isEitherHall(vm.host().hall()))
+          .forEach(vm ->
+              fleet.assign(
+                  vm.name(),
+                  next -> next.setFromAnyHall(true).setOriginalHost(next.getOriginalHost())));
     }
   }
 

@@ -306,7 +306,7 @@ class RankedRequestsTest {
 
   @Test
   void neitherAMoveNorAnotherHostsEvacuationStrandsAVmThatAReturnFetches() {
-    Site site = with(HostDrainsTest.INTO_TWO, LedgerFixture.host("d1", "d"));
+    Site site = with(without(HostDrainsTest.INTO_TWO, "db1"), LedgerFixture.host("d1", "d"));
     log =
         surveyed(
             site.withLinks(
@@ -315,7 +315,7 @@ class RankedRequestsTest {
                         Stream.of(
                             new Link("ad", "a", "d", 5e9, 0), new Link("bd", "b", "d", 5e9, 0)))
                     .toList()));
-    log.move("lone", false);
+    log.give("evacuate { hosts: 'a1' }");
     log.cross("lone", "b1", false);
     drain("lone", "d1");
     log.give("evacuate { back: true }");
@@ -331,5 +331,16 @@ class RankedRequestsTest {
     log.cross("db1", "a3", false);
 
     assertThat(log.boundFor("db2")).containsExactly("b");
+  }
+
+  @Test
+  void aReturnFetchesAMateThatFilesAddInAFurtherHall() {
+    log = surveyed(without(SITE.withStaging(), "db2"));
+    drain("db1", "c1");
+    log.give("evacuate { back: true }");
+    assertAccepted(log.survey(with(log.ledger.fleet().site(), row("db2").on("c2"))));
+
+    assertThat(log.boundFor("db2")).containsExactly("a");
+    assertThat(log.ledger.fleet().toCross("db", "a")).containsExactly("db1", "db2");
   }
 }
