@@ -293,11 +293,12 @@ final class Advice {
           .limit(MOST_GUESTS_NAMED)
           .forEach(remedies::add);
       String needs =
-          homeless.stream()
-              .flatMap(vm -> vm.rules().needs().stream())
-              .distinct()
-              .limit(MOST_GUESTS_NAMED)
-              .collect(Collectors.joining(" "));
+          Impediments.words(
+              homeless.stream()
+                  .flatMap(vm -> vm.rules().needs().stream())
+                  .distinct()
+                  .limit(MOST_GUESTS_NAMED)
+                  .toList());
       List<String> halls =
           names.stream()
               .flatMap(vm -> requireNonNull(plan.backlog().goals().get(vm)).halls().stream())
@@ -322,7 +323,7 @@ final class Advice {
               .formatted(
                   cordoned.isEmpty() ? "" : "or ",
                   String.join(" or ", halls),
-                  needs.isEmpty() ? "" : ", with the labels " + needs + ",",
+                  needs.isEmpty() ? "" : ", with " + needs + ",",
                   Math.ceil(homeless.stream().mapToDouble(Vm::memoryBytes).sum() / Units.GIB),
                   Math.ceil(homeless.stream().mapToDouble(Vm::vcpus).sum()),
                   Math.ceil(

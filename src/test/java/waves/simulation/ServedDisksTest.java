@@ -315,6 +315,11 @@ class ServedDisksTest {
     Drill drill = listing((_, listing) -> listing.addShutOff("old"));
     assertThat(drained(drill, AskDrain.newBuilder().addHosts("b1")).hostWords())
         .isEqualTo("empty: b1; shut off, and so left behind: old on b1");
+
+    Site site = Drill.hall(2).site();
+    drill.survey(
+        site.withHosts(site.hosts().stream().filter(host -> !host.name().equals("b1")).toList()));
+    assertThat(drill.lookAtRacks().status().drains().getFirst().hostWords()).endsWith("old on b1");
   }
 
   private static DrainStatus drained(Drill drill, AskDrain.Builder asked) {

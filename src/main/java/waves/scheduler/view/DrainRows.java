@@ -182,7 +182,9 @@ final class DrainRows {
         name,
         reason == null ? Stage.EMPTY : Stage.EMPTYING,
         reason,
-        hosts.get(name) instanceof HostStatus host ? host.shutOff() : List.of());
+        hosts.get(name) instanceof HostStatus host
+            ? host.shutOff()
+            : facts.shutOffOnOutsiders().getOrDefault(name, List.of()));
   }
 
   private @Nullable String objection(HostDrain drain, String name) {

@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.Census;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
@@ -21,6 +23,7 @@ import waves.control.ledger.PowerOff;
 import waves.control.ledger.Snapshots;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
+import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -98,6 +101,9 @@ public final class StatusReader {
             leaderFacts.evidence(),
             leaderFacts.stores(),
             leaderFacts.unlisted(),
+            Maps.toMap(
+                Iterables.transform(ledger.outsiders(), AgentState::getHost),
+                host -> Census.shutOff(ledger, host, null)),
             stocked ? ledger.fleet().programsFailed() : List.of(),
             stocked ? FailedChecks.inWords(ledger) : Map.of(),
             stocked ? ledger.fleet().unchecked() : List.of(),

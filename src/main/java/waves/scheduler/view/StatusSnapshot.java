@@ -64,6 +64,7 @@ public final class StatusSnapshot {
       Map<String, Evidence> evidence,
       Map<Store, Finding> stores,
       List<String> unlisted,
+      Map<String, List<String>> shutOffOnOutsiders,
       List<VmState> programsFailed,
       Map<String, String> failedChecks,
       List<String> unchecked,
