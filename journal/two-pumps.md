@@ -86,3 +86,8 @@ Twelve guests of 8 GiB, on hosts with ports of 25 Gbps, in simulated seconds:
 | 45 | 84.4; 38.1 | 37.4; 35.6 |
 
 The test is `LinkLimitsTest.aStreamRateThatNoStreamReachesCostsTheirHostLittle`. It has not been measured on real guests, which needs idle cores.
+
+## The series that never ended
+
+The benchmark chose each port by binding it and letting go, so two of its processes could be given the same. That happened in 24 of 3,000 draws of twelve ports, and an agent that cannot listen
+leaves the first run waiting for ever. No port is now given twice. That is one series in 125, where about one in thirty was seen, so it may not be the only cause.

@@ -203,12 +203,19 @@ final class Predictor {
     return null;
   }
 
-  /** The least rate on the wire at which its disks catch up. */
+  /**
+   * The least rate on the wire at which its disks catch up. Memory that has caught up keeps twice
+   * its writes of their stream, or half of it if that is less.
+   */
   private double diskWireBytesPerS(Vm vm) {
-    return backlog.disks().get(vm.name()) instanceof DiskMove move
-        ? costs.encoding().wire(new MemoryRate(move.packed() * diskBytesPerS(vm))).bytesPerS()
-            / PreCopy.MOST_LOAD
-        : 0;
+    if (!(backlog.disks().get(vm.name()) instanceof DiskMove move)) {
+      return 0;
+    }
+    double own = move.packed() * diskBytesPerS(vm);
+    double memory =
+        backlog.compression(vm).packed() * rates.known(vm).throttled(vm.maxThrottle()).bytesPerS();
+    return costs.encoding().wire(new MemoryRate(own + Math.min(own, 2 * memory))).bytesPerS()
+        / PreCopy.MOST_LOAD;
   }
 
   /** Whether some member could not converge on the host that it has now, even by itself. */

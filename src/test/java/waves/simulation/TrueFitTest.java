@@ -69,6 +69,13 @@ class TrueFitTest {
   }
 
   @Test
+  void aDisksWritesMustFitBesideWhatItsGuestsMemoryKeepsOfTheStream() throws Exception {
+    assertThat(fromFiles(stored("disk-writer-beside-a-thin-path"), 0).blocked())
+        .extracting(Blocked::vm)
+        .containsExactly("v3");
+  }
+
+  @Test
   void noChatterIsBlamedForWhatDisksTake() throws Exception {
     assertThat(fromFiles(stored("silent-guests-with-disks"), 0).binds())
         .isNotEmpty()
