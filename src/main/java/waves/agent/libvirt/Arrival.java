@@ -90,8 +90,15 @@ final class Arrival implements WritableByteChannel {
     return cookie.join();
   }
 
-  /** As {@link #awaitFullState}, and until the daemon answers, since only it can run the copy. */
+  /**
+   * As {@link #awaitFullState}, and until the boot files are stored and the daemon answers, since
+   * only it can run the copy.
+   */
   void awaitReadiness() throws IOException {
+    if (loaded.join()) {
+      bootFiles.store(flashKeeper); // The source hands over meanwhile.
+    }
+
     var _ = awaitFullState();
     var _ = libvirt.call(Procedure.LIBVIRT_VERSION, new XdrWriter());
   }

@@ -601,11 +601,7 @@ final class LibvirtGuest implements DrivenGuest {
 
   /** The resume will have to change the note, so that is tried before the commit. */
   void awaitFullState() throws IOException {
-    Arrival under = arrival();
-
-    var _ = under.awaitFullState();
-    under.bootFiles.store(requireNonNull(latestReception)::keepFlash);
-    under.awaitReadiness();
+    arrival().awaitReadiness();
     notes.rewrite(vm);
   }
 
