@@ -11,3 +11,13 @@
 
 An earlier test had also seen a guest land with a dead TPM, whose swtpm had died after taking the state. That resume is now refused, so the guest goes back:
 `GuestPartsIT.aGuestIsConfirmedOnlyIfSwtpmHasStoredItsState`.
+
+**Left of the first.** A TPM's state arrives only in the pause, so one commit of the journal stays there, though it now overlaps the source's handover. One run each, with a limit of 300 ms:
+
+| guest | flush | pauses, ms | outcome |
+| --- | --- | --- | --- |
+| NVRAM and TPM | none | 158, 147 | moved |
+| NVRAM | 30 ms | 191, 216 | moved |
+| NVRAM and TPM | 30 ms | 233 to 275, five times | did not move |
+
+The sync is kept, since without it a power cut just after the commit leaves a blank TPM. Such a guest needs a longer limit, and its destination's agent logs why.

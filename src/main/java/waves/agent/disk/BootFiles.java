@@ -1,6 +1,7 @@
 package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import waves.agent.storage.RealPath;
  */
 public final class BootFiles {
   private static final Logger LOG = LoggerFactory.getLogger(BootFiles.class);
+  private static final Duration SLOW = Duration.ofMillis(50);
   private static final String PERSISTENT = "nvdimm|virtio-pmem";
 
   private final Map<String, Nvram> nvrams = new HashMap<>();
@@ -130,6 +133,7 @@ public final class BootFiles {
                 .formatted(tpm.getKey()));
       }
     }
+    Stopwatch taken = Stopwatch.createStarted();
     // Syncs that run side by side share one commit of a file system's journal.
     List<Workers.Task> steps = new ArrayList<>();
     for (Nvram nvram : nvrams.values()) {
@@ -152,6 +156,12 @@ public final class BootFiles {
                 }))
             .toList()) {
       var _ = Workers.await(step);
+    }
+    if (taken.elapsed().compareTo(SLOW) > 0) {
+      LOG.warn(
+          "a slow disk lengthened a pause, to store an NVRAM or a TPM ms={} files={}",
+          taken.elapsed().toMillis(),
+          others);
     }
   }
 
