@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.qemu.TpmStates;
 import waves.agent.storage.Disk;
@@ -63,7 +64,8 @@ record SharedFiles(
         } else if (child(disk, "shareable") == null) {
           lockedDisk = true;
           if (places.isTakenBack(top.name())
-              && !Xml.attribute(child(disk, "source"), "seclabel", "relabel").equals("no")) {
+              && !keepsOwners(xml)
+              && !keepsOwners(child(disk, "source"))) {
             takenBack = Optional.of(top.name());
           }
         } else {
@@ -91,6 +93,14 @@ record SharedFiles(
         .map(tpm -> Xml.attribute(child(tpm, "backend"), "source", "path"))
         .map(path -> path.isEmpty() ? USUAL_TPM_FOLDER + Xml.text(domain, "uuid") : path)
         .toList();
+  }
+
+  private static boolean keepsOwners(@Nullable Element part) {
+    return children(part, "seclabel").stream()
+        .anyMatch(label ->
+            label.getAttribute("model").equals("dac")
+                && (label.getAttribute("relabel").equals("no")
+                    || label.getAttribute("type").equals("none")));
   }
 
   /** A device's owner and label are its host's own. */

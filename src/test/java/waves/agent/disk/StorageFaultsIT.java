@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,12 +44,17 @@ final class StorageFaultsIT {
   @CsvSource({"(?!getattr|statfs|flush).*, 150", "fsync.* cut, 40"})
   void noFaultLosesAFlushedWriteOrLeavesTwoCopiesToBoot(String fault, int leastTrials)
       throws InterruptedException, ExecutionException {
+    assertThat(sweep(fault, 1)).isGreaterThan(leastTrials);
+  }
+
+  /** Returns how many operations it has failed. */
+  private int sweep(String fault, int stride) throws InterruptedException, ExecutionException {
     var trials = new AtomicInteger();
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
     Callable<Integer> untilNoneIsLeft =
         () -> {
           int struck = 0;
-          while (strikes(trials.incrementAndGet(), fault)) {
+          while (strikes(trials.addAndGet(stride), fault)) {
             struck++;
           }
           return struck;
@@ -61,16 +65,16 @@ final class StorageFaultsIT {
         struck += each.get();
       }
     }
-    assertThat(struck).isGreaterThan(leastTrials);
+    return struck;
   }
 
-  /** It takes minutes, so it runs only with {@code -Dwaves.sweep=all}. */
+  /** All of these take minutes, so it tries a sample unless given {@code -Dwaves.sweep=all}. */
   @ParameterizedTest
   @CsvSource({"(statfs|flush).*, 50", "getattr.*, 50", "(?!getattr|statfs|flush).* cut, 150"})
-  @EnabledIfSystemProperty(named = "waves.sweep", matches = "all")
   void norDoesAFailedLookOrCloseOrAPowerCutAtAnyOperation(String fault, int leastTrials)
       throws InterruptedException, ExecutionException {
-    noFaultLosesAFlushedWriteOrLeavesTwoCopiesToBoot(fault, leastTrials);
+    int stride = "all".equals(System.getProperty("waves.sweep")) ? 1 : 47;
+    assertThat(sweep(fault, stride)).isGreaterThanOrEqualTo(leastTrials / stride);
   }
 
   /** Returns false if the move has fewer operations. */

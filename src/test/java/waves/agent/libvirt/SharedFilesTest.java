@@ -39,6 +39,15 @@ final class SharedFilesTest {
         .contains("restart libvirt");
   }
 
+  @ParameterizedTest
+  @CsvSource({"dac, false", "selinux, true"})
+  void aGuestWhoseFilesKeepTheirOwnersNeedsNoLine(String model, boolean refused)
+      throws IOException {
+    String disk =
+        DISK.replace("/>", "><seclabel model='%s' relabel='no'/></source>".formatted(model));
+    assertThat(of("lustre", "", disk).undeclared().isPresent()).isEqualTo(refused);
+  }
+
   @Test
   void aSharedTpmKeepsAGuestFromMovingLive() throws IOException {
     String tpm = DISK + "<tpm><backend><source path='STORE/tpm'/></backend></tpm>";
