@@ -18,6 +18,8 @@ declares a filer that is in no hall, so one line makes such a site green.
 | a floating address | A silent host no longer vouches for its addresses, and an agent lists again within 2 s of a change in them. |
 | a silent host's stray | Its storage is logged. |
 
+A model-run test of this fix found two hops that it lost: a proxy that is dialled at its host's own address, and a Unix socket in mid-chain. Both are now followed.
+
 A note beside "safe", as for a host that is declared off, was rejected: scripts go by the state.
 
 **What no agent can see.** A host that forwards for other hosts, or exports a file that it has mounted, is taken for the server. That keeps its own

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import waves.site.Store;
 
 /**
@@ -25,38 +26,64 @@ final class Proxies {
 
   private static final Pattern PID = Pattern.compile("pid=\\d+");
 
-  /** {@code near} is a socket's path, or a port. */
+  /** Every service is connected to some of these, and they carry no disk. */
+  private static final Pattern OF_THE_SYSTEM =
+      Pattern.compile("(/var)?/run/(systemd|dbus|nscd)/.*|/var/lib/sss/.*");
+
+  /**
+   * One end of a connection, or a listener.
+   *
+   * @param near a socket's path, or a port
+   * @param number of a Unix socket
+   * @param far an address and port, or the number of a Unix socket's other end
+   */
   private record Socket(
-      boolean tcp, boolean listens, String near, String far, Set<String> processes) {}
+      boolean tcp,
+      boolean listens,
+      String near,
+      String number,
+      String far,
+      Set<String> processes) {}
 
   private final List<Socket> sockets;
   private final Set<String> listening;
   private final Set<String> followed = new HashSet<>();
 
-  Proxies(String table) {
+  private final Set<String> ownAddresses;
+
+  Proxies(String table, Set<String> ownAddresses) {
+    this.ownAddresses = ownAddresses;
     sockets = LINE.matcher(table).results().map(Proxies::socket).toList();
     listening = sockets.stream().filter(Socket::listens).map(Socket::near).collect(toSet());
   }
 
-  static Proxies ofThisHost() throws IOException {
+  static Proxies ofThisHost(Set<String> ownAddresses) throws IOException {
     Process ss = new ProcessBuilder("ss", "-Hxtanp").redirectErrorStream(true).start();
-    return new Proxies(new String(ss.getInputStream().readAllBytes(), UTF_8));
+    return new Proxies(new String(ss.getInputStream().readAllBytes(), UTF_8), ownAddresses);
   }
 
   /** Whether a socket's path, or an address with an optional port, is on the host that dials it. */
-  static boolean isLocal(String server) {
+  static boolean isLocal(String server, Set<String> ownAddresses) {
+    return isPrivate(server)
+        || Machine.resolve(server).stream().map(Machine::text).anyMatch(ownAddresses::contains);
+  }
+
+  private static boolean isPrivate(String server) {
     return server.startsWith("/")
         || Machine.resolve(server).stream()
             .anyMatch(one -> one.isLoopbackAddress() || one.isAnyLocalAddress());
   }
 
   /**
-   * The other machines that a local server depends on, or {@link Store#ANYWHERE} if its process
-   * cannot be seen. It throws while nothing is connected to the server.
+   * The machines that a local server depends on. One at the host's own address counts itself, and
+   * may be the kernel. Any other gives {@link Store#ANYWHERE} if its process cannot be seen, and
+   * throws while nothing is connected to it.
    */
   List<String> behind(String server) throws IOException {
+    boolean isPrivate = isPrivate(server);
+    List<String> unseen = List.of(isPrivate ? Store.ANYWHERE : server);
     if (!server.startsWith("/") && !HostAndPort.fromString(server).hasPort()) {
-      return List.of(Store.ANYWHERE);
+      return unseen;
     }
     List<String> names =
         server.startsWith("/")
@@ -67,23 +94,34 @@ final class Proxies {
     }
     List<Socket> accepted =
         sockets.stream().filter(one -> !one.listens && names.contains(one.near)).toList();
-    if (accepted.isEmpty()) {
+    if (accepted.isEmpty() && isPrivate) {
       throw new IOException("nothing is connected to " + server);
     }
     Set<String> processes =
         accepted.stream().flatMap(one -> one.processes.stream()).collect(toSet());
     if (processes.isEmpty()) {
-      return List.of(Store.ANYWHERE);
+      return unseen;
     }
-    List<String> servers = new ArrayList<>();
+    List<String> servers = new ArrayList<>(isPrivate ? List.of() : unseen);
     for (Socket out : sockets) {
-      if (out.tcp
-          && !listening.contains(out.near)
-          && !Collections.disjoint(out.processes, processes)) {
-        servers.addAll(isLocal(out.far) ? behind(out.far) : List.of(out.far));
+      if (!Collections.disjoint(out.processes, processes) && dialled(out) instanceof String next) {
+        servers.addAll(isLocal(next, ownAddresses) ? behind(next) : List.of(next));
       }
     }
     return servers;
+  }
+
+  /** The server at the other end, if this end is its client's. */
+  private @Nullable String dialled(Socket end) {
+    if (end.tcp) {
+      return listening.contains(end.near) ? null : end.far;
+    }
+    return sockets.stream()
+        .filter(other -> other.number.equals(end.far))
+        .map(Socket::near)
+        .filter(path -> path.startsWith("/") && !OF_THE_SYSTEM.matcher(path).matches())
+        .findAny()
+        .orElse(null);
   }
 
   private static String port(String address) {
@@ -96,7 +134,8 @@ final class Proxies {
         tcp,
         line.group(2).equals("LISTEN"),
         tcp ? port(line.group(3)) : line.group(3),
-        line.group(4),
+        tcp ? "" : line.group(4),
+        tcp ? line.group(4) : line.group(5).replaceFirst(" +\\S+ +(\\d+).*", "$1"),
         PID.matcher(line.group(5)).results().map(MatchResult::group).collect(toSet()));
   }
 }

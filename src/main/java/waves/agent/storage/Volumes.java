@@ -165,9 +165,10 @@ public final class Volumes {
     }
     Set<String> addresses = new TreeSet<>();
     for (String named : servers) {
+      Set<String> own = machines.get().addresses();
       for (String server :
-          !isFinal(named) && Proxies.isLocal(named)
-              ? Proxies.ofThisHost().behind(named)
+          !isFinal(named) && Proxies.isLocal(named, own)
+              ? Proxies.ofThisHost(own).behind(named)
               : List.of(named)) {
         addresses.addAll(addressesOf(server));
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import waves.site.Store;
 
@@ -13,6 +14,10 @@ class ProxiesTest {
       u_str ESTAB  0 0 /run/own 11 * 12 users:(("qemu-nbd",pid=1,fd=5))
       u_str ESTAB  0 0 /run/relay 13 * 14 users:(("nbdkit",pid=2,fd=5))
       tcp   ESTAB  0 0 127.0.0.1:40000 127.0.0.1:10809 users:(("nbdkit",pid=2,fd=6))
+      u_str ESTAB  0 0 /run/front 15 * 16 users:(("qemu-nbd",pid=4,fd=5))
+      u_str ESTAB  0 0 * 14 * 13 users:(("qemu-nbd",pid=4,fd=6))
+      u_str ESTAB  0 0 * 17 * 18 users:(("qemu-nbd",pid=1,fd=1))
+      u_str ESTAB  0 0 /run/systemd/journal/stdout 18 * 17
       tcp   LISTEN 0 5 0.0.0.0:10809 0.0.0.0:* users:(("haproxy",pid=3,fd=4))
       tcp   ESTAB  0 0 127.0.0.1:10809 127.0.0.1:40000 users:(("haproxy",pid=3,fd=5))
       tcp   ESTAB  0 0 10.0.0.1:10809 10.0.0.2:40001 users:(("haproxy",pid=3,fd=6))
@@ -20,20 +25,32 @@ class ProxiesTest {
       tcp   ESTAB  0 0 127.0.0.1:3260 127.0.0.1:40003
       """;
 
+  private static Proxies proxies() {
+    return new Proxies(TABLE, Set.of("10.0.0.1"));
+  }
+
+  @Test
+  void aHopMayBeAUnixSocketOrTheHostsOwnAddress() throws IOException {
+    assertThat(proxies().behind("/run/front")).containsExactly("10.0.0.9:10809");
+    assertThat(proxies().behind("10.0.0.1:10809"))
+        .containsExactly("10.0.0.1:10809", "10.0.0.9:10809");
+    assertThat(proxies().behind("10.0.0.1:2049")).containsExactly("10.0.0.1:2049");
+  }
+
   @Test
   void aChainOfProxiesIsFollowedToItsServerAndNotToItsOtherClients() throws IOException {
-    assertThat(new Proxies(TABLE).behind("/run/relay")).containsExactly("10.0.0.9:10809");
+    assertThat(proxies().behind("/run/relay")).containsExactly("10.0.0.9:10809");
   }
 
   @Test
   void aServerThatDialsNobodyIsTheHostsOwn() throws IOException {
-    assertThat(new Proxies(TABLE).behind("/run/own")).isEmpty();
+    assertThat(proxies().behind("/run/own")).isEmpty();
   }
 
   @Test
   void whatCannotBeSeenMayLeadAnywhere() throws IOException {
-    assertThat(new Proxies(TABLE).behind("127.0.0.1:3260")).containsExactly(Store.ANYWHERE);
-    assertThat(new Proxies(TABLE).behind("127.0.0.1")).containsExactly(Store.ANYWHERE);
-    assertThatIOException().isThrownBy(() -> new Proxies(TABLE).behind("127.0.0.1:9"));
+    assertThat(proxies().behind("127.0.0.1:3260")).containsExactly(Store.ANYWHERE);
+    assertThat(proxies().behind("127.0.0.1")).containsExactly(Store.ANYWHERE);
+    assertThatIOException().isThrownBy(() -> proxies().behind("127.0.0.1:9"));
   }
 }
