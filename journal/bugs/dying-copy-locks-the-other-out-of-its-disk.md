@@ -20,3 +20,4 @@ either copy before the resume, and of the source's after it, were each run once 
 
 **Cost.** Such a pause is longer by a start of QEMU. A transient source that dies after the landing has no definition left to go by. A destination still drops a copy
 that is refused for another reason, without asking whether the source has one.
+The tests of those two are marked `dead-transient-copy-takes-the-shared-disk` and `refused-copy-is-dropped-though-it-is-the-last`. No fix was tried for either.

@@ -237,6 +237,18 @@ class DoubtTest {
   }
 
   @Test
+  @KnownBug(value = "refused-copy-is-dropped-though-it-is-the-last", failsWith = "the last copy")
+  void aRefusedCopyIsKeptIfItsSourceHasJustDied() {
+    Site narrow =
+        site.withHosts(site.hosts().stream().filter(host -> host.name().endsWith("0")).toList());
+    var defect = new Defects.Defect(Defects.Kind.NO_RESUME, "b0");
+    drill = new Drill(World.asGuessed(narrow).withDefects(new Defects(Map.of(defect, 1e6))));
+    drill.at(Fault.Step.RESUME, _ -> powerOn = drill.simulation.injector.cutPower("a0"));
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(10);
+    assertThat(hypervisor("b0").condition(VM)).as("the last copy").isNotEqualTo(GuestState.ABSENT);
+  }
+
+  @Test
   void aDestinationThatRefusesTheResumeGivesTheGuestBackAndIsAvoided() {
     Site narrow =
         site.withHosts(site.hosts().stream().filter(host -> host.name().endsWith("0")).toList());

@@ -24,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -173,6 +174,25 @@ final class GuestPartsIT extends OrdinaryQemus {
     } finally {
       there.destroyForcibly();
       here.destroyForcibly();
+    }
+  }
+
+  /** A fix must find another way to keep the state through a power cut just after the commit. */
+  @Test
+  @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
+  @KnownBug(
+      value = "slow-system-disk-keeps-a-uefi-guest-from-moving",
+      failsWith = "syncs in the pause")
+  void thePauseOfAGuestWithATpmWaitsForNoDisk() throws IOException {
+    List<Process> swtpms = List.of(startTpm("a", true), startTpm("b", true));
+    try {
+      bootWith(TPM);
+      open(1).relay();
+      assertThat(Syncs.during(() -> finish(1)))
+          .as("syncs in the pause")
+          .noneMatch(file -> file.startsWith(root));
+    } finally {
+      swtpms.forEach(Process::destroyForcibly);
     }
   }
 

@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -338,6 +339,20 @@ final class LibvirtDriverIT extends HypervisorContract {
     land();
     assertThat(nvram).hasBinaryContent(variables(0));
     assertThat(Path.of(nvram + ".left")).hasBinaryContent(variables(7));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(
+      value = "lost-guest-is-left-where-its-nvram-never-came",
+      failsWith = "the NVRAM with no agent")
+  void aLostGuestThatIsBootedBeforeItsAgentFindsItsVariables(@TempDir Path local)
+      throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    assertThat(Arrays.mismatch(Files.readAllBytes(nvram), variables(7)))
+        .as("the NVRAM with no agent")
+        .isEqualTo(-1);
   }
 
   private static byte[] variables(int value) {
@@ -1618,6 +1633,38 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(monitoring(destination).awaitGuestsOtherThan(Set.of())).containsExactly(VM);
   }
 
+  @Test
+  @KnownBug(
+      value = "dead-transient-copy-takes-the-shared-disk",
+      failsWith = "the files that were given back")
+  void aTransientSourceThatDiesAfterTheLandingGivesItsImageBack() throws IOException {
+    Path image = bootWithImage();
+    ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
+    source.stopAndFinish(WITH_IMAGE);
+    ByteStreams.copy(out, destination.startReceiving(WITH_IMAGE, 1, MEMORY_BYTES));
+    destination.awaitFullState(WITH_IMAGE);
+    destination.resume(WITH_IMAGE, 1);
+    try (Libvirt libvirt = hosts.daemon(SOURCE).connect()) {
+      Domain old = libvirt.find(WITH_IMAGE).orElseThrow();
+      if (libvirt.isStored(old)) {
+        libvirt.undefine(old);
+      }
+      libvirt.destroy(old);
+    }
+    source.settle(WITH_IMAGE, 1, Ending.LEFT);
+    assertThat(helpersLog()).as("the files that were given back").contains(image.toString());
+  }
+
+  private String helpersLog() throws IOException {
+    try (var logs =
+        Files.find(
+            hosts.daemon(SOURCE).home,
+            5,
+            (file, _) -> file.endsWith("waves-ownership-helper.log"))) {
+      return logs.findAny().orElse(null) instanceof Path log ? Files.readString(log) : "";
+    }
+  }
+
   /** These daemons change no owners, so the image stays closed until the test opens it. */
   @Test
   void aSourceThatIsLockedOutOfItsImageHasLibvirtTakeItAgain() throws IOException {
@@ -1629,13 +1676,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThatIOException()
         .isThrownBy(() -> source.resume(WITH_IMAGE, 1))
         .withMessageContaining("Permission denied");
-    try (var logs =
-        Files.find(
-            hosts.daemon(SOURCE).home,
-            5,
-            (file, _) -> file.endsWith("waves-ownership-helper.log"))) {
-      assertThat(logs.findAny().orElseThrow()).content().contains(image.toString(), "-incoming");
-    }
+    assertThat(helpersLog()).contains(image.toString(), "-incoming");
     Files.setAttribute(image, "unix:mode", 0600);
     source.resume(WITH_IMAGE, 1);
     assertThat(source.guests()).extracting(Guest::state).containsOnly(Guest.State.RUNNING);
