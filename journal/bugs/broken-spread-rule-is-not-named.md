@@ -17,3 +17,4 @@ A model-run test then found that the plan called such a VM staying, and that a b
 
 The same wait was tried for declared groups. In 28 of seeds 1 to 100, which all pass without it, the night then failed its audit: a deleted member held its running mates in a hall that was to lose power, with nobody there to say
 that it was gone. That was not kept. A group is not split by a member that does not run, and the member follows once it does.
+`AbsentVmsTest.noGroupLeavesAMemberThatIsDownForLong` is expected to fail.

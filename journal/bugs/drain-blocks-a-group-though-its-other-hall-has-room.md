@@ -24,3 +24,4 @@ A first fix let a group with only one running member choose as a lone VM does. I
 | A group with room for one member of two stayed blocked. | The same (`aGroupLeavesItsHallOnceAMateHasTakenTheLastRoomThere`). The first member then moves twice. To turn while it copies would free its room, and undo the judgement. |
 
 The log does not know that a host is silent, so a group whose only room is on one waits for it, or for a cordon.
+`AbsentVmsTest.aGroupGoesToItsDrainsOtherHallIfItsOnlyRoomAtHomeIsSilent` is expected to fail.

@@ -37,7 +37,7 @@ source waits for the ruling. A restarted agent is a witness, as in an era, and a
 | Begin an era | Every agent starts over and every reader of events loses its place, after what is nearly always a plain failover. |
 | Ask the operator if the destination holds nothing | One machine that reboots with a leader and a destination on it would then leave a guest stopped. |
 
-**Cost.** A guest that is `READY` when the leader fails stays stopped for as long as its destination's agent is silent, or until that host is declared off. A doubted attempt's seed ends with it.
+**Cost.** A guest that is `READY` when the leader fails stays stopped for as long as its destination's agent is silent, or until that host is declared off. One cut between the halls can do both, if it deposes a leader on the destinations' side. A doubted attempt's seed ends with it.
 
 At first any running guest at the destination turned the abort into a commit. In `bench/faults --cached 8500163` a tenant had booted it there, and a switchover was logged that never happened. The abort now stands
 if that guest is not the attempt's copy, the source holds nothing, and no disk moved.

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.scheduler.api.Status;
@@ -12,6 +14,7 @@ import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusReader;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.world.Fault;
 import waves.world.World;
 
 /** What the operator is told of VMs that stop, are deleted or were never seen. */
@@ -82,5 +85,32 @@ class AbsentVmsTest {
         .isEqualTo("waves resolve --gone vm1");
     drill.ask(Command.newBuilder().setResolveGone("vm1"));
     assertThat(drill.pass(60).runs("vm0")).containsExactly("a0", "b0");
+  }
+
+  @Test
+  @KnownBug(value = "broken-spread-rule-is-not-named", failsWith = "the hosts of its mate")
+  void noGroupLeavesAMemberThatIsDownForLong() {
+    var drill = new Drill(Drill.hall(2, vm -> Drill.inGroup(vm).withMemory(48L << 30)));
+    drill.evacuate().pass(5).simulation.halls.host("a1").shutDown("vm1");
+
+    assertThat(drill.pass(300).runs("vm0")).as("the hosts of its mate").containsExactly("a0");
+  }
+
+  @Test
+  @KnownBug(
+      value = "drain-blocks-a-group-though-its-other-hall-has-room",
+      failsWith = "the member's host")
+  void aGroupGoesToItsDrainsOtherHallIfItsOnlyRoomAtHomeIsSilent() {
+    World world = Drill.hall(1, Drill::inGroup);
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill
+        .fault(Fault.Action.KILL, "a1", 900)
+        .simulation
+        .begin(
+            Command.newBuilder()
+                .setDrain(AskDrain.newBuilder().addHosts("a0").addToHalls("a").addToHalls("b")));
+
+    assertThat(drill.pass(120).runs("vm0").getLast()).as("the member's host").startsWith("b");
   }
 }
