@@ -43,3 +43,4 @@ Disks 15, 50, 98 and 146 did, and pass at abb7adee, where a target hall keeps no
 | a repeated `drain` | It was taken for a new drain, though a host that files had added to the rack kept the first open (drains 8400821). | It is only perhaps new, if the last read showed the first with such a host. | `DrainsAuditTest.theSameCommandOpensNoNew…` |
 | a blocked VM's way | `Hindsight` threw if both hosts stood in one rack. | Such a move needs no uplink. | none |
 | a move back after a drain | The audit forgot both at a change of halls, which the manual does not let call it off. | It is judged over the whole run. | `DrainsAuditTest.aMoveBackAfterADrain…` |
+| the operator's word on VMs never seen | It gave that word for the site's VMs, but not for the one that its own files invent. | It gives both. The audit is unchanged. | none |

@@ -308,3 +308,30 @@ The change to the recorded hosts is the suspect.
 | the check's | A drain that is resumed after `cancel --all` refills a safe rack, as the promise allows. | drains 4000962, 4001487 |
 | the check's | `Hindsight` gives `Map.of` one rack twice, and throws. Seen with those fixes. | cloud 4002390 |
 | unknown | A switchover is outside its window; an event lags status. | disks and cached 4001439; cloud 4001194 |
+
+# The searches after abb7adee
+
+The product changed between them, so no two rows are of the same code. Each seed has six trials unless the row says otherwise. No search has passed whole.
+
+| seeds | trials | failed |
+| --- | ---: | ---: |
+| 8,000,001 to 8,000,600, at abb7adee, with five kinds and no check of figures | 3,000 | 4 |
+| 8,200,001 to 8,201,500, nights | 1,500 | 2 |
+| 8,500,001 to 8,500,280 | 1,680 | 5 |
+| to 8,500,560 | 1,680 | 5 |
+| to 8,500,840 | 1,680 | 2 |
+| to 8,501,120 | 1,680 | 3 |
+
+Searches from 8,300,001 and 8,400,001 were stopped part way, after at least 13 and 6 failures. Most of the first were pauses whose destination was lost.
+The first 200 mixed trials had 39 failures, nearly all of figures. Every failure of the table's rows has a file of its own, a row among
+[the replaced checks](../changed-checkers.md#further-replacements), or one here.
+
+| trial | what happened | test that is expected to fail |
+| --- | --- | --- |
+| night 8500631; cached 8500163 | A `SWITCHOVER` event followed an `ABORTED`. In the second, a guest that was booted at the destination was taken for the doubted attempt's copy. Both pass after the mends to doubted aborts, which may only have shifted them. | |
+| night 8200429; drains 8400586, 8500194; cached 8500031, 8500935; mixed 1356 | [A pause was off](report-figure-is-off-after-faults.md), and not flagged. Cached 8500935 still fails: its source resumed the guest, and lost it 1.4 s later. | none of that cause |
+| drains 8500336 | The check's. A group follows a member that left a drained host cold, and the audit knows of no request once that host is given back. | `FoundSplitTest.theAuditLets…` |
+| mixed 8400236 | The check's. A cancel was committed 5 ms after its client gave up, behind files that gave its VM mates. | `DrainsAuditTest.anUnansweredCancel…` |
+| mixed 8500525 | Probably the check's. After long faults it places a guest in its earlier hall, and so does not let a mate's `move --back` take it along. | none |
+| mixed 8500160 | A rolling drain of a hall took its stores down, which blocked their guests. Probably the files then listed no more hosts than its `--at-once`. | none |
+| mixed 500 | Fifteen members with disks, behind one port of 312 MB/s, never became ready together. The audit, which leaves out disks' writes, says that they could have. | none |

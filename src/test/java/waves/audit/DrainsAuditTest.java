@@ -1,5 +1,6 @@
 package waves.audit;
 
+import waves.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -273,6 +274,18 @@ class DrainsAuditTest {
     breaks("durable", "never asked for", night);
     holds(night.ask(45, Action.MOVE_BACK, 0, "one"));
     breaks("durable", "never asked for", night.ask(47, Action.CANCEL, 0, "one"));
+  }
+
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "had lost the acknowledged request")
+  void anUnansweredCancelMayComeAfterFilesThatGiveItsVmMates() {
+    History night =
+        new History()
+            .ask(5, Action.CANCEL, 0, Event.Outcome.UNANSWERED, "solo")
+            .ask(6, Action.HALLS, 0, "a", "b")
+            .ask(6, Action.REGROUP, 0, "shop", "solo")
+            .read(8, "web", "a1", Standing.UNREQUESTED);
+    assertThat(night.judge().findings()).doesNotContainKey("durable");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package waves.simulation;
 
+import waves.control.proto.SteerDrain;
+import waves.control.proto.AskDrain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -116,5 +118,22 @@ class FoundSplitTest {
     drill.until(() -> drill.ledger().fleet().get("vm0").goal() != null);
 
     assertThat(drill.pass(3 * LIMIT_S).runs("vm1")).hasSize(2);
+  }
+
+  /** The product is right here, and the audit knows of no request for the mate's move. */
+  @Test
+  @KnownBug(value = "untraced-seeds", failsWith = "never asked for")
+  void theAuditLetsAGroupFollowAMemberThatLeftADrainedHostCold() {
+    Site site = site(UnaryOperator.identity());
+    Vm cold = site.vms().getFirst().on("a0");
+    Site whole = site.withVms(List.of(cold, site.vms().getLast()));
+    var drill = new Drill(World.asGuessed(whole));
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(whole)));
+    drill.pass(5).ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
+    drill.simulation.halls.host("a0").shutDown("vm0");
+    drill.pass(3).simulation.halls.host("b0").hypervisor.boot(cold);
+    drill.pass(3).ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setEnd(true)));
+
+    assertThat(drill.judge().findings()).doesNotContainKey("durable");
   }
 }

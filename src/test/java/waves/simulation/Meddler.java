@@ -77,6 +77,12 @@ final class Meddler {
    * agent had listed it.
    */
   private void vouchForDeletedMembers() {
+    if (draining
+        && simulation.ledger() instanceof Ledger ledger
+        && ledger.fleet().find(SiteFiles.GHOST_VM) instanceof VmState ghost
+        && ghost.missing()) {
+      ask(Command.newBuilder().setResolveGone(SiteFiles.GHOST_VM));
+    }
     for (Vm vm : site.vms()) {
       if (simulation.ledger() instanceof Ledger ledger
           && ledger.fleet().find(vm.name()) instanceof VmState known
