@@ -40,7 +40,17 @@ Disks 15, 50, 98 and 146 did, and pass at abb7adee, where a target hall keeps no
 | `drain --end evacuation` | The client recorded it as `cancel --all`, but the manual has it leave other moves alone. | It cancels no move back, and perhaps none that `move` asked for by name. | `DrainsAuditTest.theEvacuationsEnd…` |
 | events of blocks | A block's end is announced after 10 s, and one ended 3 s before the comparison (cloud 8000284 of abb7adee). | Only a VM that was blocked 12 s before is compared again, 12 s later. | `EventFollowerTest` |
 | a store that a drain takes down | It counted as surely down only while every host of the drain was out, in whatever rack. | While any of its own racks' hosts is. That fails more landings, and lets more blocks stand. | `DrainsAuditTest.aStoreIsDownUntil…` |
-| a repeated `drain` | It was taken for a new drain, though a host that files had added to the rack kept the first open (drains 8400821). | It is only perhaps new, if the last read showed the first with such a host. | `DrainsAuditTest.theSameCommandOpensNoNew…` |
 | a blocked VM's way | `Hindsight` threw if both hosts stood in one rack. | Such a move needs no uplink. | none |
 | a move back after a drain | The audit forgot both at a change of halls, which the manual does not let call it off. | It is judged over the whole run. | `DrainsAuditTest.aMoveBackAfterADrain…` |
 | the operator's word on VMs never seen | It gave that word for the site's VMs, but not for the one that its own files invent. | It gives both. The audit is unchanged. | none |
+
+A model-run review found five of these, and one earlier change, looser than their causes required. Each breach is now a test in `DrainsAuditTest`, but the last.
+
+| what passed | now |
+| --- | --- |
+| any block of a VM whose disk had moved to a store with no `moves_to` | only while that store is being emptied |
+| a move back into a later evacuation, after `cancel --all`, `move`, `return` or `evacuate` | each of those ends it |
+| a switchover after `drain --end evacuation`, if a cancelled `move` had once named the VM | only a `move` that may still stand counts |
+| a landing on a drained host, if a read had shown an earlier drain of that name with any foreign host | that excuse is gone |
+| a landing on a host that files had listed again while its drain was open | acknowledged files make it the drain's |
+| a group that stays split across a further hall, since the mixed trial's operator gave the old targets back | it no longer does |

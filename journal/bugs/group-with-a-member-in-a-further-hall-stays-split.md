@@ -5,6 +5,6 @@ A boot or new files put a member in a hall that the evacuation neither empties n
 
 **Cause.** `Splits.counts` reckons only with the evacuation's halls and a drain's two. A split's record has two halls, so it cannot hold such a group. No fix was tried.
 
-The mixed trial's operator gives the site's own targets back before the calm, as it does all else that it changed. So the search does not show this.
+For a while the mixed trial's operator gave the site's own targets back before the calm. That hid this bug, and was undone, so such trials fail.
 
 **Test.** `FoundSplitTest.itIsNamedAsSplitThoughThatHallIsNoPartOfTheEvacuation` is expected to fail.

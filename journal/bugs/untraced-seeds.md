@@ -332,6 +332,7 @@ The first 200 mixed trials had 39 failures, nearly all of figures. Every failure
 | night 8200429; drains 8400586, 8500194; cached 8500031, 8500935; mixed 1356 | [A pause was off](report-figure-is-off-after-faults.md), and not flagged. Cached 8500935 still fails: its source resumed the guest, and lost it 1.4 s later. | none of that cause |
 | drains 8500336 | The check's. A group follows a member that left a drained host cold, and the audit knows of no request once that host is given back. | `FoundSplitTest.theAuditLets…` |
 | mixed 8400236 | The check's. A cancel was committed 5 ms after its client gave up, behind files that gave its VM mates. | `DrainsAuditTest.anUnansweredCancel…` |
+| drains 8400821 | The check's. A host that files had invented kept a drain open, so the audit took its repeat for a new one. The evidence has no record of such hosts. | none |
 | mixed 8500525 | Probably the check's. After long faults it places a guest in its earlier hall, and so does not let a mate's `move --back` take it along. | none |
 | mixed 8500160 | A rolling drain of a hall took its stores down, which blocked their guests. Probably the files then listed no more hosts than its `--at-once`. | none |
 | mixed 500 | Fifteen members with disks, behind one port of 312 MB/s, never became ready together. The audit, which leaves out disks' writes, says that they could have. | none |

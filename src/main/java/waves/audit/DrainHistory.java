@@ -102,8 +102,7 @@ final class DrainHistory {
               .filter(drain -> drain.isNamedIn(asked))
               .filter(drain ->
                   drain.hosts.stream()
-                          .anyMatch(host -> drain.mayHold(host, asked.sentS(), asked.atS()))
-                      || drain.lastHadAnAddedHost(asked.sentS()))
+                      .anyMatch(host -> drain.mayHold(host, asked.sentS(), asked.atS())))
               .toList();
       if (open.stream()
           .noneMatch(drain ->
@@ -115,16 +114,6 @@ final class DrainHistory {
       }
     }
     return drains;
-  }
-
-  /** Whether the last read before then showed it with a host that files had added to its racks. */
-  private boolean lastHadAnAddedHost(double byS) {
-    return reads.reversed().stream()
-        .filter(read -> asked.atS() < read.sentS() && read.atS() < byS)
-        .limit(1)
-        .anyMatch(read ->
-            in(read) instanceof DrainShown shown
-                && !(hosts.containsAll(shown.waiting()) && hosts.containsAll(out(shown))));
   }
 
   @Nullable DrainShown in(DrainsRead read) {
@@ -153,13 +142,30 @@ final class DrainHistory {
 
   /** A drain has a host that the files lacked only if it is still open when they list it again. */
   private boolean wasTakenIn(String host, double fromS, double toS) {
+    double listedS = listedAgainS(host);
+    double openAtS = listedS < fromS ? listedS : toS;
     return hosts.stream()
-            .anyMatch(other -> !perhapsUnlisted.contains(other) && toS < perhapsBackS(other))
+            .anyMatch(other -> !perhapsUnlisted.contains(other) && openAtS < perhapsBackS(other))
         || reads.stream()
             .filter(read -> asked.atS() < read.sentS() && read.atS() < fromS)
             .anyMatch(read ->
                 in(read) instanceof DrainShown shown
                     && (shown.waiting().contains(host) || out(shown).contains(host)));
+  }
+
+  /** When the first later files that list the host were acknowledged, or infinity. */
+  private double listedAgainS(String host) {
+    return later.stream()
+        .filter(files -> files.action() == Action.HALLS && isSure(files))
+        .filter(files ->
+            later.stream()
+                .noneMatch(one ->
+                    one.action() == Action.LEAVE_OUT
+                        && one.sentS() == files.sentS()
+                        && one.names().contains(host)))
+        .mapToDouble(Request::atS)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** The hosts that the files in force may have lacked when the request was committed. */

@@ -3,10 +3,11 @@ package waves.audit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Outcome;
+import waves.audit.evidence.Event.Request;
 
 /** Which of a run's drains of hosts ask for which moves. */
 record Drains(Night night) {
@@ -28,22 +29,48 @@ record Drains(Night night) {
    * outlast a change of halls, unless that move back only stands for a return.
    */
   boolean mayUndo(GuestHistory guest, String to, double fromS, double toS) {
-    return mayUndo(guest, to, fromS, toS, _ -> true)
-        || (night.run instanceof Night run
-            && new Drains(run)
-                .mayUndo(
-                    run.named(List.of(guest.vm().name())).getFirst(),
-                    to,
-                    fromS,
-                    toS,
-                    sentS ->
-                        run.requests.stream()
-                            .noneMatch(
-                                one -> one.action() == Action.RETURN && one.sentS() == sentS)));
+    if (mayUndo(guest, to, fromS, toS, _ -> true)) {
+      return true;
+    } else if (night.run == null) {
+      return false;
+    }
+    var whole = new Drains(night.run);
+    GuestHistory throughout = night.run.named(List.of(guest.vm().name())).getFirst();
+    return whole.mayUndo(
+        throughout, to, fromS, toS, back -> whole.mayStand(back, throughout, fromS));
+  }
+
+  /** Whether it was a move back of its own, and no command had surely called it off by then. */
+  private boolean mayStand(Request back, GuestHistory guest, double atS) {
+    return night.requests.stream()
+        .noneMatch(one ->
+            (one.action() == Action.RETURN && one.sentS() == back.sentS())
+                || (one.outcome() == Outcome.ACKNOWLEDGED
+                    && back.atS() < one.sentS()
+                    && one.atS() < atS
+                    && callsOff(one, guest)));
+  }
+
+  private boolean callsOff(Request one, GuestHistory guest) {
+    return switch (one.action()) {
+      case RETURN -> true;
+      case CANCEL -> one.names().isEmpty();
+      case MOVE -> one.names().contains(guest.vm().name());
+      case EVACUATE, EVACUATE_HOSTS ->
+          guest.pauses.reversed().stream()
+              .filter(move -> move.moved() && move.resumeS() < one.sentS())
+              .limit(1)
+              .flatMap(move -> Stream.of(move.from(), guest.hostAt(one.sentS())))
+              .filter(host -> one.action() == Action.EVACUATE || one.names().contains(host))
+              .anyMatch(host ->
+                  night.evacuations.stream()
+                      .anyMatch(then -> then.behind(host) && then.requests.contains(one)));
+      default -> false;
+    };
   }
 
   private boolean mayUndo(
-      GuestHistory guest, String to, double fromS, double toS, DoublePredicate sentS) {
+      GuestHistory guest, String to, double fromS, double toS, Predicate<Request> stands) {
     String vm = guest.vm().name();
     boolean crosses = !night.hall(guest.hostAt(fromS)).equals(night.hall(to));
     return !night.drains.isEmpty()
@@ -52,7 +79,7 @@ record Drains(Night night) {
                 back.action() == Action.MOVE_BACK
                     && back.outcome() != Outcome.REFUSED
                     && back.sentS() <= toS
-                    && sentS.test(back.sentS()))
+                    && stands.test(back))
             .filter(back ->
                 guest.pauses.stream()
                     .noneMatch(move ->

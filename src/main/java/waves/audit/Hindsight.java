@@ -190,7 +190,7 @@ final class Hindsight {
 
   private boolean isStranded(Vm vm, @Nullable Store own) {
     if (own == null || !(store(own.movesTo()) instanceof Store next)) {
-      return own != null && own.hall().equals(night.hall(vm.host()));
+      return own != null && own.hall().equals(night.hall(vm.host())) && isEmptiedAtTheEnd(own);
     }
     return isEmptiedAtTheEnd(own) && isEmptiedAtTheEnd(next);
   }
@@ -215,7 +215,11 @@ final class Hindsight {
       if (one.outcome() != Event.Outcome.REFUSED) {
         evacuated =
             switch (one.action()) {
-              case EVACUATE -> store.hall().equals(night.site.evacuation().from());
+              // One that names VMs stands for a return, which empties no store.
+              case EVACUATE ->
+                  one.names().isEmpty()
+                      ? store.hall().equals(night.site.evacuation().from())
+                      : evacuated;
               case EVACUATE_HOSTS ->
                   evacuated
                       || one.names().stream()

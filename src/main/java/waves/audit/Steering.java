@@ -269,10 +269,7 @@ final class Steering {
         case HOST_OFF -> changes.add(change(request, false, 0));
         case END_EVACUATION -> {
           cancelled = true;
-          boolean named =
-              requests.stream()
-                  .anyMatch(move -> move.action() == Action.MOVE && move.sentS() <= request.atS());
-          changes.add(change(request, certain && !named, 0));
+          changes.add(change(request, certain && !mayAMoveStand(requests, request), 0));
         }
         case CANCEL, EXCLUDE, MOVE_BACK -> {
           cancelled = true;
@@ -301,6 +298,20 @@ final class Steering {
           .forEach(move -> changes.add(new Setting.Change(move.stopS(), move.resumeS(), false, 0)));
     }
     return new Setting(0, changes);
+  }
+
+  /** Whether one of a VM's requests is a move that nothing had surely replaced before the end. */
+  private static boolean mayAMoveStand(List<Request> requests, Request end) {
+    double replacedS =
+        requests.stream()
+            .filter(one ->
+                Set.of(Action.CANCEL, Action.EXCLUDE, Action.MOVE_BACK).contains(one.action()))
+            .filter(one -> one.outcome() == Outcome.ACKNOWLEDGED && one.atS() < end.sentS())
+            .mapToDouble(Request::sentS)
+            .reduce(Double.NEGATIVE_INFINITY, Math::max);
+    return requests.stream()
+        .anyMatch(move ->
+            move.action() == Action.MOVE && move.sentS() <= end.atS() && move.atS() >= replacedS);
   }
 
   /** Whether it empties the whole hall, or a host that the VM or a mate had left or was sent to. */

@@ -1,11 +1,11 @@
 package waves.audit;
 
-import waves.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Standing;
@@ -248,9 +248,8 @@ class DrainsAuditTest {
   }
 
   @Test
-  void theSameCommandOpensNoNewDrainWhileAnAddedHostKeepsTheFirstOpen() {
-    holds(repeatedWhileEmptying("added"));
-    breaks("durable", "a drain had its destination out", repeatedWhileEmptying(""));
+  void aForeignHostInAReadMakesNoLaterDrainDoubtful() {
+    breaks("durable", "a drain had its destination out", repeatedWhileEmptying("c1"));
   }
 
   private static History repeatedWhileEmptying(String host) {
@@ -286,6 +285,48 @@ class DrainsAuditTest {
             .ask(6, Action.REGROUP, 0, "shop", "solo")
             .read(8, "web", "a1", Standing.UNREQUESTED);
     assertThat(night.judge().findings()).doesNotContainKey("durable");
+  }
+
+  @Test
+  void norACancelOfAllOrAMove() {
+    breaks("durable", "never asked for", goingBackLater().ask(47, Action.CANCEL, 0));
+    breaks("durable", "never asked for", goingBackLater().ask(47, Action.MOVE, 0, "one"));
+  }
+
+  private static History goingBackLater() {
+    return drained()
+        .ask(43, Action.END_DRAIN, 0, "patch")
+        .ask(45, Action.MOVE_BACK, 0, "one")
+        .ask(50, Action.HALLS, 0, "a", "c")
+        .add(new Event.Receiving(60, "one", "b1"));
+  }
+
+  @Test
+  void aCancelledMoveDoesNotOutlastTheEvacuationsEnd() {
+    History night =
+        History.withGroupMoved()
+            .move("solo", "a1", "b1", 40, 0.05)
+            .ask(22, Action.MOVE, 0, "solo")
+            .ask(26, Action.EVACUATE, 0)
+            .ask(28, Action.END_EVACUATION, 0);
+    assertThat(night.failures()).doesNotContainKey("durable");
+    breaks("durable", "solo switched over", night.ask(24, Action.CANCEL, 0, "solo"));
+  }
+
+  @Test
+  void aDrainHasAHostThatFilesListAgainWhileItIsOpen() {
+    breaks(
+        "durable",
+        "a drain had its destination out",
+        entered(true, true).ask(26, Action.HALLS, 0, "a", "b", "c"));
+    holds(entered(true, true).ask(28, Action.HALLS, 0, "a", "b", "c"));
+  }
+
+  @Test
+  void aStoreThatAReturnLeavesItsPowerExcusesNoBlock() {
+    History night =
+        copied(hostDrained()).ask(30, Action.RETURN, 0).read(700, "solo", "b1", Standing.BLOCKED);
+    breaks("progress", "solo could have moved", night);
   }
 
   @Test

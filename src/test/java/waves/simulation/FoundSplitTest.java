@@ -1,7 +1,5 @@
 package waves.simulation;
 
-import waves.control.proto.SteerDrain;
-import waves.control.proto.AskDrain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.SteerDrain;
 import waves.planner.Directives;
 import waves.site.Host;
 import waves.site.Link;
@@ -129,10 +129,15 @@ class FoundSplitTest {
     Site whole = site.withVms(List.of(cold, site.vms().getLast()));
     var drill = new Drill(World.asGuessed(whole));
     drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(whole)));
-    drill.pass(5).ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
+    drill
+        .pass(5)
+        .ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
     drill.simulation.halls.host("a0").shutDown("vm0");
     drill.pass(3).simulation.halls.host("b0").hypervisor.boot(cold);
-    drill.pass(3).ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setEnd(true)));
+    drill
+        .pass(3)
+        .ask(
+            Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setEnd(true)));
 
     assertThat(drill.judge().findings()).doesNotContainKey("durable");
   }

@@ -342,7 +342,6 @@ final class Meddler {
   /** Puts the files right, takes back every restriction, and asks for every VM again. */
   void relent() {
     awaitAnswers();
-    restoreTargets();
     insist(Command.newBuilder().setResolveHostOff(SiteFiles.GHOST_HOST));
     Reply reply = answerTo(Command.newBuilder().setSurvey(files.fresh()));
     // Each group may be found crossing once.
@@ -377,19 +376,6 @@ final class Meddler {
       simulation.pass(Hearsay.CORRECTED_WITHIN_S);
     }
     hearsay.corrected(simulation.scene.nowS());
-  }
-
-  /** Other halls are refused until the moves under way are over. */
-  private void restoreTargets() {
-    List<String> all = site.evacuation().targets();
-    double untilS = simulation.scene.nowS() + INSISTS_S;
-    while (files.halls().targets().size() < all.size() && simulation.scene.nowS() < untilS) {
-      undo.forEach(this::ask);
-      awaitAnswers();
-      insist(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
-      simulation.pass(WATCH_S / 4);
-      files.retarget(all, this::survey);
-    }
   }
 
   /** Has each of these drains go on, with its cancelled VMs too. */
