@@ -321,6 +321,8 @@ The product changed between them, so no two rows are of the same code. Each seed
 | to 8,500,560 | 1,680 | 5 |
 | to 8,500,840 | 1,680 | 2 |
 | to 8,501,120 | 1,680 | 3 |
+| to 8,501,400 | 1,680 | 2 |
+| to 8,501,680, the only one with the review's stricter checks | 1,680 | 4 |
 
 Searches from 8,300,001 and 8,400,001 were stopped part way, after at least 13 and 6 failures. Most of the first were pauses whose destination was lost.
 The first 200 mixed trials had 39 failures, nearly all of figures. Every failure of the table's rows has a file of its own, a row among
@@ -336,3 +338,7 @@ The first 200 mixed trials had 39 failures, nearly all of figures. Every failure
 | mixed 8500525 | Probably the check's. After long faults it places a guest in its earlier hall, and so does not let a mate's `move --back` take it along. | none |
 | mixed 8500160 | A rolling drain of a hall took its stores down, which blocked their guests. Probably the files then listed no more hosts than its `--at-once`. | none |
 | mixed 500 | Fifteen members with disks, behind one port of 312 MB/s, never became ready together. The audit, which leaves out disks' writes, says that they could have. | none |
+| drains 8501552 | A group switched over 68 s before its window opened, after the halls had been swapped three times. Not traced, so it may be the product's. | none |
+| disks 8501656 | For 6 s or more, status named the old host of a guest that its tenant had booted in the other hall. Not traced. | none |
+| mixed 8501505, 8501568 | A group stayed split after a hall had left the targets. Probably [that open bug](group-with-a-member-in-a-further-hall-stays-split.md). | see there |
+| cloud 8501034, 8501358; drains 8501268; mixed 8501031 | A host "may hold 1 VM never seen". In the first that was the VM which the operator's files invent, and for which it now vouches. | |
