@@ -14,11 +14,16 @@ declares a filer that is in no hall, so one line makes such a site green.
 | case | now |
 | --- | --- |
 | no agent | Unknown until it is declared. A Fibre Channel target counts too, by its node's name. That was tested on a made-up sysfs only. |
-| a local proxy | The agent finds the process that holds the connection, and lists every machine that it has dialled, through any chain. If it may not see the process, the disk is hidden. |
+| a local proxy | The agent finds the process that holds the connection, and lists every machine that it has dialled, through any chain. If it may not see the process, every empty rack is unknown. |
 | a floating address | A silent host no longer vouches for its addresses, and an agent lists again within 2 s of a change in them. |
 | a silent host's stray | Its storage is logged. |
 
 A model-run test of this fix found two hops that it lost: a proxy that is dialled at its host's own address, and a Unix socket in mid-chain. Both are now followed.
+It also found three more faults, each now fixed:
+
+- A server that could not be followed, as in a container, blocked every single host's drain. That was new. A socket is now known by its file's inode, and a server that still cannot be followed holds up only racks.
+- A proxy that turned to another server was believed for a minute. One at a loopback address or a socket is now followed for each listing. One at its host's own address still lags so.
+- A row's store accounted for a disk at an address that was not among its own.
 
 A note beside "safe", as for a host that is declared off, was rejected: scripts go by the state.
 

@@ -101,11 +101,13 @@ final class DiskServers {
     }
     lookUps
         .entrySet()
-        .removeIf(each -> each.getValue().isDone() && (stale || !found.containsKey(each.getKey())));
+        .removeIf(each ->
+            each.getValue().isDone()
+                && (stale || mayBeProxied(each.getKey()) || !found.containsKey(each.getKey())));
     List<CompletableFuture<?>> firsts = new ArrayList<>();
     for (Disk disk : used) {
       if (!lookUps.containsKey(disk)) {
-        boolean first = !found.containsKey(disk);
+        boolean first = !found.containsKey(disk) || mayBeProxied(disk);
         CompletableFuture<?> begun = lookUp(disk);
         lookUps.put(disk, begun);
         if (first) {
@@ -129,6 +131,12 @@ final class DiskServers {
         || (guest.getState() == GuestState.PAUSED && !disks.containsKey(guest.getVm()))) {
       ask(guest.getVm()).ifPresent(own -> disks.put(guest.getVm(), own));
     }
+  }
+
+  /** A local proxy can turn to another server at any time, so each listing looks again. */
+  private static boolean mayBeProxied(Disk disk) {
+    return disk.servers().stream()
+        .anyMatch(server -> server.matches("(/|127\\.|localhost|\\[::1]).*"));
   }
 
   private Optional<List<Item>> ask(String vm) {

@@ -27,6 +27,9 @@ public record Store(
   /** Stands among a disk's servers for machines that its name and its host do not reveal. */
   public static final String ANYWHERE = "*";
 
+  /** Stands among them for whatever is behind a local server that its agent cannot follow. */
+  public static final String BEHIND_LOCAL = "?";
+
   /** Begins the address of a Fibre Channel target, before the 16 digits of its node's name. */
   public static final String FIBRE_CHANNEL = "fc-";
 

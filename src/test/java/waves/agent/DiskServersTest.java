@@ -25,6 +25,17 @@ final class DiskServersTest implements Storage {
   private Map<String, Path> folders = Map.of();
 
   @Test
+  void aLocalProxyIsFollowedAfreshForEachListing() {
+    plugged.add(new Disk("nbd", List.of("127.0.0.1:10809"), "", "", false));
+    List<String> backends = new ArrayList<>(List.of("10.0.0.1", "10.0.0.2"));
+    var servers = new DiskServers(this, _ -> Set.of(backends.getFirst()));
+    List<Guest> web = List.of(guest("web", GuestState.RUNNING));
+    var _ = servers.addTo(web);
+    backends.removeFirst();
+    assertThat(servers.addTo(web).getFirst().getDiskServersList()).contains("10.0.0.2");
+  }
+
+  @Test
   void everyOpenFileIsListedWithItsStoreThoughALinkLeadsToIt(@TempDir Path temp)
       throws IOException {
     Path root = temp.toRealPath();

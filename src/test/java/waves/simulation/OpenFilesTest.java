@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -34,6 +35,15 @@ class OpenFilesTest {
 
   private List<OpenFile> files = List.of();
   private boolean oldAgents;
+
+  @Test
+  @KnownBug(value = "hall-fits-though-its-store-can-never-be-emptied", failsWith = "it fits")
+  void aHallDoesNotFitWhileAFileWouldStayOnItsStore() {
+    files = List.of(file(1, "old", Trace.LOCAL), file(2, "old", Trace.LOCAL));
+    Drill drill = withDiskOnOld();
+
+    assertThat(drill.survey(drill.simulation.scene.world.site()).fits()).as("it fits").isFalse();
+  }
 
   @Test
   void aSurveyWarnsOfAFileThatWillStayBesideAMovingDisk() {

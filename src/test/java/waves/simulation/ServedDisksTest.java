@@ -35,6 +35,28 @@ class ServedDisksTest {
   private String server = A1;
 
   @Test
+  void aRowsStoreThatStatesItsAddressesAccountsForNoOther() {
+    World world = Drill.hall(1, vm -> vm.withStore("far"));
+    var far = new Store("far", "b", List.of(), 0, "", List.of(), List.of("10.0.0.9"));
+    var drill =
+        new Drill(
+            world.withSite(world.site().withStores(List.of(far))),
+            Spoilt.listings((_, listing) ->
+                listing.getGuestsBuilderList().forEach(guest -> guest.addDiskServers(A1))));
+
+    assertSafe(drill.evacuate().pass(30));
+  }
+
+  @Test
+  void aLocalServerThatCannotBeFollowedHoldsUpNoDrainOfAHost() {
+    server = Store.BEHIND_LOCAL;
+
+    assertThat(drained(servedByA1(), AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
+        .containsExactly("a2");
+    assertSafe(servedByA1().evacuate().pass(30));
+  }
+
+  @Test
   void aLoggedInventoryWithAnUnmatchedRackStillPlansAndMovesAndNewFilesMakeItsRacksSafe() {
     World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm : vm.on("b1").withStore("nfs"));
     Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r9"), 0, "")));

@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ final class Proxies {
    * @param near a socket's path, or a port
    * @param number of a Unix socket
    * @param far an address and port, or the number of a Unix socket's other end
+   * @param rest of its line, which has the inode of a Unix socket's file
    */
   private record Socket(
       boolean tcp,
@@ -43,7 +47,8 @@ final class Proxies {
       String near,
       String number,
       String far,
-      Set<String> processes) {}
+      Set<String> processes,
+      String rest) {}
 
   private final List<Socket> sockets;
   private final Set<String> listening;
@@ -58,7 +63,7 @@ final class Proxies {
   }
 
   static Proxies ofThisHost(Set<String> ownAddresses) throws IOException {
-    Process ss = new ProcessBuilder("ss", "-Hxtanp").redirectErrorStream(true).start();
+    Process ss = new ProcessBuilder("ss", "-Hxtanpe").redirectErrorStream(true).start();
     return new Proxies(new String(ss.getInputStream().readAllBytes(), UTF_8), ownAddresses);
   }
 
@@ -76,12 +81,12 @@ final class Proxies {
 
   /**
    * The machines that a local server depends on. One at the host's own address counts itself, and
-   * may be the kernel. Any other gives {@link Store#ANYWHERE} if its process cannot be seen, and
-   * throws while nothing is connected to it.
+   * may be the kernel. Any other gives {@link Store#BEHIND_LOCAL} if its process cannot be seen,
+   * and throws while nothing is connected to its port.
    */
   List<String> behind(String server) throws IOException {
     boolean isPrivate = isPrivate(server);
-    List<String> unseen = List.of(isPrivate ? Store.ANYWHERE : server);
+    List<String> unseen = List.of(isPrivate ? Store.BEHIND_LOCAL : server);
     if (!server.startsWith("/") && !HostAndPort.fromString(server).hasPort()) {
       return unseen;
     }
@@ -92,9 +97,12 @@ final class Proxies {
     if (!followed.addAll(names)) {
       return List.of();
     }
+    Predicate<Socket> sameFile = server.startsWith("/") ? boundTo(server) : _ -> false;
     List<Socket> accepted =
-        sockets.stream().filter(one -> !one.listens && names.contains(one.near)).toList();
-    if (accepted.isEmpty() && isPrivate) {
+        sockets.stream()
+            .filter(one -> !one.listens && (names.contains(one.near) || sameFile.test(one)))
+            .toList();
+    if (accepted.isEmpty() && isPrivate && !server.startsWith("/") && !sockets.isEmpty()) {
       throw new IOException("nothing is connected to " + server);
     }
     Set<String> processes =
@@ -109,6 +117,16 @@ final class Proxies {
       }
     }
     return servers;
+  }
+
+  /** A server may have bound the file by a relative path, or by its path in a container. */
+  private static Predicate<Socket> boundTo(String path) throws IOException {
+    Path file = RealPath.of(path).path();
+    if (!Files.exists(file)) {
+      return _ -> false;
+    }
+    String inode = " ino:%s dev:".formatted(Files.getAttribute(file, "unix:ino"));
+    return one -> one.rest.contains(inode) && one.near.endsWith(String.valueOf(file.getFileName()));
   }
 
   /** The server at the other end, if this end is its client's. */
@@ -136,6 +154,7 @@ final class Proxies {
         tcp ? port(line.group(3)) : line.group(3),
         tcp ? "" : line.group(4),
         tcp ? line.group(4) : line.group(5).replaceFirst(" +\\S+ +(\\d+).*", "$1"),
-        PID.matcher(line.group(5)).results().map(MatchResult::group).collect(toSet()));
+        PID.matcher(line.group(5)).results().map(MatchResult::group).collect(toSet()),
+        line.group(5));
   }
 }

@@ -173,12 +173,17 @@ public final class Volumes {
         addresses.addAll(addressesOf(server));
       }
     }
+    if (addresses.contains(Store.ANYWHERE)) {
+      addresses.remove(Store.BEHIND_LOCAL);
+    }
     return addresses;
   }
 
   /** Whether this stands among servers as it is, and is no host's name. */
   private static boolean isFinal(String server) {
-    return server.equals(Store.ANYWHERE) || server.matches(Store.FIBRE_CHANNEL + "\\p{XDigit}{16}");
+    return server.equals(Store.ANYWHERE)
+        || server.equals(Store.BEHIND_LOCAL)
+        || server.matches(Store.FIBRE_CHANNEL + "\\p{XDigit}{16}");
   }
 
   private static List<String> addressesOf(String server) throws UnknownHostException {

@@ -249,17 +249,41 @@ final class DiskDependents {
       Multiset<String> ofOutsiders = HashMultiset.create();
       ledger.outsiders().forEach(agent -> ofOutsiders.addAll(servesAt(agent.getHost())));
       return users
-          .names(Kind.UNPLACED)
+          .names(Kind.SERVER)
           .filter(address -> !address.equals(Store.ANYWHERE) && !ofStores.contains(address))
           .filter(address -> hostAddresses.count(address) == ofOutsiders.count(address))
-          .map(address ->
-              naming(
-                  users.of(Kind.UNPLACED, address),
-                  vms ->
-                      Finding.unknown(
-                          "%s serves the disks of %s, and may stand in any rack; start its agent, or add it to the addresses of a store in site.yaml, and survey"
-                              .formatted(address, vms))))
+          .map(address -> unplaced(address, !ofStores.isEmpty()))
           .reduce(Finding.CLEAR, Finding::and);
+    }
+
+    private Finding unplaced(String address, boolean storesHaveAddresses) {
+      if (address.equals(Store.BEHIND_LOCAL)) {
+        return naming(
+            users.of(Kind.UNPLACED, address),
+            vms ->
+                Finding.unknown(
+                    "the agents cannot see what is behind the local disk servers of %s, and it may stand in any rack; say in vms.csv which store holds those disks"
+                        .formatted(vms)));
+      }
+      // A row's store that states its addresses accounts for no other.
+      Stream<String> strayed =
+          storesHaveAddresses
+              ? users.of(Kind.SERVER, address).filter(this::hasOnlyAStoreWithAddresses)
+              : Stream.of();
+      return naming(
+          Stream.concat(users.of(Kind.UNPLACED, address), strayed),
+          vms ->
+              Finding.unknown(
+                  "%s serves the disks of %s, and may stand in any rack; start its agent, or add it to the addresses of a store in site.yaml, and survey"
+                      .formatted(address, vms)));
+    }
+
+    private boolean hasOnlyAStoreWithAddresses(String name) {
+      return ledger.fleet().find(name) instanceof VmState vm
+          && ledger.diskRules().stores().get(vm.listed().store()) instanceof Store store
+          && !store.addresses().isEmpty()
+          && vm.observed().getStorage().getFilesList().stream()
+              .allMatch(file -> file.getStore().isEmpty());
     }
 
     /** Of the host alone, were the rest of its rack to keep its power. */

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import waves.site.Store;
 
 class ProxiesTest {
@@ -30,6 +33,18 @@ class ProxiesTest {
   }
 
   @Test
+  void aSocketIsKnownByItsFileWhateverPathItsServerBound(@TempDir Path folder) throws IOException {
+    Path file = Files.createFile(folder.resolve("db"));
+    String table =
+        "u_str ESTAB 0 0 /mnt/db 11 * 12 users:((\"qemu-nbd\",pid=1,fd=5)) <-> ino:%s dev:0/1"
+            .formatted(Files.getAttribute(file, "unix:ino"));
+
+    assertThat(new Proxies(table, Set.of()).behind(file.toString())).isEmpty();
+    assertThat(new Proxies("", Set.of()).behind(file.toString()))
+        .containsExactly(Store.BEHIND_LOCAL);
+  }
+
+  @Test
   void aHopMayBeAUnixSocketOrTheHostsOwnAddress() throws IOException {
     assertThat(proxies().behind("/run/front")).containsExactly("10.0.0.9:10809");
     assertThat(proxies().behind("10.0.0.1:10809"))
@@ -49,8 +64,8 @@ class ProxiesTest {
 
   @Test
   void whatCannotBeSeenMayLeadAnywhere() throws IOException {
-    assertThat(proxies().behind("127.0.0.1:3260")).containsExactly(Store.ANYWHERE);
-    assertThat(proxies().behind("127.0.0.1")).containsExactly(Store.ANYWHERE);
+    assertThat(proxies().behind("127.0.0.1:3260")).containsExactly(Store.BEHIND_LOCAL);
+    assertThat(proxies().behind("127.0.0.1")).containsExactly(Store.BEHIND_LOCAL);
     assertThatIOException().isThrownBy(() -> proxies().behind("127.0.0.1:9"));
   }
 }
