@@ -131,13 +131,16 @@ public record Assessment(
       PastMoves pastMoves,
       Predicate<String> asked,
       SideWork side) {
+    var planned = new PlannedLinks(backlog, links);
+    var drains = new BesideDrains(backlog, planned);
     Planner.Ranged ranged =
-        Planner.planRanged(Fit.judged(backlog, links).narrowed(), measured, links, pastMoves, side);
-    Plan plan = ranged.plan();
+        Planner.planRanged(drains.alone().narrowed(), measured, links, pastMoves, side);
+    Plan plan =
+        drains.appliedTo(ranged.plan(), work -> Planner.plan(work, measured, links, pastMoves));
     Forecast forecast = plan.of(Goal.EVACUATION).forecast();
-    // The range is of all the moves, of which other requests' may end later.
+    // The range is of all the moves, of which other requests' may end later. It knows no drains.
     double laterS =
-        Double.isFinite(forecast.timeS()) ? plan.forecast().timeS() - forecast.timeS() : 0;
+        Double.isFinite(forecast.timeS()) ? ranged.plan().forecast().timeS() - forecast.timeS() : 0;
     double earliestS = Math.max(0, ranged.earliestS() - laterS);
     double latestS = ranged.latestS() - laterS;
     List<Vm> moving = backlog.site().vms().stream().filter(backlog::isOfNight).toList();
@@ -146,8 +149,7 @@ public record Assessment(
     double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
     double withHeadersS = ranged.withHeadersS() - laterS;
-    var planned = new PlannedLinks(backlog, links);
-    Fit fit = Fit.of(plan, planned);
+    Fit fit = Fit.of(plan, ranged.plan(), planned);
     return new Assessment(
         fit.fits(),
         fit.fits()

@@ -1,14 +1,11 @@
 package waves.planner;
 
-import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import waves.site.HallPair;
+import java.util.function.Function;
 import waves.site.Hop;
-import waves.site.Host;
-import waves.site.Vm;
+import waves.site.Times;
 
 /**
  * The verdict of an {@link Assessment}, for a caller that needs neither its range nor its moves.
@@ -20,33 +17,15 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
       Map<String, Writes> measured,
       Map<Hop, LinkState> links,
       PastMoves pastMoves) {
-    return of(
-        Planner.plan(judged(backlog, links), measured, links, pastMoves),
-        new PlannedLinks(backlog, links));
-  }
-
-  /**
-   * The work at the night's start, less the drains whose paths are shut: they never end, but delay
-   * nothing.
-   */
-  static Backlog judged(Backlog backlog, Map<Hop, LinkState> links) {
-    LinkRates room = new PlannedLinks(backlog, links).room();
-    Map<String, Host> hosts = Maps.uniqueIndex(backlog.site().hosts(), Host::name);
-    Set<String> shut =
-        backlog.site().vms().stream()
-            .filter(vm ->
-                backlog.goals().get(vm.name()) instanceof Goal goal
-                    && backlog.isOfHostDrain(goal)
-                    && hosts.get(vm.host()) instanceof Host from
-                    && goal.halls().stream()
-                        .allMatch(to -> room.between(new HallPair(from.hall(), to)) <= 0))
-            .map(Vm::name)
-            .collect(Collectors.toSet());
-    return backlog.without(shut).atStart();
+    var planned = new PlannedLinks(backlog, links);
+    var drains = new BesideDrains(backlog, planned);
+    Function<Backlog, Plan> planner = work -> Planner.plan(work, measured, links, pastMoves);
+    Plan alone = planner.apply(drains.alone());
+    return of(drains.appliedTo(alone, planner), alone, planned);
   }
 
   /** The deadline is the evacuation's, so other requests cannot keep it from fitting. */
-  static Fit of(Plan whole, PlannedLinks links) {
+  static Fit of(Plan whole, Plan withoutDrains, PlannedLinks links) {
     Plan plan = whole.of(Goal.EVACUATION);
     Backlog backlog = plan.backlog();
     Forecast forecast = plan.forecast();
@@ -54,7 +33,14 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
     boolean idle = backlog.site().vms().stream().noneMatch(backlog::isOfNight);
     Advice advice = new Advice(plan, links, deadlineS);
     boolean fits = idle || (advice.isSound() && forecast.neededS() <= deadlineS);
-    return new Fit(fits, advice.binds(), fits ? List.of() : advice.remedies());
+    List<String> binds = new ArrayList<>(advice.binds());
+    double delayS = whole.forecast().timeS() - withoutDrains.forecast().timeS();
+    if (delayS > forecast.doubtS()) {
+      binds.add("open drains: they delay it by " + Times.words(delayS));
+    } else if (whole.blocked().size() > withoutDrains.blocked().size()) {
+      binds.add("open drains: without them, fewer VMs would be blocked");
+    }
+    return new Fit(fits, binds, fits ? List.of() : advice.remedies());
   }
 
   /** From the start; infinite where there is none. */

@@ -107,13 +107,6 @@ public record Plan(
       return this;
     }
     List<Unit> ownUnits = units.stream().filter(unit -> requests(unit).contains(request)).toList();
-    Set<String> stuck = blocked.stream().map(Blocked::vm).collect(toSet());
-    double endS =
-        ownUnits.stream()
-            .filter(unit -> !stuck.contains(unit.vms().getFirst().name()))
-            .mapToDouble(Unit::endS)
-            .max()
-            .orElse(0);
     return new Plan(
         backlog,
         traffic,
@@ -122,7 +115,17 @@ public record Plan(
         waves,
         blocked.stream().filter(vm -> own.test(vm.vm())).toList(),
         contested.stream().filter(own).toList(),
-        forecast.until(endS),
+        forecast.until(endS(ownUnits)),
         room);
+  }
+
+  /** When the last of these units ends, but for those that are blocked. */
+  double endS(List<Unit> some) {
+    Set<String> stuck = blocked.stream().map(Blocked::vm).collect(toSet());
+    return some.stream()
+        .filter(unit -> !stuck.contains(unit.vms().getFirst().name()))
+        .mapToDouble(Unit::endS)
+        .max()
+        .orElse(0);
   }
 }

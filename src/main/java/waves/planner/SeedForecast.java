@@ -53,11 +53,12 @@ public record SeedForecast(
     if (backlog.disks().isEmpty()) {
       return night;
     }
-    var tally = new Tally(backlog, new Bottlenecks(links.usable(), order));
+    var tally = new Tally(backlog, links.usable(), new Bottlenecks(links.usable(), order));
     Map<Job, Double> boundS = new LinkedHashMap<>();
-    Map<Job, Double> wireBytesUpTo = new HashMap<>();
+    Map<Job, Double> wireBytes = new LinkedHashMap<>();
     Map<Job, Double> portsS = new HashMap<>();
     for (Job job : order) {
+      double wireBytesBefore = tally.wireBytes;
       double longestS =
           job.obstacle != null
               ? 0
@@ -65,7 +66,7 @@ public record SeedForecast(
       portsS.put(job, job.obstacle != null ? 0 : tally.addMemory(job));
       if (longestS > 0) {
         boundS.put(job, longestS);
-        wireBytesUpTo.put(job, tally.wireBytes);
+        wireBytes.put(job, tally.wireBytes - wireBytesBefore);
       }
     }
     double linksS = links.usable().timeS(tally.byHalls);
@@ -75,21 +76,25 @@ public record SeedForecast(
             .flatMap(one -> tally.shared(one).stream())
             .min(longestFirst);
     double timeS = Math.max(night.timeS() + linksS, port.map(Forecast.Bound::timeS).orElse(0.0));
-    Set<String> drains = boundS.keySet().stream().map(job -> job.drain).collect(Collectors.toSet());
+    Map<String, Turns> turns = new HashMap<>();
+    boundS
+        .keySet()
+        .forEach(
+            job -> turns.computeIfAbsent(job.drain, drain -> Turns.of(drain, wireBytes, links)));
     Multiset<Integer> clusters = HashMultiset.create(Lists.transform(order, job -> job.cluster));
     for (Job job : Double.isFinite(timeS) ? order : List.<Job>of()) {
-      if (job.obstacle != null || !drains.contains(job.drain)) {
+      if (job.obstacle != null || !(turns.get(job.drain) instanceof Turns queue)) {
         continue;
       }
       boolean talks = clusters.count(job.cluster) > 1 && !job.pair().isLocal();
       double share =
           talks && !job.urgent() && Double.isInfinite(job.closesS)
               ? 1
-              : wireBytesUpTo.getOrDefault(job, 0.0) / Math.max(1, tally.wireBytes);
+              : queue.shareUpTo.getOrDefault(job, 0.0);
       double delayS =
           Math.max(
               boundS.getOrDefault(job, 0.0) - job.startS,
-              linksS * share - Math.max(0, job.releaseS()));
+              queue.linksS * share - Math.max(0, job.releaseS()));
       delayS = Math.max(delayS, portsS.getOrDefault(job, 0.0) - job.endS);
       delayS = Math.max(0, delayS) + waitS(job, backlog);
       job.startS += delayS;
@@ -134,6 +139,34 @@ public record SeedForecast(
         all);
   }
 
+  /**
+   * How long one drain's links need for all the seeds on them, and the share of that up to each.
+   */
+  private record Turns(double linksS, Map<Job, Double> shareUpTo) {
+    static Turns of(String drain, Map<Job, Double> wireBytes, PlannedLinks links) {
+      Set<HallPair> own =
+          wireBytes.keySet().stream()
+              .filter(job -> job.drain.equals(drain))
+              .map(Job::pair)
+              .collect(Collectors.toSet());
+      Map<HallPair, Double> byHalls = new LinkedHashMap<>();
+      Map<Job, Double> upTo = new HashMap<>();
+      double sum = 0;
+      for (Map.Entry<Job, Double> seed : wireBytes.entrySet()) {
+        HallPair halls = seed.getKey().pair();
+        if (own.contains(halls)
+            || own.stream().anyMatch(one -> links.topology().compete(one, halls))) {
+          byHalls.merge(halls, seed.getValue(), Double::sum);
+          sum += seed.getValue();
+          upTo.put(seed.getKey(), sum);
+        }
+      }
+      double all = Math.max(1, sum);
+      upTo.replaceAll((_, bytes) -> bytes / all);
+      return new Turns(links.usable().timeS(byHalls), upTo);
+    }
+  }
+
   private static double waitS(Job job, Backlog backlog) {
     return job.vms().stream()
         .mapToDouble(
@@ -147,6 +180,8 @@ public record SeedForecast(
 
   /** The work of the links and of each host, store and disk, as the moves are added. */
   private static final class Tally {
+    private static final double TRICKLE_SHARE = 0.1;
+
     final Map<HallPair, Double> byHalls = new HashMap<>();
     final Map<String, Forecast.Bound> loads = new HashMap<>();
     final Map<Limit, Double> memoryBytes = new LinkedHashMap<>();
@@ -156,7 +191,10 @@ public record SeedForecast(
     private final Backlog backlog;
     private final double payloadShare;
 
-    Tally(Backlog backlog, Bottlenecks bottlenecks) {
+    private final LinkRates usable;
+
+    Tally(Backlog backlog, LinkRates usable, Bottlenecks bottlenecks) {
+      this.usable = usable;
       this.bottlenecks = bottlenecks;
       this.backlog = backlog;
       payloadShare = backlog.site().payloadShare();
@@ -257,6 +295,11 @@ public record SeedForecast(
                   "the uplink of " + host.rackKey(),
                   backlog.site().limits().rackBudgetBytesPerS()));
         }
+      }
+      if (backlog.isOfHostDrain(move.goal)) {
+        // However long it lasts, a trickle does not make the night wait its turn at a port.
+        double pathBytesPerS = usable.between(move.ports.halls());
+        ports.removeIf(port -> pathBytesPerS < TRICKLE_SHARE * port.bytesPerS);
       }
       return ports;
     }

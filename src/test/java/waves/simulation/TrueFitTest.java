@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.SetBudget;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Blocked;
@@ -20,6 +21,7 @@ import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Units;
+import waves.site.VmDisks;
 import waves.world.World;
 
 /** What "Fits" says of a hall with exact inputs and no faults is true. */
@@ -105,7 +107,7 @@ class TrueFitTest {
   /**
    * The night moves vm0. An urgent drain is moving a guest of this size from another hall to b0.
    */
-  private static Assessment besideADrainOf(long gib) {
+  private static Assessment besideADrainOf(long gib, double budgetGbps) {
     Site site = Drill.hall(2).site();
     site =
         site.withHosts(
@@ -122,13 +124,17 @@ class TrueFitTest {
     drill.ask(
         Command.newBuilder()
             .setDrain(AskDrain.newBuilder().addHosts("c0").addToHalls("b").setPriority(1)));
-    return drill.pass(1).whatIf().ofHall(site);
+    var budget = SetBudget.newBuilder().setLink("c").setBytesPerS(budgetGbps * Units.GBPS);
+    drill.pass(1).ask(Command.newBuilder().setSetBudget(budget));
+    return drill.whatIf().ofHall(site);
   }
 
   @Test
   void aNightIsPlannedInTheRoomAndTheRateThatAnUrgentDrainLeaves() {
-    assertThat(besideADrainOf(62).fits()).isFalse();
-    Assessment plan = besideADrainOf(48);
+    assertThat(besideADrainOf(62, 28).fits()).isFalse();
+    assertThat(besideADrainOf(62, 0).fits()).isFalse();
+    assertThat(besideADrainOf(48, 0).timeS()).isLessThan(10);
+    Assessment plan = besideADrainOf(48, 28);
     assertThat(plan.fits()).isTrue();
     assertThat(plan.timeS()).isGreaterThan(40);
     assertThat(plan.vms()).isOne();
@@ -142,5 +148,37 @@ class TrueFitTest {
     Parts mixed =
         Spoilt.listings((host, listing) -> listing.setStreamFormat(host.equals(outdated) ? 0 : 1));
     assertThat(new Drill(world, mixed).survey(world.site()).fits()).isEqualTo(fits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, 1", "d, 1", "b, 0", "d, 0"})
+  void aLongDrainOnALinkOfItsOwnAddsLittleToTheNightsTimeOrDoubt(String to, long diskGib) {
+    Site site = Drill.hall(2).site();
+    site =
+        site.withHosts(
+                Stream.of("a", "b", "c", "d")
+                    .map(hall -> new Host(hall + 0, hall, "r", 256L << 30, 16, 25 * Units.GBPS))
+                    .toList())
+            .withLinks(List.of(site.links().getFirst(), new Link("c", "c", to, Units.GBPS, 0)))
+            .withVms(
+                List.of(
+                    site.vms()
+                        .getFirst()
+                        .withMemory(32L << 30)
+                        .withDisks(new VmDisks("", diskGib << 30, 0.0)),
+                    site.vms()
+                        .getLast()
+                        .on("c0")
+                        .withMemory(128L << 30)
+                        .withDisks(new VmDisks("", diskGib << 40, 0.0))));
+    var drill = new Drill(World.asGuessed(site));
+    Assessment alone = drill.survey(site);
+    drill.ask(
+        Command.newBuilder()
+            .setDrain(AskDrain.newBuilder().addHosts("c0").addToHalls(to).setPriority(1)));
+    Assessment beside = drill.pass(1).whatIf().ofHall(site);
+    assertThat(beside.fits()).isTrue();
+    assertThat(beside.timeS() + beside.doubtS()).isLessThan(1.1 * (alone.timeS() + alone.doubtS()));
+    assertThat(beside.diskBytes()).isEqualTo(alone.diskBytes());
   }
 }
