@@ -71,7 +71,7 @@ though another case on those cores had four. It was never run on idle cores, so 
 A trace of streams of 2 Gbps under a budget of 5.6 gave two leads on the unfilled budget. The margin doubled twice, and the host was limited below the budget. Also the fourth guest had no rate
 for the first 4 s, and only two guests were left for the end. Those cores were themselves a limit, so neither lead is proved.
 
-## One ceiling for all streams
+## One ceiling for all streams, which was not kept either
 
 The simulator shows the fault once its streams are held to 10 Gbps and the files say more. `StreamCeiling` is one figure for the cluster. It is set when a stream that is about
 the fastest so far falls short, and rises while streams fill it. That shortfall is not held against a host. It is never under 10 Gbps, so it leaves slow hosts to `HostRate`, and does
@@ -85,7 +85,9 @@ Twelve guests of 8 GiB, on hosts with ports of 25 Gbps, in simulated seconds:
 | 20 | 59.6; 37.9 | 40.2; 35.5 |
 | 45 | 84.4; 38.1 | 37.4; 35.6 |
 
-The test is `LinkLimitsTest.aStreamRateThatNoStreamReachesCostsTheirHostLittle`. It has not been measured on real guests, which needs idle cores.
+It landed as "Lease a stream no more than streams carry", and a model-run test then found a regression. A lone stream cannot tell its own limit from its host's. So a host that carried 11 of
+its 25 Gbps was never called slow, its busy guest was throttled late, and a night of 21 s took 65. That hits true files, and the old fault only wrong ones, so it was undone. A ceiling would have to be borne
+out by a second stream on the same host. `LinkLimitsTest.aStreamRateThatNoStreamReachesCostsTheirHostLittle` is expected to fail.
 
 ## The series that never ended
 

@@ -281,6 +281,7 @@ class LinkLimitsTest {
   }
 
   @Test
+  @KnownBug(value = "high-stream-rate-halves-a-hosts-rate", failsWith = "what the host carries")
   void aStreamRateThatNoStreamReachesCostsTheirHostLittle() {
     Site site = Drill.hall(12, vm -> vm.on("a0")).site();
     var drill = new Drill(World.asGuessed(site));
@@ -291,6 +292,6 @@ class LinkLimitsTest {
     drill.simulation.begin(
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(hopeful))));
-    assertThat(carriedGbps(drill.pass(3), 10)).isGreaterThan(20);
+    assertThat(carriedGbps(drill.pass(3), 10)).as("what the host carries").isGreaterThan(20);
   }
 }

@@ -176,11 +176,6 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
-  public double streamCeilingBytesPerS() {
-    return leases.slowHosts().streamBytesPerS();
-  }
-
-  @Override
   public @Nullable Goal goal(String vm) {
     VmState tracked = ledger.fleet().find(vm);
     return tracked == null ? null : tracked.goal();

@@ -34,7 +34,6 @@ final class SlowHosts {
   private final Map<String, Double> leased = new HashMap<>();
 
   private Map<String, Double> rates = Map.of();
-  private final StreamCeiling streams = new StreamCeiling();
   private double busyAtS;
 
   /** {@code flights} is a live view. */
@@ -54,19 +53,11 @@ final class SlowHosts {
         Maps.filterKeys(rates, host -> hosts.get(host) instanceof HostRate rate && rate.isSlow()));
   }
 
-  /** See {@link StreamCeiling}. */
-  double streamBytesPerS() {
-    return streams.bytesPerS();
-  }
-
   boolean limits(Flight flight) {
     return rates.containsKey(flight.sender.host) || rates.containsKey(flight.receiver.host);
   }
 
   void measured(Flight flight, Throughput.Span span, double nowS) {
-    if (streams.explains(span.leasedBytes() / span.lengthS(), span.carriedShare())) {
-      return;
-    }
     rateOf(flight.source(), flight).note(span.leasedBytes(), span.forSourceBytes(), nowS);
     rateOf(flight.destination(), flight).note(span.leasedBytes(), span.forDestinationBytes(), nowS);
   }
@@ -106,10 +97,8 @@ final class SlowHosts {
 
   /** Judges each host, and forgets those that nothing has borne out for long. */
   void review(double nowS) {
-    if (flights.stream().anyMatch(flight -> flight.lease.wantedBytesPerS > 0)) {
+    if (hosts.isEmpty() || flights.stream().anyMatch(flight -> flight.lease.wantedBytesPerS > 0)) {
       busyAtS = nowS;
-    } else if (nowS - busyAtS > IDLE_S) {
-      streams.lift();
     }
     boolean someShort = hosts.values().stream().anyMatch(HostRate::fallsShort);
     Set<String> excused = someShort ? waitingForMargin() : Set.of();

@@ -17,12 +17,7 @@ final class Throughput {
   private static final double BELIEVED_S = 2;
 
   /** What its leases gave in one span, and what it forwent of that while it waited for each end. */
-  record Span(
-      double lengthS, double leasedBytes, double forSourceBytes, double forDestinationBytes) {
-    double carriedShare() {
-      return 1 - (forSourceBytes + forDestinationBytes) / leasedBytes;
-    }
-  }
+  record Span(double leasedBytes, double forSourceBytes, double forDestinationBytes) {}
 
   final ShownRate shown = new ShownRate();
 
@@ -47,8 +42,7 @@ final class Throughput {
           progress.getBackedUp()
               ? forgoneBytes
               : Math.min(forgoneBytes, progress.getStalledBytes() - from.getStalledBytes());
-      span =
-          new Span(lengthS, leasedBytes, forgoneBytes - forDestinationBytes, forDestinationBytes);
+      span = new Span(leasedBytes, forgoneBytes - forDestinationBytes, forDestinationBytes);
       measuredAtS = atS;
       double share = carriedBytes / leasedBytes;
       shortBytesPerS =

@@ -104,10 +104,6 @@ final class Bandwidth implements StartRule {
     return true;
   }
 
-  double streamCeilingBytesPerS() {
-    return cluster.streamCeilingBytesPerS();
-  }
-
   /** The host at the rate that it carries now. */
   Host measured(Host host) {
     return host.slowedTo(slowHosts);

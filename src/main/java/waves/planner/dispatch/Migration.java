@@ -370,8 +370,7 @@ final class Migration {
 
   /** So much of a rate as it should have, which is a trickle while it is unanswered. */
   double usable(double bytesPerS) {
-    double carried = Math.min(bytesPerS, bandwidth.streamCeilingBytesPerS());
-    return move() instanceof Move move ? Math.min(carried, move.probeBytesPerS()) : carried;
+    return move() instanceof Move move ? Math.min(bytesPerS, move.probeBytesPerS()) : bytesPerS;
   }
 
   /** Whether a rate would be of use to it now. */

@@ -96,9 +96,7 @@ class LeasesTest {
     ask(1_000_000_000);
     leases.grant(0);
     for (double atS = 0; atS < 0.5; atS += 0.25) {
-      leases
-          .slowHosts()
-          .measured(leases.flights().getFirst(), new Throughput.Span(1, 10, 0, 7), atS);
+      leases.slowHosts().measured(leases.flights().getFirst(), new Throughput.Span(10, 0, 7), atS);
       leases.review(_ -> 2e9, atS + 0.2);
     }
     assertThat(leases.slowHosts().rates()).containsOnlyKeys("b0");
