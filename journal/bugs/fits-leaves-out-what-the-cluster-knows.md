@@ -14,6 +14,7 @@
 **A regression.** A model-run test then found that a drain which shared nothing with the night made it not fit. The one plan's doubt and figures were the drain's, and each seed waited for
 all seeds on any link. `BesideDrains` now takes the figures from a plan of the night alone, and only the blocked VMs and the delay from one with the drains that meet it. Seeds wait only for those
 on their drain's links (`TrueFitTest.aLongDrainOnALinkOfItsOwn…`). The same test found that a drain whose link was shut had been left out, though it keeps its room
-(`night-fits-in-room-that-a-parked-drain-holds`). It now counts for room, and not for time.
+(`night-fits-in-room-that-a-parked-drain-holds`). It now counts for room, and not for time. So does one that will be over before a
+later start (`open-drain-refuses-a-night-that-starts-hours-later`).
 
 **Cost.** A second plan where a drain meets the night. A more urgent drain's seed that can take over a tenth of a shared port is taken to go wholly first, which may be too long. A drain's copy under way counts in full, and the hosts that a rolling drain has yet to begin do not count.

@@ -21,6 +21,7 @@ import waves.site.Vm;
  */
 final class BesideDrains {
   private final Backlog all;
+  private final double untilStartS;
   private final Set<String> drained = new HashSet<>();
 
   /** Those of them that need none of the night's halls or links. */
@@ -31,6 +32,7 @@ final class BesideDrains {
 
   BesideDrains(Backlog backlog, PlannedLinks links) {
     all = backlog.atStart();
+    untilStartS = (double) (all.epochMs() - backlog.epochMs()) / 1e3;
     Map<String, Host> hosts = Maps.uniqueIndex(all.site().hosts(), Host::name);
     Function<Vm, List<HallPair>> ways =
         vm ->
@@ -71,14 +73,15 @@ final class BesideDrains {
     if (harmless.size() == drained.size()) {
       return alone;
     }
-    Plan whole = planner.apply(all.without(Sets.union(harmless, shut)).narrowed());
-    Plan withShut = shut.isEmpty() ? whole : planner.apply(all.without(harmless).narrowed());
+    Set<String> idle = Sets.union(shut, doneBeforeStart(planner));
+    Plan whole = planner.apply(all.without(Sets.union(harmless, idle)).narrowed());
+    Plan withIdle = idle.isEmpty() ? whole : planner.apply(all.without(harmless).narrowed());
     List<Unit> units =
         whole.units().stream()
             .filter(unit -> unit.vms().stream().allMatch(all::isOfNight))
             .toList();
     Map<String, Blocked> blocked = new LinkedHashMap<>();
-    Iterables.concat(withShut.blocked(), whole.blocked())
+    Iterables.concat(withIdle.blocked(), whole.blocked())
         .forEach(vm -> blocked.putIfAbsent(vm.vm(), vm));
     blocked.keySet().removeAll(drained);
     double endS = Math.max(alone.forecast().timeS(), whole.endS(units));
@@ -92,5 +95,19 @@ final class BesideDrains {
         whole.contested().stream().filter(vm -> !drained.contains(vm)).toList(),
         alone.forecast().until(endS),
         alone.room());
+  }
+
+  /** Drains do not wait for the night's start. These VMs will by then only take room. */
+  private Set<String> doneBeforeStart(Function<Backlog, Plan> planner) {
+    if (untilStartS == 0) {
+      return Set.of();
+    }
+    Set<String> going = Sets.difference(drained, Sets.union(harmless, shut));
+    Plan own = planner.apply(all.without(Sets.difference(all.goals().keySet(), going)).narrowed());
+    return own.units().stream()
+        .filter(unit -> unit.endS() + own.forecast().doubtS() < untilStartS)
+        .flatMap(unit -> unit.vms().stream())
+        .map(Vm::name)
+        .collect(toSet());
   }
 }

@@ -43,7 +43,8 @@ public record SeedForecast(
     if (preparedS == 0 || backlog.disks().isEmpty()) {
       return Indexing.withinStorage(preparedS == 0 ? backlog : Indexing.after(preparedS, backlog));
     }
-    double neededS = Planner.plan(backlog, Map.of(), links).forecast().seeding().timeS();
+    Backlog night = new BesideDrains(backlog, new PlannedLinks(backlog, links)).alone();
+    double neededS = Planner.plan(night, Map.of(), links).forecast().seeding().timeS();
     return Indexing.withinStorage(
         Indexing.after(preparedS, backlog.prepared(Math.min(1, preparedS / neededS))));
   }

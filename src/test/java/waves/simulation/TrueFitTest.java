@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.SetBudget;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
@@ -108,6 +109,10 @@ class TrueFitTest {
    * The night moves vm0. An urgent drain is moving a guest of this size from another hall to b0.
    */
   private static Assessment besideADrainOf(long gib, double budgetGbps) {
+    return besideADrainOf(gib, budgetGbps, Evacuate.getDefaultInstance());
+  }
+
+  private static Assessment besideADrainOf(long gib, double budgetGbps, Evacuate night) {
     Site site = Drill.hall(2).site();
     site =
         site.withHosts(
@@ -126,7 +131,7 @@ class TrueFitTest {
             .setDrain(AskDrain.newBuilder().addHosts("c0").addToHalls("b").setPriority(1)));
     var budget = SetBudget.newBuilder().setLink("c").setBytesPerS(budgetGbps * Units.GBPS);
     drill.pass(1).ask(Command.newBuilder().setSetBudget(budget));
-    return drill.whatIf().ofHall(site);
+    return drill.whatIf().evacuate(site, night).plan();
   }
 
   @Test
@@ -134,6 +139,9 @@ class TrueFitTest {
     assertThat(besideADrainOf(62, 28).fits()).isFalse();
     assertThat(besideADrainOf(62, 0).fits()).isFalse();
     assertThat(besideADrainOf(48, 0).timeS()).isLessThan(10);
+    var later = Evacuate.newBuilder().setStartEpochMs(Scene.EPOCH_MS + 3_600_000).build();
+    assertThat(besideADrainOf(62, 28, later).fits()).isFalse();
+    assertThat(besideADrainOf(48, 28, later).timeS()).isLessThan(10);
     Assessment plan = besideADrainOf(48, 28);
     assertThat(plan.fits()).isTrue();
     assertThat(plan.timeS()).isGreaterThan(40);

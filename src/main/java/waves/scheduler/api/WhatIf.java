@@ -263,7 +263,7 @@ public record WhatIf(
           goals,
           Maps.filterKeys(all.inFlight(), drained::containsKey),
           all.controls(),
-          all.epochMs(),
+          copy.epochMs(),
           new Impediments(stuck, inForce(copy.hosts())),
           compressions,
           roundTripsS(site),
