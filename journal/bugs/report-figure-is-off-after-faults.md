@@ -38,5 +38,7 @@ A stricter search, and a reading of what was left, found three more.
 **What is left.** A shorter leap that no second clock sees still counts. And a true freeze that none sees gives only a flagged bound, as "at least 123 ms"
 for a pause of 909 in which the source and the majority were frozen. No process can tell that from a leap.
 
+The throttle of 16.07 s for 18.83 is untraced. Two runs of `checks/promises --scenario disks --seed 207171` on three crowded cores failed `recovers` before any report was made.
+
 A link's step holds the bytes that were reported in it, so a late report can lift it over the budget. The chart now says so. Moving an excess into
 the step before would also hide a true one.

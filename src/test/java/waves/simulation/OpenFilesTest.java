@@ -37,6 +37,15 @@ class OpenFilesTest {
   private boolean oldAgents;
 
   @Test
+  @KnownBug(value = "old-agents-proxy-leaves-a-rack-safe", failsWith = "racks that are safe")
+  void noRackIsSafeWhileAGuestsAgentFollowsNoProxy() {
+    oldAgents = true;
+    Drill drill = drill(vm -> vm).evacuate().pass(30);
+
+    assertThat(drill.lookAtRacks().status().racks().safe()).as("racks that are safe").isEmpty();
+  }
+
+  @Test
   @KnownBug(value = "hall-fits-though-its-store-can-never-be-emptied", failsWith = "it fits")
   void aHallDoesNotFitWhileAFileWouldStayOnItsStore() {
     files = List.of(file(1, "old", Trace.LOCAL), file(2, "old", Trace.LOCAL));

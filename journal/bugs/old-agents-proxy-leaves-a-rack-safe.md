@@ -1,0 +1,9 @@
+# In mid-upgrade, an older agent's silence about a proxy is believed
+
+**Found by** a model-run test of the racks. A guest reached a disk in the hall through a local proxy, its agent was of de4e641b, and that rack was called safe.
+
+**Cause.** Such an agent lists no server for a local proxy, just as for a local disk.
+
+**Open.** No fix was tried. It would make every rack unknown until the last agent with a guest is upgraded.
+
+**Test.** `OpenFilesTest.noRackIsSafeWhileAGuestsAgent…`, which is expected to fail.
