@@ -1,5 +1,6 @@
 """Keeps orders that come late from harming a guest that has arrived, or from putting one on a host that is empty."""
 import contextlib
+import functools
 from typing import Any
 
 from nova import exception, objects, utils
@@ -12,6 +13,11 @@ from .records import later_migrations
 LOG = log.getLogger(__name__)
 # The reason that the leader gives a disabled service before it calls the host empty.
 EMPTIED = 'Emptied by waves, which enables it again afterwards'
+# The leader may call a disabled host empty, unless this is its reason.
+DRAINED = 'Drained by waves, which enables it again afterwards'
+# The trait in Placement that tells the leader that this host then refuses arrivals.
+GUARD = 'CUSTOM_WAVES_GUARD'
+REFUSAL = 'waves has emptied this host, or somebody has disabled it'
 
 
 class Destination:
@@ -21,24 +27,26 @@ class Destination:
         around(manager, 'rollback_live_migration_at_destination', self._roll_back)
         around(manager.driver, 'check_can_live_migrate_destination', self._check)
         for claim in ('instance_claim', 'rebuild_claim', 'resize_claim'):
-            around(manager.rt, claim, self._claim)
+            around(manager.rt, claim, functools.partial(self._claim, claim == 'rebuild_claim'))
         manager.waves_reap = self._reap
 
-    def _claim(self, claim: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
+    def _claim(self, may_be_forced: bool, claim: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
         """Each build, unshelving, evacuation and resize begins so. Nova tries its other hosts after this refusal."""
-        if instance.host != self._manager.host and self._is_emptied(context):
-            raise exception.ComputeResourcesUnavailable(reason='waves has emptied this host')
+        if instance.host != self._manager.host and self._is_closed(context, may_be_forced):
+            raise exception.ComputeResourcesUnavailable(reason=REFUSAL)
         with _turn(instance):
             return claim(context, instance, *args, **kwargs)
 
     def _check(self, check: Any, context: Any, *args: Any, **kwargs: Any) -> Any:
-        if self._is_emptied(context):
-            raise exception.MigrationPreCheckError(reason='waves has emptied this host')
+        if self._is_closed(context, may_be_forced=True):
+            raise exception.MigrationPreCheckError(reason=REFUSAL)
         return check(context, *args, **kwargs)
 
-    def _is_emptied(self, context: Any) -> bool:
+    def _is_closed(self, context: Any, may_be_forced: bool) -> bool:
+        """Administrators may force a live migration or an evacuation onto a host that they have disabled."""
         service = objects.Service.get_by_compute_host(context.elevated(), self._manager.host)
-        return bool(service.disabled and service.disabled_reason == EMPTIED)
+        reason = service.disabled_reason
+        return bool(service.disabled and (reason == EMPTIED if may_be_forced else reason != DRAINED))
 
     def _prepare(self, prepare: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
         with _turn(instance):

@@ -4,13 +4,13 @@ import time
 from typing import Any
 
 from nova import exception, utils
-from nova.compute import task_states
+from nova.compute import task_states, vm_states
 from nova.virt import event as events
 from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
 from . import disks
-from .destination import Destination
+from .destination import GUARD, Destination
 from .hooks import around
 from .offer import Offer, announce, is_from_waves
 from .ports import plug_until_active
@@ -36,6 +36,10 @@ class WavesDriver(driver.LibvirtDriver):
             self._follow(offer, offer.migration(), None)
         disks.share_all(self.list_instance_uuids())
         self._lock = announce()
+
+    def update_provider_tree(self, provider_tree: Any, nodename: str, allocations: Any = None) -> None:
+        super().update_provider_tree(provider_tree, nodename, allocations)
+        provider_tree.add_traits(nodename, GUARD)
 
     def live_migration(self, context: Any, instance: Any, dest: str, post_method: Any, recover_method: Any,
                        block_migration: bool = False, migrate_data: Any = None) -> None:
@@ -83,7 +87,19 @@ class WavesDriver(driver.LibvirtDriver):
         disks.share(instance.uuid)
         disks.make_readable(instance.uuid)
         super().post_live_migration_at_destination(context, instance, *args, **kwargs)
+        if (driver.CONF.resume_guests_state_on_host_boot and instance.vm_state == vm_states.ACTIVE
+                and self._ended_with_host(instance)):
+            # At its start Nova passed this guest over, since its record still named the source.
+            with instance.mutated_migration_context():
+                self._manager._resume_guests_state(context, instance, instance.get_network_info())
         utils.spawn(plug_until_active, self._manager, instance)
+
+    def _ended_with_host(self, instance: Any) -> bool:
+        """libvirt gives a reason for each end that it has seen, such as a guest's own shutdown."""
+        with contextlib.suppress(exception.NovaException, driver.libvirt.libvirtError):
+            state, reason = self._host.get_guest(instance)._domain.state()
+            return (state, reason) == (driver.libvirt.VIR_DOMAIN_SHUTOFF, driver.libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN)
+        return False
 
     def _get_instance_disk_info_from_config(self, guest_config: Any, block_device_info: Any) -> Any:
         """Nova's count of resources reads every domain's disks, even if it has yet to record the guest's arrival."""

@@ -11,6 +11,7 @@ from typing import Any
 from nova import exception, objects, utils
 from nova.compute import task_states
 from oslo_log import log
+from oslo_messaging import MessagingTimeout
 
 from .hooks import around
 from .offer import Offer, is_from_waves
@@ -98,11 +99,22 @@ class Source:
                    migration_status: str = 'failed', **kwargs: Any) -> None:
         if self._is_superseded(context, instance, migrate_data.migration):
             return self._drop(context, instance, migrate_data.migration)
+        self._drop_claim(context, instance, dest, migrate_data)
         try:
             roll_back(context, instance, dest, migrate_data, migration_status, **kwargs)
         except exception.UnexpectedTaskStateError:
             # Only its last step has failed, as the task was cleared already. Nova would put the server in ERROR.
             self._manager._set_migration_status(migrate_data.migration, migration_status)
+
+    def _drop_claim(self, context: Any, instance: Any, dest: str, migrate_data: Any) -> None:
+        """Takes over the one step of Nova's rollback that fails without the destination, which may be gone for good.
+
+        A destination frees the claim of an ended migration by itself, whenever it counts its resources.
+        """
+        if 'src_supports_numa_live_migration' in migrate_data and migrate_data.src_supports_numa_live_migration:
+            with contextlib.suppress(MessagingTimeout):
+                self._manager.compute_rpcapi.drop_move_claim_at_destination(context, instance, dest)
+            migrate_data.src_supports_numa_live_migration = False
 
     def _is_superseded(self, context: Any, instance: Any, migration: Any) -> bool:
         """Whether what the server has elsewhere may now belong to another move."""

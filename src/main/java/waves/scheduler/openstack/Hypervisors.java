@@ -12,10 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Reads the hosts that run QEMU, with their room and traits in Placement. One thread uses it. */
 final class Hypervisors {
   private static final int AT_ONCE = 8;
+
+  /** The trait by which a driver says that it refuses arrivals on a host that is called empty. */
+  static final String GUARD = "CUSTOM_WAVES_GUARD";
 
   /**
    * One host, by the name of its compute service.
@@ -84,14 +88,22 @@ final class Hypervisors {
         json.path("vcpus").asInt(),
         room(stock.path("MEMORY_MB")),
         room(stock.path("VCPU")) + room(stock.path("PCPU")),
-        cloud
-            .get(PLACEMENT, provider + "/traits")
-            .path("traits")
-            .valueStream()
-            .map(trait -> trait.asText().intern())
-            .filter(trait -> !trait.equals("COMPUTE_STATUS_DISABLED"))
+        traits(cloud, provider)
+            .filter(trait -> !trait.equals("COMPUTE_STATUS_DISABLED") && !trait.equals(GUARD))
             .sorted()
             .toList());
+  }
+
+  static boolean isGuarded(CloudClient cloud, String provider) throws IOException {
+    return traits(cloud, "/resource_providers/" + provider).anyMatch(GUARD::equals);
+  }
+
+  private static Stream<String> traits(CloudClient cloud, String path) throws IOException {
+    return cloud
+        .get(PLACEMENT, path + "/traits")
+        .path("traits")
+        .valueStream()
+        .map(trait -> trait.asText().intern());
   }
 
   private static long room(JsonNode stock) {

@@ -22,8 +22,8 @@ import waves.scheduler.openstack.ComputeServices.Compute;
  * Proves that Nova puts no guest on a host.
  *
  * <p>Every arrival first claims room in Placement, and then passes the host's driver, which refuses
- * it once the service is marked as emptied. So Placement, when read after that mark was set, shows
- * all that can still arrive.
+ * it once the service is marked as emptied, or somebody else has disabled it. So Placement, when
+ * read after that, shows all that can still arrive.
  */
 final class Vacancies {
   /** The hosts that one call does not reach in this time come first in the next. */
@@ -138,7 +138,20 @@ final class Vacancies {
                 .get(PLACEMENT, "/resource_providers/" + provider + "/allocations")
                 .required("allocations")
                 .fieldNames());
-    return new Look(++count, generation, !consumers.isEmpty(), judge(compute, consumers));
+    Standing standing = judge(compute, consumers);
+    if (standing.equals(Standing.DONE)
+        && !isOff(compute)
+        && !Hypervisors.isGuarded(cloud, provider)) {
+      standing =
+          Standing.cannotMend(
+              "nothing keeps Nova's late builds off %s; install this release's waves-nova there, and restart nova-compute"
+                  .formatted(compute.host()));
+    }
+    return new Look(++count, generation, !consumers.isEmpty(), standing);
+  }
+
+  private boolean isOff(Compute compute) {
+    return !compute.up() && off.contains(compute.host());
   }
 
   /** Room that is held for nothing, or for a server that is at rest, brings no guest. */
@@ -157,7 +170,7 @@ final class Vacancies {
                 .formatted(id, server.task().isEmpty() ? server.status() : server.task(), host));
       } else if (server.host().equals(host)
           && server.running()
-          && (compute.up() || !off.contains(host))
+          && !isOff(compute)
           && !server.vmState().equals("error")) {
         return Standing.pending("Nova has server %s running on %s".formatted(id, host));
       }

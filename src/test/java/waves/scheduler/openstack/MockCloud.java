@@ -64,6 +64,9 @@ final class MockCloud extends Ticker implements AutoCloseable {
   /** The servers of a cell that is down. */
   final Set<String> hidden = ConcurrentHashMap.newKeySet();
 
+  /** The hosts whose driver refuses no arrival. */
+  final Set<String> oldDrivers = ConcurrentHashMap.newKeySet();
+
   volatile String token = "token-1";
   volatile String lastAction = "live-migration";
   volatile String portStatus = "ACTIVE";
@@ -270,7 +273,9 @@ final class MockCloud extends Ticker implements AutoCloseable {
                'MEMORY_MB':{'total':8704,'reserved':512,'allocation_ratio':1.5}}}\
               """);
       case "GET resource_providers/*/traits" ->
-          Map.of("traits", id.equals("c") ? List.of() : List.of("CUSTOM_FAST", "HW_CPU_X86_SSE"));
+          Map.of("traits", Lists.newArrayList(Iterables.concat(
+ id.equals("c") ? List.of() : List.of("CUSTOM_FAST", "HW_CPU_X86_SSE"),
+ oldDrivers.contains(id) ? List.of() : List.of(Hypervisors.GUARD))));
       case "GET allocations/*" ->
           allocations.containsKey(id)
               ? json("{'allocations':{'%s':{'resources':{'VCPU':2}}}}", allocations.get(id))

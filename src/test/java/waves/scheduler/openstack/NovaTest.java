@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
 import waves.control.proto.Booking;
@@ -303,6 +304,29 @@ class NovaTest {
 
     assertThat(during(10, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.allocations).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "deleted-server-leaves-a-port-binding", failsWith = "the bindings")
+  void aPortThatOutlivesItsServerKeepsNoBinding() throws IOException {
+    askAndConduct("queued", /* newLeader= */ false);
+    nova.ask(booking, inherited);
+    mock.servers.clear();
+    mock.migrations.clear();
+    mock.bindings.remove("a");
+
+    assertThat(during(10, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(mock.bindings).as("the bindings").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "shared-user-has-its-migration-aborted", failsWith = "DELETE")
+  void aNewLeaderAbortsNoMigrationOfSomebodyWhoSharesItsUser() throws IOException {
+    failOver();
+    conduct("running", "b");
+    nova.withdraw(booking, inherited);
+
+    assertThat(mock.writes()).isEmpty();
   }
 
   @Test

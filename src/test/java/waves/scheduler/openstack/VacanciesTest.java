@@ -33,9 +33,13 @@ class VacanciesTest {
 
   @Test
   void anEmptyHostGetsTheMarkThatItsDriverObeysUntilItIsOpened() throws IOException {
-    assertThat(of("a")).isEqualTo(Standing.DONE);
+    assertThat(nova.closeHosts(Set.of("a"))).isEqualTo(Standing.DONE);
+    String admitting = mock.service("a").get("disabled_reason").asText();
     assertThat(Files.readString(Path.of("nova-driver/waves/destination.py")))
-        .contains("EMPTIED = '%s'".formatted(mock.service("a").get("disabled_reason").asText()));
+        .contains("DRAINED = '%s'".formatted(admitting), "GUARD = '%s'".formatted(Hypervisors.GUARD));
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    assertThat(mock.service("a").get("status").asText()).isEqualTo("disabled");
+    assertThat(mock.service("a").get("disabled_reason").asText()).isEqualTo(ComputeServices.EMPTIED).isNotEqualTo(admitting);
 
     assertThat(nova.closeHosts(Set.of())).isEqualTo(Standing.DONE);
     assertThat(mock.service("a").get("status").asText()).isEqualTo("enabled");
@@ -49,6 +53,20 @@ class VacanciesTest {
     mock.allocations.put("s", "a");
 
     assertThat(of("a").why()).contains("server s", task);
+  }
+
+  @Test
+  void aHostWithAnOldDriverIsEmptyOnlyWhileItIsOff() throws IOException {
+    mock.oldDrivers.add("a");
+    assertThat(of("a").why()).contains("install this release's waves-nova");
+    mock.service("a").put("state", "down");
+    off = Set.of("a");
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    off = Set.of();
+    assertThat(of("a").kind()).isEqualTo(Standing.Kind.CANNOT_MEND);
+    mock.oldDrivers.clear();
+
+    assertThat(of("a")).isEqualTo(Standing.DONE);
   }
 
   @Test
