@@ -14,7 +14,7 @@ of silence for an order's death, two hosts for a migration's identity, and its l
 | What stops a later claim? | A second reason on the disabled service, which the driver obeys. Placement is read after it is set | Refusing from the drain's start, which fails a server that was pinned to the host and could still have moved. A fixed wait: Nova keeps its spare hosts for as long as a build takes to fail |
 
 **What remains.** Where people share the schedulers' user, a new leader may mend after their migration between the same two hosts, once that has ended or
-has been with a conductor for 70 s, and may abort one that began during its booking. A host that somebody else has disabled keeps their reason, and so has no guard.
+has been with a conductor for 70 s, and may abort one that began during its booking. A host that somebody else has disabled is [guarded in part](bugs/host-is-empty-without-a-guard.md).
 
 **Cost.** While any host is vacant, the leader lists services and providers every 2 s. An empty host is known 2 to 4 s later, and not at all while the
 cloud is unread. Each arrival reads its service's row. The driver wraps eleven methods of Nova, where it wrapped one. A stalled rollback holds up its guest's
@@ -37,7 +37,9 @@ Model-run tests of the connector had left these.
 | A new leader never sees a soft-deleted server end | It showed against the mock cloud. Fixed: `CloudInventoryTest` |
 | A cordoned host is called empty while Nova builds there, and one that somebody enables stays open for 30 s | The cloud is asked about every vacant host, every 2 s |
 | The driver's repeats lack a token for Cinder | Not tried, as the lab has no Cinder |
-| A destination that reboots before the record never boots its guest | Not changed. It ends `SHUTOFF`, and the driver cannot tell that from a guest that shut itself down |
+| A destination that reboots before the record never boots its guest | [Fixed](bugs/rebooted-destination-leaves-server-shut-off.md) |
+| New schedulers call a host with an old driver empty | [Fixed](bugs/host-is-empty-without-a-guard.md), and tried against the mock cloud |
+| A port that is deleted in the copy stays on the guest; a destination dies for good before the record; a dying copy locks the other out of a shared image | Not tried |
 | An evacuation to the booking's destination stays `rebuilding`; a survey measures no guest; `why` does not name a disabled service | Not tried |
 
 **Failing runs.** The first removal of an archived server left its domain defined, since Nova's clean-up saves the server before it undefines that. The

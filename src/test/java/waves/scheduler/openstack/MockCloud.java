@@ -273,9 +273,12 @@ final class MockCloud extends Ticker implements AutoCloseable {
                'MEMORY_MB':{'total':8704,'reserved':512,'allocation_ratio':1.5}}}\
               """);
       case "GET resource_providers/*/traits" ->
-          Map.of("traits", Lists.newArrayList(Iterables.concat(
- id.equals("c") ? List.of() : List.of("CUSTOM_FAST", "HW_CPU_X86_SSE"),
- oldDrivers.contains(id) ? List.of() : List.of(Hypervisors.GUARD))));
+          Map.of(
+              "traits",
+              Lists.newArrayList(
+                  Iterables.concat(
+                      id.equals("c") ? List.of() : List.of("CUSTOM_FAST", "HW_CPU_X86_SSE"),
+                      oldDrivers.contains(id) ? List.of() : List.of(Hypervisors.GUARD))));
       case "GET allocations/*" ->
           allocations.containsKey(id)
               ? json("{'allocations':{'%s':{'resources':{'VCPU':2}}}}", allocations.get(id))

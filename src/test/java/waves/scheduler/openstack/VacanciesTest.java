@@ -36,10 +36,15 @@ class VacanciesTest {
     assertThat(nova.closeHosts(Set.of("a"))).isEqualTo(Standing.DONE);
     String admitting = mock.service("a").get("disabled_reason").asText();
     assertThat(Files.readString(Path.of("nova-driver/waves/destination.py")))
-        .contains("DRAINED = '%s'".formatted(admitting), "GUARD = '%s'".formatted(Hypervisors.GUARD));
+        .contains(
+            "DRAINED = '%s'".formatted(admitting),
+            "EMPTIED = '%s'".formatted(ComputeServices.EMPTIED),
+            "GUARD = '%s'".formatted(Hypervisors.GUARD));
     assertThat(of("a")).isEqualTo(Standing.DONE);
     assertThat(mock.service("a").get("status").asText()).isEqualTo("disabled");
-    assertThat(mock.service("a").get("disabled_reason").asText()).isEqualTo(ComputeServices.EMPTIED).isNotEqualTo(admitting);
+    assertThat(mock.service("a").get("disabled_reason").asText())
+        .isEqualTo(ComputeServices.EMPTIED)
+        .isNotEqualTo(admitting);
 
     assertThat(nova.closeHosts(Set.of())).isEqualTo(Standing.DONE);
     assertThat(mock.service("a").get("status").asText()).isEqualTo("enabled");
