@@ -33,7 +33,7 @@ Model-run tests of the connector had left these.
 | Another's migration to the booked host is offered, or finds its images removed | Fixed, as both now go by the request's id. One ran beside a booking with local disks, and took Nova's path |
 | A server is copied with no task, so Nova takes any action | Fixed: `checks/nova early-restart` |
 | Nova's cache deletes the backing file of an image that is set aside | [It showed, and is fixed](bugs/cache-drops-backing-file-of-set-aside-image.md) |
-| A deletion that is passed on leaves dead taps | The driver now passes the saved ports on too. The taps were not counted |
+| A deletion that is passed on leaves dead taps | The driver now passes the saved ports on too. `checks/nova archive` counts the taps, and found none left. A deletion in the switchover was not counted |
 | A new leader never sees a soft-deleted server end | It showed against the mock cloud. Fixed: `CloudInventoryTest` |
 | A cordoned host is called empty while Nova builds there, and one that somebody enables stays open for 30 s | The cloud is asked about every vacant host, every 2 s |
 | The driver's repeats lack a token for Cinder | Not tried, as the lab has no Cinder |
