@@ -12,7 +12,7 @@ import waves.site.Vm;
  * has no room for a member, the whole group goes to one of those.
  */
 final class FullHalls {
-  /** Of the hosts that seem to suit a member, so many of the roomiest are judged in full. */
+  /** The hosts that seem to suit a member are judged in full, if they are no more than this. */
   private static final int MOST_JUDGED = 16;
 
   /** What a host has left beside its own VMs. */
@@ -68,10 +68,14 @@ final class FullHalls {
 
   private boolean hasRoomInHall(VmState vm) {
     var need = new Need(vm.host().hall(), vm.vm().memoryBytes(), vm.vm().vcpus());
-    return hostsByNeed.computeIfAbsent(need, this::hostsFor).stream()
-        .filter(host -> Admissions.broken(ledger, vm, host) == null)
-        .limit(MOST_JUDGED)
-        .anyMatch(host -> Admissions.hasRoom(ledger, vm, host));
+    List<Host> hosts =
+        hostsByNeed.computeIfAbsent(need, this::hostsFor).stream()
+            .filter(host -> Admissions.broken(ledger, vm, host) == null)
+            .limit(MOST_JUDGED + 1)
+            .toList();
+    // A search that is cut short does not show that the hall is full.
+    return hosts.size() > MOST_JUDGED
+        || hosts.stream().anyMatch(host -> Admissions.hasRoom(ledger, vm, host));
   }
 
   private List<Host> hostsFor(Need need) {
