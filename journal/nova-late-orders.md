@@ -46,3 +46,6 @@ Model-run tests of the connector had left these.
 first `revert` waited in vain: its kill came just after the commit, so the guest was in doubt, and the check did not yet resolve that.
 One run of `image-cache` was blocked by the agent's new trial of a link in the folder of instances, which it cannot write. That trial has been mended.
 One of `slow-image` failed in its set-up, which waited for guests that had already moved to be listed as staying.
+
+**Later runs.** With the guard on others' disabled hosts, `--short`, `archive`, `destination-reboot`, `dead-destination` and `disabled-claim` passed, once each.
+The whole of `checks/nova` was not run.
