@@ -9,3 +9,5 @@
 **Fix.** If all that run have met that request, and only drains are moving them, a cancel leaves it alone. `cancel --all` still ends it.
 
 **Test.** `RankedRequestsTest.andOneWhoseMoveForADrainWasCancelled`.
+
+**Cost.** Such a cancel no longer calls off the night's request of a member that is off.

@@ -9,3 +9,5 @@
 **Fix.** A cancel yields only to a split of the evacuation's. One that a drain made has a request of its own, which ends with it.
 
 **Test.** `RankedRequestsTest.aDrainThatSplitsAGroupDoesNotReviveItsCancelledMoveBack`.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **Fix.** A request remembers that an `evacuate` made it, and the end reaches each VM that is assigned to one.
 
 **Test.** `RankedRequestsTest.theEndOfTheEvacuationReachesAVmThatADrainTookOffItsHost`.
+
+**Cost.** One field in format 5, `evacuates`.

@@ -9,3 +9,5 @@
 **Fix.** For a split that no move made, the leader counts a member only if its host answers, and has listed its guests since the files changed. The audit is as it was.
 
 **Test.** `HeldMovesTest.aPauseHoldsAVmThatFilesGroupWithAGuestOfASilentHost`.
+
+**Cost.** An `evacuate` with files has the hosts of split groups list their guests again. A pause also holds a group that really is split, if no move split it and the other part's host is silent.

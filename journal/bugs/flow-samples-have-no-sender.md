@@ -14,3 +14,5 @@
 | A secret in the datagram's agent address | Every host's switch would have to be set up anew. |
 
 `DatagramTest.samplesFromAProcessThatIsNotTheSwitchAreNotBelieved` is expected to fail.
+
+**Cost.** Each link of a lab now reads the lab's root key.

@@ -9,3 +9,5 @@
 **Fix.** It has no preferred host while that one is out. The host stays open to it as a last resort, since the group must be whole.
 
 **Test.** `RankedRequestsTest.aGroupThatIsToldToTurnDoesNotAimAtAHostThatIsOut`.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **Fix.** A dropped host's last hall counts, as it does for a return.
 
 **Test.** `RankedRequestsTest.aMoveBackLeadsToTheHallOfAHostThatFilesHaveDropped`.
+
+**Cost.** None is known.

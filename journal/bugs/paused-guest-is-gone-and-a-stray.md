@@ -12,3 +12,5 @@ Of any other stopped stray whose VM is gone, status says that it may be the only
 A first fix changed only the words, and left status calling the guest gone.
 
 **Test.** `RestoreTest.aPausedGuestWhoseWholeMoveWasLostIsFoundWhereItIs`, and `AbsenceTest.aRunningGuestTakesThePlaceOfOneThatWasFoundStoppedAfterARestore`.
+
+**Cost.** One field in format 5, `found_stopped`. A stale copy can pass for the guest until one of its name runs elsewhere.

@@ -9,3 +9,5 @@
 **Fix.** It drops a cancelled VM that has no host to return to, and no mate that has one.
 
 **Test.** `RankedRequestsTest.aRepeatedReturnLeavesAVmThatWasOnlyToGoWithItsFormerGroup`.
+
+**Cost.** A repeated `return` goes over its VMs twice more. That was not measured.

@@ -15,3 +15,5 @@ makes a move back of it (`neitherAMoveNorAnotherHostsEvacuationStrandsAVmThatARe
 They keep the return's goal while the group goes that way.
 A mate that turned up in the further hall after the `return` was left out of its group's commit, and now gets the mark too (`aReturnFetchesAMateThatFilesAddInAFurtherHall`).
 And the rewrite had dropped the line by which a return opens the hosts that its night kept empty.
+
+**Cost.** One field in format 5, `from_any_hall`, and the faults above.

@@ -9,3 +9,5 @@
 **Fix.** It goes by the last landing in another hall, marks absent VMs too, and counts those that it fetches.
 
 **Test.** `RankedRequestsTest.itFetchesAGuestThatWasRebooting`, and `aReturnFromAThirdHallIsPartOfItsEvacuation`.
+
+**Cost.** Each VM keeps its last landing in another hall, in format 5. Landings under earlier releases left no such record.

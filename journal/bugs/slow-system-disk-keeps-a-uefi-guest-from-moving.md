@@ -21,3 +21,5 @@ An earlier test had also seen a guest land with a dead TPM, whose swtpm had died
 | NVRAM and TPM | 30 ms | 233 to 275, five times | did not move |
 
 The sync is kept, since without it a power cut just after the commit leaves a blank TPM. Such a guest needs a longer limit, and its destination's agent logs why.
+
+**Cost.** A flash that changes during the copy is stored again. Storing it early brought in [another bug](destination-with-its-own-definition-keeps-no-flash.md). A link's target that stays keeps its space.
