@@ -1,13 +1,17 @@
 # Leads that nobody has followed
 
-Model-run tests left these. Each was read in the code, or seen once.
+Model-run tests left these. Each was read in the code, or seen once. [guest-leads.md](guest-leads.md) and [nova-late-orders.md](nova-late-orders.md) have more.
 
 | part | lead |
 | --- | --- |
-| schedulers | A wrong clock could misorder cold starts. A vouch beside one proved but stale disk records none. A wiped scheduler whose file names only replaced peers still waited after 30 s. `--replace typo --with MEMBER` says "Done". |
-| the API | A resumed TLS session may outlive its certificate. A null amount in `set_budget` resets the budget. |
-| drains | While `prepare` is in force, a drain to a third hall takes a store's disk along, though nothing empties that store yet. Files that change a store's `moves_to` may strand a crossing group. |
-| OpenStack | `ofStranger` may keep a host unknown if it shares a compute's short name. |
-
-These changes of the audit accept more than de4e641b did, and want another reading: `Hindsight.isStranded`, and
-`DrainHistory.surelyHolds`, which has a gap if files list a host again.
+| schedulers | A wrong clock could misorder cold starts. A false vouch beside one proved but stale disk records none, so an absent member's disk may fork the log. A wiped scheduler whose file names only replaced peers still waited after 30 s. `--replace typo --with MEMBER` says "Done" if that member runs. |
+| restores | A backup from before a `--replace` needs `--vouch` and a second `--replace`, which the runbook does not say. Guests can be sent to a host whose program's run the log has lost. |
+| programs | `kill -9` of the command and its shell frees the lock of a program that closes its descriptors, as `exec ssh` does. |
+| the API | A resumed TLS session may outlive its certificate. |
+| groups | `FullHalls` ignores disk space, and a change of room may make it throw seeds away. `SplitCheck.ofFiles` does not look at stores, and `SplitWays` counts no disks. |
+| racks | `waves racks` does not ask a paused guest afresh, and has no line for a store's own rack. A disk at a host's link-local address may stay unplaced. The packaged agent cannot see into another user's local server. |
+| plans | Simulated groups with busy disks took 1,002 s for a plan of 590. "Fits" prints a drain's blocked VM. A drain's chatter may refuse an unrelated night. A seed whose source is silent stays seeded. |
+| slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. |
+| libvirt | An NVDIMM's whole file is synced in the pause. `Ownership` ignores a guest's own DAC or sVirt label, and was not run on NFS. `shared_filesystems` is demanded even where no owner changes. `libvirt-guests` with a LUN or RBD disk, and `auto_shutdown_restore`, are untried. |
+| OpenStack | A destination may die for good between a landing and its record. A late `post_live_migration_at_destination` now boots a guest, perhaps one that was evacuated meanwhile. `Source._cancel_unprepared` drops no NUMA claim. |
+| the outside check | `checks/promises --scenario disks --seed 207171` failed `recovers` twice on three crowded cores. |
