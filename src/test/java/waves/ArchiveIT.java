@@ -26,7 +26,9 @@ class ArchiveIT {
 
   @Test
   void runsOutsideTheCheckoutThroughALink() throws Exception {
-    Path home = Files.createDirectory(temp.resolve("with space"));
+    // Its cache is still in the making when the test's own folder is deleted.
+    Path kept = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "archive");
+    Path home = Files.createDirectory(kept.resolve("with space"));
     run(
         "tar",
         "xzf",
@@ -37,9 +39,7 @@ class ArchiveIT {
         Files.createSymbolicLink(temp.resolve("link"), home.resolve("waves/bin/waves")).toString();
 
     String site = home.resolve("waves/examples/demo").toString();
-    // Its cache is still in the making when the test's own folder is deleted.
-    Path cache = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "archive-cache");
-    String plan = run("env", "WAVES_CACHE=" + cache, waves, "plan", "--json", site);
+    String plan = run("env", "WAVES_CACHE=" + kept, waves, "plan", "--json", site);
     assertThat(Json.MAPPER.readTree(plan).get("fits").asBoolean()).isTrue();
     assertThat(run(waves, "agent", "--help")).contains("--hypervisor");
     assertThat(run(waves, "completion")).contains("_picocli_waves_import_rvtools");
