@@ -338,7 +338,7 @@ The first 200 mixed trials had 39 failures, nearly all of figures. Every failure
 | mixed 8500525 | Probably the check's. After long faults it places a guest in its earlier hall, and so does not let a mate's `move --back` take it along. | none |
 | mixed 8500160 | A rolling drain of a hall took its stores down, which blocked their guests. Probably the files then listed no more hosts than its `--at-once`. | none |
 | mixed 500 | Fifteen members with disks, behind one port of 312 MB/s, never became ready together. The audit, which leaves out disks' writes, says that they could have. | none |
-| drains 8501552 | A group switched over 68 s before its window opened, after the halls had been swapped three times. Not traced, so it may be the product's. | none |
+| drains 8501552 | A group switched over 68 s before its window opened, after the halls had been swapped three times. Its time fits the clock of a drain that was opened in the first evacuation, which the audit does not keep. That is not confirmed. | `FailingSeedsTest` |
 | disks 8501656 | For 6 s or more, status named the old host of a guest that its tenant had booted in the other hall. Not traced. | none |
 | mixed 8501505, 8501568 | A group stayed split after a hall had left the targets. Probably [that open bug](group-with-a-member-in-a-further-hall-stays-split.md). | see there |
 | cloud 8501034, 8501358; drains 8501268; mixed 8501031 | A host "may hold 1 VM never seen". In the first that was the VM which the operator's files invent, and for which it now vouches. | |
