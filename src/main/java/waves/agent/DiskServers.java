@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.OpenFile;
 import waves.control.proto.OpenFile.Trace;
+import waves.site.Endpoints;
 import waves.site.Store;
 
 /**
@@ -36,10 +38,10 @@ import waves.site.Store;
  */
 final class DiskServers {
   private static final Logger LOG = LoggerFactory.getLogger(DiskServers.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration KEPT = Duration.ofMinutes(1);
 
-  /** Finds the addresses of a disk's servers. It may wait for ever. */
+  /** Finds the {@link Endpoints} of a disk's servers. It may wait for ever. */
   interface Finder {
     Set<String> servers(Disk disk) throws IOException;
   }
@@ -56,17 +58,17 @@ final class DiskServers {
   private final Storage storage;
   private final StoreFolders stores;
   private final Finder finder;
+  private final Predicate<String> isOwnAddress;
   private final Stopwatch age = Stopwatch.createStarted();
   private final Map<String, List<Item>> disks = new HashMap<>();
   private final Map<Disk, CompletableFuture<?>> lookUps = new HashMap<>();
   private final Map<Disk, Found> found = new ConcurrentHashMap<>();
 
-  private final Set<String> outdated = ConcurrentHashMap.newKeySet();
-
   /** The disks of the guests that were last listed as running or stopped. */
   private volatile Map<String, List<Item>> watched = Map.of();
 
-  DiskServers(Storage storage, Finder finder) {
+  DiskServers(Storage storage, Finder finder, Predicate<String> isOwnAddress) {
+    this.isOwnAddress = isOwnAddress;
     this.storage = storage;
     this.finder = finder;
     stores = new StoreFolders(storage.storeFolders());
@@ -76,16 +78,15 @@ final class DiskServers {
   boolean isOutdated(Set<String> leftAlone) {
     for (var last : Maps.filterKeys(watched, vm -> !leftAlone.contains(vm)).entrySet()) {
       if (ask(last.getKey()).filter(now -> !now.equals(last.getValue())).isPresent()) {
-        outdated.add(last.getKey());
         return true;
       }
     }
     return false;
   }
 
-  synchronized List<Guest> addTo(List<Guest> guests) {
+  synchronized List<Guest> addTo(List<Guest> guests, Set<String> moving) {
     disks.keySet().retainAll(guests.stream().map(Guest::getVm).toList());
-    guests.forEach(this::readDisks);
+    guests.forEach(guest -> readDisks(guest, moving.contains(guest.getVm())));
     Set<String> whole =
         guests.stream()
             .filter(guest ->
@@ -122,21 +123,22 @@ final class DiskServers {
   }
 
   /**
-   * A stopped guest may be in a switchover, so it is asked only if it has never been, or has
-   * changed.
+   * A stopped guest that moves may be in its switchover, so it is asked only if it has never been.
    */
-  private void readDisks(Guest guest) {
-    if (outdated.remove(guest.getVm())
-        || guest.getState() == GuestState.RUNNING
-        || (guest.getState() == GuestState.PAUSED && !disks.containsKey(guest.getVm()))) {
+  private void readDisks(Guest guest, boolean moves) {
+    if (guest.getState() == GuestState.RUNNING
+        || (guest.getState() == GuestState.PAUSED
+            && !(moves && disks.containsKey(guest.getVm())))) {
       ask(guest.getVm()).ifPresent(own -> disks.put(guest.getVm(), own));
     }
   }
 
   /** A local proxy can turn to another server at any time, so each listing looks again. */
-  private static boolean mayBeProxied(Disk disk) {
-    return disk.servers().stream()
-        .anyMatch(server -> server.matches("(/|127\\.|localhost|\\[::1]).*"));
+  private boolean mayBeProxied(Disk disk) {
+    return (found.get(disk) instanceof Found last
+            && last.servers.stream().map(Endpoints::address).anyMatch(isOwnAddress))
+        || disk.servers().stream()
+            .anyMatch(server -> server.matches("(/|127\\.|localhost|\\[::1]).*"));
   }
 
   private Optional<List<Item>> ask(String vm) {
@@ -181,7 +183,8 @@ final class DiskServers {
               .addFilesBuilder()
               .setKey(Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong());
       if (found.get(item.disk) instanceof Found where) {
-        servers.addAll(where.servers);
+        where.servers.forEach(endpoint -> servers.add(Endpoints.address(endpoint)));
+        where.servers.stream().filter(Endpoints::hasPort).forEach(file::addEndpoints);
         file.setStore(where.store.orElse("")).setTrace(trace(item, where));
       } else {
         listed.setDiskServersUnknown(true);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class Guests {
   private final @Nullable Recovery recovery;
   private final Volumes volumes = new Volumes(List.of());
   private final @Nullable DiskServers diskServers;
+  private final HostForwards forwards = new HostForwards(volumes::forwards);
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
   private final CommandQueues commands;
   private final Loop loop;
@@ -70,18 +72,28 @@ final class Guests {
     this.diskServers =
         hypervisor
             .capability(Storage.class)
-            .map(storage -> new DiskServers(storage, volumes::servers))
+            .map(storage ->
+                new DiskServers(
+                    storage, volumes::servers, address -> listedAddresses.contains(address)))
             .orElse(null);
     this.commands = machinery.commands();
     this.loop = machinery.loop();
   }
 
   void list() {
+    if (diskServers == null) {
+      list(Set.of());
+    } else {
+      loop.post((core, _) -> list(core.moving()));
+    }
+  }
+
+  private void list(Set<String> moving) {
     commands.aside(
         () -> {
           List<Guest> seen =
               hypervisor.guests().stream().map(this::withAddresses).map(this::withDisks).toList();
-          List<Guest> guests = diskServers == null ? seen : diskServers.addTo(seen);
+          List<Guest> guests = diskServers == null ? seen : withStorage(diskServers, seen, moving);
           movableDisks.keySet().retainAll(seen.stream().map(Guest::getVm).toList());
           Listing facts = hostFacts();
           loop.post((core, nowS) -> core.listed(guests, facts, nowS));
@@ -90,6 +102,16 @@ final class Guests {
           loop.post((core, nowS) -> core.listed(null, nowS));
           LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
         });
+  }
+
+  /** No move waits for the look at the host's own servers. */
+  private List<Guest> withStorage(DiskServers servers, List<Guest> seen, Set<String> moving) {
+    CompletableFuture<?> look = forwards.look();
+    List<Guest> guests = servers.addTo(seen, moving);
+    if (moving.isEmpty()) {
+      look.join();
+    }
+    return guests;
   }
 
   /** QEMU announces no new disk, so each guest that is not moving is asked now and then. */
@@ -102,7 +124,9 @@ final class Guests {
   private void compareDisks(DiskServers servers, Set<String> moving) {
     commands.aside(
         () -> {
-          if (servers.isOutdated(moving) || !Machine.own().addresses().equals(listedAddresses)) {
+          if (servers.isOutdated(moving)
+              || forwards.isOutdated()
+              || !Machine.own().addresses().equals(listedAddresses)) {
             loop.post((core, nowS) -> core.disksChanged(nowS));
           }
           watchDisks();
@@ -115,7 +139,10 @@ final class Guests {
         Listing.newBuilder().setTellsNeeds(hypervisor.capability(Compatibility.class).isPresent());
     if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
       listedAddresses = Machine.own().addresses();
-      facts.addAllServesAt(volumes.ownAddresses()).addAllShutOff(new TreeSet<>(storage.shutOff()));
+      facts
+          .addAllServesAt(volumes.ownAddresses())
+          .addAllForwards(forwards.forListing())
+          .addAllShutOff(new TreeSet<>(storage.shutOff()));
     }
     hypervisor.capability(DiskMoves.class).ifPresent(moves -> facts.mergeFrom(moves.folders()));
     if (hypervisor.capability(HostParts.class).orElse(null) instanceof HostParts parts) {

@@ -28,11 +28,11 @@ final class DiskServersTest implements Storage {
   void aLocalProxyIsFollowedAfreshForEachListing() {
     plugged.add(new Disk("nbd", List.of("127.0.0.1:10809"), "", "", false));
     List<String> backends = new ArrayList<>(List.of("10.0.0.1", "10.0.0.2"));
-    var servers = new DiskServers(this, _ -> Set.of(backends.getFirst()));
+    var servers = servers(_ -> Set.of(backends.getFirst()));
     List<Guest> web = List.of(guest("web", GuestState.RUNNING));
-    var _ = servers.addTo(web);
+    var _ = servers.addTo(web, Set.of());
     backends.removeFirst();
-    assertThat(servers.addTo(web).getFirst().getDiskServersList()).contains("10.0.0.2");
+    assertThat(servers.addTo(web, Set.of()).getFirst().getDiskServersList()).contains("10.0.0.2");
   }
 
   @Test
@@ -44,8 +44,8 @@ final class DiskServersTest implements Storage {
     plugged.add(Disk.file(Files.createSymbolicLink(root.resolve("cd"), iso).toString(), true));
     files = List.of(root + "/vars/web.fd", "/usr/share/firmware.fd");
     Guest web =
-        new DiskServers(this, _ -> Set.of())
-            .addTo(List.of(guest("web", GuestState.RUNNING)))
+        servers(_ -> Set.of())
+            .addTo(List.of(guest("web", GuestState.RUNNING)), Set.of())
             .getFirst();
     assertThat(web.getStorage().getFilesList())
         .extracting(file -> file.getStore() + ":" + file.getTrace())
@@ -54,42 +54,70 @@ final class DiskServersTest implements Storage {
 
   @Test
   void aDiskThatIsPluggedIntoAStoppedGuestIsListed() {
-    var servers = new DiskServers(this, _ -> Set.of());
+    var servers = servers(_ -> Set.of());
     List<Guest> web = List.of(guest("web", GuestState.PAUSED));
-    var _ = servers.addTo(web);
+    var _ = servers.addTo(web, Set.of());
     plugged.add(Disk.file("/more", false));
     assertThat(servers.isOutdated(Set.of())).isTrue();
-    assertThat(servers.addTo(web).getFirst().getStorage().getFilesCount()).isEqualTo(2);
+    assertThat(servers.addTo(web, Set.of()).getFirst().getStorage().getFilesCount()).isEqualTo(2);
   }
 
   @Test
   void storageThatHangsLeavesOnlyItsOwnGuestUnknownAndAHungGuestKeepsItsServers() {
     var hung = new CompletableFuture<Set<String>>();
-    var servers =
-        new DiskServers(this, disk -> disk.name().equals("/db") ? hung.join() : Set.of("10.0.0.5"));
+    var servers = servers(disk -> disk.name().equals("/db") ? hung.join() : Set.of("10.0.0.5"));
     List<Guest> both = List.of(guest("db", GuestState.RUNNING), guest("web", GuestState.RUNNING));
-    assertThat(servers.addTo(both))
+    assertThat(servers.addTo(both, Set.of()))
         .extracting(Guest::getDiskServersUnknown)
         .containsExactly(true, false);
 
     hung.complete(Set.of("10.0.0.6"));
-    await().until(() -> !servers.addTo(both).getFirst().getDiskServersUnknown());
+    await().until(() -> !servers.addTo(both, Set.of()).getFirst().getDiskServersUnknown());
     assertThat(
-            servers.addTo(List.of(guest("db", GuestState.UNKNOWN))).getFirst().getDiskServersList())
+            servers
+                .addTo(List.of(guest("db", GuestState.UNKNOWN)), Set.of())
+                .getFirst()
+                .getDiskServersList())
         .containsExactly("10.0.0.6");
   }
 
   @Test
   void aDiskThatIsPluggedInOutdatesTheListingUnlessItsGuestIsLeftAlone() {
-    var servers = new DiskServers(this, _ -> Set.of());
+    var servers = servers(_ -> Set.of());
     List<Guest> web = List.of(guest("web", GuestState.RUNNING));
-    var _ = servers.addTo(web);
+    var _ = servers.addTo(web, Set.of());
     assertThat(servers.isOutdated(Set.of())).isFalse();
     plugged.add(Disk.file("/more", false));
     assertThat(servers.isOutdated(Set.of("web"))).isFalse();
     assertThat(servers.isOutdated(Set.of())).isTrue();
-    var _ = servers.addTo(web);
+    var _ = servers.addTo(web, Set.of());
     assertThat(servers.isOutdated(Set.of())).isFalse();
+  }
+
+  @Test
+  void aStoppedGuestIsAskedAfreshUnlessItMoves() {
+    var servers = servers(_ -> Set.of());
+    List<Guest> web = List.of(guest("web", GuestState.PAUSED));
+    var _ = servers.addTo(web, Set.of());
+    plugged.add(Disk.file("/more", false));
+    assertThat(servers.addTo(web, Set.of("web")).getFirst().getStorage().getFilesCount()).isOne();
+    assertThat(servers.addTo(web, Set.of()).getFirst().getStorage().getFilesCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aProxyAtTheHostsOwnAddressIsFollowedAfreshTooAndPortsAreListedApart() {
+    List<String> backends = new ArrayList<>(List.of("10.0.0.1", "10.0.0.2"));
+    var servers = servers(_ -> Set.of("10.0.0.9#7000", backends.getFirst()));
+    List<Guest> web = List.of(guest("web", GuestState.RUNNING));
+    var _ = servers.addTo(web, Set.of());
+    backends.removeFirst();
+    Guest listed = servers.addTo(web, Set.of()).getFirst();
+    assertThat(listed.getDiskServersList()).containsExactly("10.0.0.2", "10.0.0.9");
+    assertThat(listed.getStorage().getFiles(0).getEndpointsList()).containsExactly("10.0.0.9#7000");
+  }
+
+  private DiskServers servers(DiskServers.Finder finder) {
+    return new DiskServers(this, finder, "10.0.0.9"::equals);
   }
 
   @Override

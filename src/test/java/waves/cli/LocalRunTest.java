@@ -92,6 +92,20 @@ class LocalRunTest {
   }
 
   @Test
+  void aProgramThatClosesItsDescriptorsKeepsItsHostThoughItsShellIsKilled() throws Exception {
+    LocalRun run = prepare("exec 8>&- 9>&-; " + WORK);
+    run.go();
+    until(() -> Files.exists(folder.resolve("working")));
+
+    run.process().destroyForcibly().waitFor();
+
+    assertThat(LocalRun.hasEnded(locks(), run.id())).isFalse();
+    assertThat(again()).isNull();
+    Files.delete(folder.resolve("working"));
+    until(() -> LocalRun.hasEnded(locks(), run.id()));
+  }
+
+  @Test
   void aDaemonThatAProgramLeavesBehindDoesNotKeepItsHost() throws Exception {
     LocalRun run = prepare(WORK + " >/dev/null 2>&1 & exit 3");
     run.go();

@@ -37,12 +37,14 @@ class OpenFilesTest {
   private boolean oldAgents;
 
   @Test
-  @KnownBug(value = "old-agents-proxy-leaves-a-rack-safe", failsWith = "racks that are safe")
   void noRackIsSafeWhileAGuestsAgentFollowsNoProxy() {
     oldAgents = true;
     Drill drill = drill(vm -> vm).evacuate().pass(30);
 
     assertThat(drill.lookAtRacks().status().racks().safe()).as("racks that are safe").isEmpty();
+    oldAgents = false;
+    List.of("b0", "b1", "b2").forEach(host -> drill.fault(Fault.Action.KILL, host, 1));
+    assertThat(drill.pass(30).lookAtRacks().status().racks().safe()).hasSize(3);
   }
 
   @Test
@@ -117,16 +119,6 @@ class OpenFilesTest {
     files = List.of(file(1, "Old", Trace.TRACED));
     Drill drill = drill(vm -> vm).evacuate().pass(30);
     assertThat(reasons(drill)).singleElement().asString().contains("Old that site.yaml lacks");
-  }
-
-  @Test
-  void anAgentThatListsOnlyWrittenDisksLeavesItsFoldersStoresUnknown() {
-    oldAgents = true;
-    Drill drill = drill(vm -> vm).evacuate().pass(30);
-    assertThat(drill.lookAtRacks().status().racks().safe()).containsExactly("r0", "r1");
-    oldAgents = false;
-    List.of("b0", "b1", "b2").forEach(host -> drill.fault(Fault.Action.KILL, host, 1));
-    assertThat(reasons(drill.pass(30))).isEmpty();
   }
 
   @Test

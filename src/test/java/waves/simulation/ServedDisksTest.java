@@ -12,6 +12,7 @@ import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
+import waves.control.proto.OpenFile.Trace;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
 import waves.scheduler.api.DrainStatus;
@@ -226,13 +227,89 @@ class ServedDisksTest {
         .doesNotContain("r1");
   }
 
-  private Drill justPlugged() {
+  @Test
+  void noHostIsFirstCalledEmptyWhileItServesADiskThatWasJustPluggedIn() {
+    Drill drill = drainingA2();
+    server = "a2";
+
+    assertThat(drill.lookAtRacks().status().drains().getFirst().hostsAt(Stage.EMPTY)).isEmpty();
+  }
+
+  @Test
+  void norDoesAProgramStartOnIt() {
+    Drill drill = drainingA2();
+    DrainStatus drain = drill.lookAtRacks().status().drains().getFirst();
+    assertThat(drain.hostsAt(Stage.EMPTY)).as("%s", drain).hasSize(1);
+    server = "a2";
+    var start = Command.newBuilder();
+    start.getSteerDrainBuilder().setName("a2").getProgramStartsBuilder().setHost("a2").setId("run");
+
+    assertThat(drill.ask(start).toString()).contains("a2 serves the disks of");
+  }
+
+  @Test
+  void aDiskCountsOnTheMachineBehindTheHostsThatForwardIt() {
+    Drill drill = forwardedTo("a1").evacuate().pass(30);
+    assertSafe(drill, "r0", "r2");
+    assertThat(drill.lookAtRacks().racks().get(1).reasons())
+        .containsExactly("a1 serves the disks of vm0, vm1");
+
+    assertSafe(forwardedTo("10.0.0.9").evacuate().pass(30));
+  }
+
+  @Test
+  void aNewLeaderCallsNoHostEmptyThatASilentOneMayBeForwardingTo() {
+    Drill drill = forwardedTo("a1");
+    assertThat(drained(drill, AskDrain.newBuilder().addHosts("a1")).hostsAt(Stage.EMPTY)).isEmpty();
+
+    drill
+        .fault(Fault.Action.KILL, "b1", 600)
+        .fault(Fault.Action.KILL, Fault.Kind.LEADER, 5)
+        .pass(30);
+
+    assertThat(drill.lookAtRacks().status().drains().getFirst().reason())
+        .contains("b1 has yet to tell whether it forwards");
+  }
+
+  /** Guests dial b2, which passes them on to b1. Another server of b2 dials a2. */
+  private static Drill forwardedTo(String last) {
+    return listing((host, listing) -> {
+      listing.addServesAt(host);
+      if (host.equals("b2")) {
+        listing.addForwardsBuilder().setAt("b2#7000").setTo("b1#7000");
+        listing.addForwardsBuilder().setAt("b2#22").setTo("a2#22");
+      } else if (host.equals("b1")) {
+        listing.addForwardsBuilder().setAt("b1#7000").setTo(last + "#7000");
+      }
+      for (Guest.Builder guest : listing.getGuestsBuilderList()) {
+        guest
+            .addDiskServers("b2")
+            .getStorageBuilder()
+            .addFilesBuilder()
+            .setKey(1)
+            .setTrace(Trace.TRACED)
+            .addEndpoints("b2#7000");
+      }
+    });
+  }
+
+  private Drill drainingA2() {
+    Drill drill = pluggable();
+    drill.survey(Drill.hall(2).site());
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a2")));
+    return drill;
+  }
+
+  private Drill pluggable() {
     server = "b2";
-    Drill drill =
-        listing((host, listing) -> {
-          listing.addServesAt(host);
-          listing.getGuestsBuilderList().forEach(guest -> guest.addDiskServers(server));
-        });
+    return listing((host, listing) -> {
+      listing.addServesAt(host);
+      listing.getGuestsBuilderList().forEach(guest -> guest.addDiskServers(server));
+    });
+  }
+
+  private Drill justPlugged() {
+    Drill drill = pluggable();
     assertSafe(drill.evacuate().pass(30), "r0", "r1", "r2");
     server = "a1";
     return drill;

@@ -18,8 +18,9 @@ import java.util.stream.Collectors;
  * @param kernel new at every boot. Under one kernel, a device's number leads to one device
  * @param network tells apart the network namespaces of one kernel
  * @param addresses its own, but for those that lead to it only from itself
+ * @param linkLocal those that lead to it only from one link, but for those of its guests' taps
  */
-public record Machine(String kernel, String network, Set<String> addresses) {
+public record Machine(String kernel, String network, Set<String> addresses, Set<String> linkLocal) {
   public static String bootId() throws IOException {
     return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
   }
@@ -31,6 +32,12 @@ public record Machine(String kernel, String network, Set<String> addresses) {
         NetworkInterface.networkInterfaces()
             .flatMap(NetworkInterface::inetAddresses)
             .filter(address -> !isLocal(address))
+            .map(Machine::text)
+            .collect(Collectors.toSet()),
+        NetworkInterface.networkInterfaces()
+            .filter(one -> !Files.exists(Path.of("/sys/class/net", one.getName(), "tun_flags")))
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(InetAddress::isLinkLocalAddress)
             .map(Machine::text)
             .collect(Collectors.toSet()));
   }

@@ -9,25 +9,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.Store;
 
 /**
- * Finds the machines behind a server on the guest's own host, which may be a proxy. They are all
- * those that its process has dialled, by the kernel's table of connections.
+ * Finds the machines behind a server on this host, which may be a proxy. They are all those that
+ * its processes and their children have dialled, by the kernel's table of connections.
  */
 final class Proxies {
   /** A line of {@code ss}: the kind, the state, this end, the far end, and the processes. */
   private static final Pattern LINE =
       Pattern.compile("(?m)^(tcp|u_str) +(ESTAB|LISTEN|SYN-SENT) +\\d+ +\\d+ +(\\S+) +(\\S+)(.*)");
 
-  private static final Pattern PID = Pattern.compile("pid=\\d+");
+  private static final Pattern PID = Pattern.compile("(?<=pid=)\\d+");
+
+  /** The kernel tells anybody which service has made a TCP socket. */
+  private static final Pattern SERVICE = Pattern.compile("cgroup:\\S+\\.service(?!\\S)");
 
   /** Every service is connected to some of these, and they carry no disk. */
   private static final Pattern OF_THE_SYSTEM =
@@ -37,7 +44,7 @@ final class Proxies {
    * One end of a connection, or a listener.
    *
    * @param near a socket's path, or a port
-   * @param number of a Unix socket
+   * @param number of a Unix socket, or this end's address and port
    * @param far an address and port, or the number of a Unix socket's other end
    * @param rest of its line, which has the inode of a Unix socket's file
    */
@@ -52,11 +59,13 @@ final class Proxies {
 
   private final List<Socket> sockets;
   private final Set<String> listening;
-  private final Set<String> followed = new HashSet<>();
-
+  private final Function<String, List<String>> family;
   private final Set<String> ownAddresses;
 
-  Proxies(String table, Set<String> ownAddresses) {
+  /** {@code family} gives a process and its descendants. */
+  Proxies(String table, Set<String> ownAddresses, Function<String, Stream<String>> family) {
+    Map<String, List<String>> known = new HashMap<>();
+    this.family = pid -> known.computeIfAbsent(pid, _ -> family.apply(pid).toList());
     this.ownAddresses = ownAddresses;
     sockets = LINE.matcher(table).results().map(Proxies::socket).toList();
     listening = sockets.stream().filter(Socket::listens).map(Socket::near).collect(toSet());
@@ -64,13 +73,19 @@ final class Proxies {
 
   static Proxies ofThisHost(Set<String> ownAddresses) throws IOException {
     Process ss = new ProcessBuilder("ss", "-Hxtanpe").redirectErrorStream(true).start();
-    return new Proxies(new String(ss.getInputStream().readAllBytes(), UTF_8), ownAddresses);
+    return new Proxies(
+        new String(ss.getInputStream().readAllBytes(), UTF_8),
+        ownAddresses,
+        Processes::withDescendants);
   }
 
   /** Whether a socket's path, or an address with an optional port, is on the host that dials it. */
   static boolean isLocal(String server, Set<String> ownAddresses) {
-    return isPrivate(server)
-        || Machine.resolve(server).stream().map(Machine::text).anyMatch(ownAddresses::contains);
+    return !Volumes.isFinal(server)
+        && (isPrivate(server)
+            || Machine.resolve(server).stream()
+                .map(Machine::text)
+                .anyMatch(ownAddresses::contains));
   }
 
   private static boolean isPrivate(String server) {
@@ -79,12 +94,31 @@ final class Proxies {
             .anyMatch(one -> one.isLoopbackAddress() || one.isAnyLocalAddress());
   }
 
+  /** The addresses and ports at which other processes than this have taken connections. */
+  List<String> served(long self) {
+    return sockets.stream()
+        .filter(one -> one.tcp && !one.listens && listening.contains(one.near))
+        .filter(one -> !one.processes.contains(String.valueOf(self)))
+        .map(Socket::number)
+        .distinct()
+        .filter(server -> !isPrivate(server))
+        .toList();
+  }
+
   /**
    * The machines that a local server depends on. One at the host's own address counts itself, and
    * may be the kernel. Any other gives {@link Store#BEHIND_LOCAL} if its process cannot be seen,
    * and throws while nothing is connected to its port.
+   *
+   * @param ofFiles gives the servers of the files that a process has open
    */
-  List<String> behind(String server) throws IOException {
+  List<String> behind(String server, Function<String, Stream<String>> ofFiles) throws IOException {
+    return behind(server, ofFiles, new HashSet<>());
+  }
+
+  private List<String> behind(
+      String server, Function<String, Stream<String>> ofFiles, Set<String> followed)
+      throws IOException {
     boolean isPrivate = isPrivate(server);
     List<String> unseen = List.of(isPrivate ? Store.BEHIND_LOCAL : server);
     if (!server.startsWith("/") && !HostAndPort.fromString(server).hasPort()) {
@@ -106,17 +140,33 @@ final class Proxies {
       throw new IOException("nothing is connected to " + server);
     }
     Set<String> processes =
-        accepted.stream().flatMap(one -> one.processes.stream()).collect(toSet());
-    if (processes.isEmpty()) {
-      return unseen;
-    }
-    List<String> servers = new ArrayList<>(isPrivate ? List.of() : unseen);
+        accepted.stream()
+            .flatMap(one -> one.processes.stream())
+            .flatMap(pid -> family.apply(pid).stream())
+            .collect(toSet());
+    Set<String> services =
+        processes.isEmpty()
+            ? accepted.stream().flatMap(Proxies::service).collect(toSet())
+            : Set.of();
+    List<String> onward = new ArrayList<>(processes.stream().flatMap(ofFiles).toList());
     for (Socket out : sockets) {
-      if (!Collections.disjoint(out.processes, processes) && dialled(out) instanceof String next) {
-        servers.addAll(isLocal(next, ownAddresses) ? behind(next) : List.of(next));
+      boolean isOwn =
+          processes.isEmpty()
+              ? service(out).anyMatch(services::contains)
+              : !Collections.disjoint(out.processes, processes);
+      if (isOwn && dialled(out) instanceof String next) {
+        onward.add(next);
       }
     }
+    List<String> servers = new ArrayList<>(isPrivate && !processes.isEmpty() ? List.of() : unseen);
+    for (String next : onward) {
+      servers.addAll(isLocal(next, ownAddresses) ? behind(next, ofFiles, followed) : List.of(next));
+    }
     return servers;
+  }
+
+  private static Stream<String> service(Socket socket) {
+    return SERVICE.matcher(socket.rest).results().map(MatchResult::group);
   }
 
   /** A server may have bound the file by a relative path, or by its path in a container. */
@@ -146,14 +196,20 @@ final class Proxies {
     return address.substring(address.lastIndexOf(':') + 1);
   }
 
+  private static String withoutInterface(String address) {
+    return address.replaceFirst("%[^:\\]]+", "");
+  }
+
   private static Socket socket(MatchResult line) {
     boolean tcp = line.group(1).equals("tcp");
     return new Socket(
         tcp,
         line.group(2).equals("LISTEN"),
         tcp ? port(line.group(3)) : line.group(3),
-        tcp ? "" : line.group(4),
-        tcp ? line.group(4) : line.group(5).replaceFirst(" +\\S+ +(\\d+).*", "$1"),
+        tcp ? withoutInterface(line.group(3)) : line.group(4),
+        tcp
+            ? withoutInterface(line.group(4))
+            : line.group(5).replaceFirst(" +\\S+ +(\\d+).*", "$1"),
         PID.matcher(line.group(5)).results().map(MatchResult::group).collect(toSet()),
         line.group(5));
   }

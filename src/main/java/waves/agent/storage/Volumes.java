@@ -1,6 +1,8 @@
 package waves.agent.storage;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,7 +19,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import waves.agent.storage.Mounts.Mount;
+import waves.site.Endpoints;
 import waves.site.Store;
 
 /**
@@ -35,6 +39,9 @@ public final class Volumes {
 
   /** The protocols of disks that are the host's own. */
   private static final String SERVERLESS = Disk.NULL + "|nvme|dir|vvfat\\??";
+
+  /** Those of SMB, NFS, iSCSI, NVMe and NBD, which their clients need not name. */
+  private static final Set<Integer> USUAL_PORTS = Set.of(445, 2049, 3260, 4420, 10809);
 
   /** Free text, or a maker's number of zeros. Software targets count their volumes from 1 so. */
   private static final Pattern OF_NO_MAKER = Pattern.compile("\\b(t10\\.|naa\\.[56]0{6})");
@@ -136,10 +143,68 @@ public final class Volumes {
   }
 
   /**
-   * The addresses of the machines that a disk is served from, with {@link Store#ANYWHERE} if there
-   * may be others. It throws if it cannot tell now.
+   * The {@link Endpoints} that a disk is served from, with {@link Store#ANYWHERE} if there may be
+   * others. It throws if it cannot tell now.
    */
   public Set<String> servers(Disk disk) throws IOException {
+    Set<String> endpoints = new TreeSet<>();
+    for (String named : namedServers(disk)) {
+      Set<String> own = machines.get().addresses();
+      for (String server :
+          Proxies.isLocal(named, own)
+              ? Proxies.ofThisHost(own).behind(named, this::serversOfFiles)
+              : List.of(named)) {
+        endpoints.addAll(endpointsOf(server, !disk.protocol().equals(RBD)));
+      }
+    }
+    if (endpoints.contains(Store.ANYWHERE)) {
+      endpoints.remove(Store.BEHIND_LOCAL);
+    }
+    return endpoints;
+  }
+
+  /**
+   * By the endpoint of each server of this host that has a client, the others that it depends on.
+   */
+  public SetMultimap<String, String> forwards() throws IOException {
+    Proxies proxies = Proxies.ofThisHost(machines.get().addresses());
+    SetMultimap<String, String> forwards = TreeMultimap.create();
+    for (String server : proxies.served(ProcessHandle.current().pid())) {
+      List<String> fronts = endpointsOf(server, true);
+      Set<String> onward = new HashSet<>();
+      try {
+        for (String next : proxies.behind(server, this::serversOfFiles)) {
+          onward.addAll(endpointsOf(next, true));
+        }
+      } catch (IOException brokenChain) {
+        onward.add(Store.BEHIND_LOCAL);
+      }
+      fronts.forEach(onward::remove);
+      for (String front : fronts) {
+        forwards.putAll(front, onward);
+        if (USUAL_PORTS.contains(HostAndPort.fromString(server).getPort())) {
+          forwards.putAll(Endpoints.address(front), onward);
+        }
+      }
+    }
+    return forwards;
+  }
+
+  /** A server may export an image that it has from another machine. */
+  private Stream<String> serversOfFiles(String pid) {
+    return new Processes(root.resolve("proc"))
+        .files(pid)
+        .distinct()
+        .flatMap(file -> {
+          try {
+            return namedServers(Disk.file(file, false)).stream();
+          } catch (IOException | IllegalArgumentException notAPathHere) {
+            return Stream.of();
+          }
+        });
+  }
+
+  private List<String> namedServers(Disk disk) throws IOException {
     List<String> servers = new ArrayList<>();
     if (!disk.hasPath()) {
       servers.addAll(dialled(disk));
@@ -163,41 +228,33 @@ public final class Volumes {
         }
       }
     }
-    Set<String> addresses = new TreeSet<>();
-    for (String named : servers) {
-      Set<String> own = machines.get().addresses();
-      for (String server :
-          !isFinal(named) && Proxies.isLocal(named, own)
-              ? Proxies.ofThisHost(own).behind(named)
-              : List.of(named)) {
-        addresses.addAll(addressesOf(server));
-      }
-    }
-    if (addresses.contains(Store.ANYWHERE)) {
-      addresses.remove(Store.BEHIND_LOCAL);
-    }
-    return addresses;
+    return servers;
   }
 
   /** Whether this stands among servers as it is, and is no host's name. */
-  private static boolean isFinal(String server) {
+  static boolean isFinal(String server) {
     return server.equals(Store.ANYWHERE)
         || server.equals(Store.BEHIND_LOCAL)
         || server.matches(Store.FIBRE_CHANNEL + "\\p{XDigit}{16}");
   }
 
-  private static List<String> addressesOf(String server) throws UnknownHostException {
-    List<String> addresses =
-        isFinal(server) ? List.of(server) : Lists.transform(Machine.resolve(server), Machine::text);
+  private static List<String> endpointsOf(String server, boolean withPort)
+      throws UnknownHostException {
+    if (isFinal(server)) {
+      return List.of(server);
+    }
+    List<InetAddress> addresses = Machine.resolve(server);
     if (addresses.isEmpty()) {
       throw new UnknownHostException(server);
     }
-    return addresses;
+    int port = withPort ? HostAndPort.fromString(server).getPortOrDefault(0) : 0;
+    return Lists.transform(addresses, address -> Endpoints.of(Machine.text(address), port));
   }
 
   /** The addresses by which the {@link #servers} of a disk that this host serves would name it. */
   public Set<String> ownAddresses() throws IOException {
     Set<String> addresses = new TreeSet<>(machines.get().addresses());
+    addresses.addAll(machines.get().linkLocal());
     addresses.addAll(new Ceph(root).monitorsOfOwnOsds());
     return addresses;
   }

@@ -27,6 +27,7 @@ import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.Transfer;
 import waves.site.Addresses;
+import waves.site.Endpoints;
 import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Store;
@@ -40,6 +41,7 @@ final class DiskDependents {
 
   private final Ledger ledger;
   private final StorageUsers users;
+  private final Forwards forwards = new Forwards();
 
   /** By host, its last listing that was answered, while its agent is connected. */
   private final Map<String, Listing> listings = new HashMap<>();
@@ -61,6 +63,7 @@ final class DiskDependents {
       hostAddresses.addAll(listing.getServesAtList());
       unlogged.put(host, listing);
       users.listed(host, listing);
+      forwards.listed(host, listing.getForwardsList());
     }
   }
 
@@ -176,6 +179,33 @@ final class DiskDependents {
     return store.addresses().stream().flatMap(typed -> Addresses.ofServer(typed).stream());
   }
 
+  /** The guests that dial this address, or a host that forwards to it. */
+  private Stream<String> usersAt(String address) {
+    return Stream.concat(
+        users.of(Kind.SERVER, address),
+        forwards.leadingTo(address).stream().flatMap(this::dialling));
+  }
+
+  private Stream<String> dialling(String endpoint) {
+    return users.of(Endpoints.hasPort(endpoint) ? Kind.ENDPOINT : Kind.SERVER, endpoint);
+  }
+
+  /** Those of them with a file that no store accounts for. */
+  private Stream<String> unplacedAt(String address) {
+    return Stream.concat(
+        users.of(Kind.UNPLACED, address),
+        forwards.leadingTo(address).stream()
+            .flatMap(front ->
+                dialling(front)
+                    .filter(
+                        users.of(Kind.UNPLACED, Endpoints.address(front)).collect(toSet())
+                            ::contains)));
+  }
+
+  private static boolean isUntraced(String address) {
+    return address.equals(Store.BEHIND_LOCAL) || address.equals(Store.ANYWHERE);
+  }
+
   /** The findings of one moment, about the guests that count. */
   final class Testimony {
     private final Predicate<String> counts;
@@ -184,12 +214,16 @@ final class DiskDependents {
 
     private final Map<String, Finding> inHalls = new HashMap<>();
     private final Supplier<Finding> unplaced = Suppliers.memoize(this::unplacedServer);
+    private final Supplier<Predicate<String>> isNobodys = Suppliers.memoize(this::nobodysAddresses);
 
     /** Of the guests that any machine may be serving. */
     private final Finding anywhere;
 
     /** Of those that any store may be serving, or any host that has an address. */
     private final Finding untold;
+
+    /** Of those among them whose agents follow no proxy, and list only some of their files. */
+    private final Finding ofOldAgents;
 
     private Testimony(Predicate<String> counts) {
       this.counts = counts;
@@ -198,14 +232,14 @@ final class DiskDependents {
           untraced(
               Stream.concat(unlistedStores(Kind.FAILED), unlistedStores(Kind.HIDDEN)),
               "; say in vms.csv which store holds those that are in no store's folder");
-      untold =
+      ofOldAgents =
           naming(
-                  users.of(Kind.UNTOLD, ""),
-                  vms ->
-                      Finding.unknown(
-                          "the agents of %s are too old to tell what serves their disks; upgrade them"
-                              .formatted(vms)))
-              .and(unlistedGuests());
+              users.of(Kind.UNTOLD, ""),
+              vms ->
+                  Finding.unknown(
+                      "the agents of %s are too old to tell what serves their disks; upgrade them"
+                          .formatted(vms)));
+      untold = ofOldAgents.and(unlistedGuests()).and(unheardForwarder());
     }
 
     Finding anywhere() {
@@ -214,7 +248,7 @@ final class DiskDependents {
 
     /** Of the servers that could stand in any hall. */
     Finding inAnyHall() {
-      return unplaced.get();
+      return unplaced.get().and(ofOldAgents);
     }
 
     /** Of those, and of the stores that could stand in any rack of this hall. */
@@ -241,25 +275,51 @@ final class DiskDependents {
     }
 
     /** A host that the inventory lacks does not say where its address is. */
-    private Finding unplacedServer() {
+    private Predicate<String> nobodysAddresses() {
       Set<String> ofStores =
           ledger.fleet().site().stores().stream()
               .flatMap(DiskDependents::addresses)
               .collect(toSet());
       Multiset<String> ofOutsiders = HashMultiset.create();
       ledger.outsiders().forEach(agent -> ofOutsiders.addAll(servesAt(agent.getHost())));
-      return users
-          .names(Kind.SERVER)
-          .filter(address -> !address.equals(Store.ANYWHERE) && !ofStores.contains(address))
-          .filter(address -> hostAddresses.count(address) == ofOutsiders.count(address))
-          .map(address -> unplaced(address, !ofStores.isEmpty()))
+      return address ->
+          !ofStores.contains(address) && hostAddresses.count(address) == ofOutsiders.count(address);
+    }
+
+    /** A server that nobody claims may be a proxy on a host that this leader has yet to hear. */
+    private Finding unheardForwarder() {
+      Stream<String> guests =
+          Stream.concat(
+                  users.names(Kind.ENDPOINT).map(Endpoints::address),
+                  forwards.addresses().stream().filter(address -> !isUntraced(address)))
+              .filter(address -> isNobodys.get().test(address))
+              .flatMap(DiskDependents.this::unplacedAt);
+      return naming(
+          guests,
+          vms ->
+              awaiting(
+                  ledger.fleet().site().hosts().stream()
+                      .map(Host::name)
+                      .filter(host -> !forwards.hasHeard(host)),
+                  "whether it forwards the disks of " + vms));
+    }
+
+    private Finding unplacedServer() {
+      boolean storesHaveAddresses =
+          ledger.fleet().site().stores().stream().anyMatch(store -> !store.addresses().isEmpty());
+      return Stream.concat(
+              users.names(Kind.SERVER).filter(address -> !address.equals(Store.ANYWHERE)),
+              forwards.addresses().stream())
+          .distinct()
+          .filter(isNobodys.get())
+          .map(address -> unplaced(address, storesHaveAddresses))
           .reduce(Finding.CLEAR, Finding::and);
     }
 
     private Finding unplaced(String address, boolean storesHaveAddresses) {
-      if (address.equals(Store.BEHIND_LOCAL)) {
+      if (isUntraced(address)) {
         return naming(
-            users.of(Kind.UNPLACED, address),
+            unplacedAt(address),
             vms ->
                 Finding.unknown(
                     "the agents cannot see what is behind the local disk servers of %s, and it may stand in any rack; say in vms.csv which store holds those disks"
@@ -271,7 +331,7 @@ final class DiskDependents {
               ? users.of(Kind.SERVER, address).filter(this::hasOnlyAStoreWithAddresses)
               : Stream.of();
       return naming(
-          Stream.concat(users.of(Kind.UNPLACED, address), strayed),
+          Stream.concat(unplacedAt(address), strayed),
           vms ->
               Finding.unknown(
                   "%s serves the disks of %s, and may stand in any rack; start its agent, or add it to the addresses of a store in site.yaml, and survey"
@@ -300,7 +360,7 @@ final class DiskDependents {
 
     private Finding servedBy(String host) {
       return naming(
-          servesAt(host).stream().flatMap(address -> users.of(Kind.SERVER, address)),
+          servesAt(host).stream().flatMap(DiskDependents.this::usersAt),
           vms -> Finding.occupied("%s serves the disks of %s".formatted(host, vms)));
     }
 
@@ -323,7 +383,7 @@ final class DiskDependents {
       return naming(
               Streams.concat(
                   users.of(Kind.STORE, store),
-                  addresses.flatMap(address -> users.of(Kind.SERVER, address)),
+                  addresses.flatMap(DiskDependents.this::usersAt),
                   arriving),
               vms -> Finding.occupied("store %s serves the disks of %s".formatted(store, vms)))
           .and(
@@ -332,11 +392,6 @@ final class DiskDependents {
                   users.of(Kind.DECLARED, store),
                   "since some are in no store's folder; if it does not, correct their store in"
                       + " vms.csv"))
-          .and(
-              mayServe(
-                  store,
-                  users.of(Kind.POSSIBLE, store),
-                  "whose agents are too old to tell; upgrade them"))
           .and(
               unlistedStores(Kind.STORE)
                   .map(other ->
@@ -381,13 +436,19 @@ final class DiskDependents {
     }
 
     private Finding unlistedGuests() {
-      return users.hostsOfUntold().stream()
-          .filter(host -> !listings.containsKey(host) && !ledger.agent(host).getOff())
+      return awaiting(
+          users.hostsOfUntold().stream().filter(host -> !listings.containsKey(host)),
+          "what serves its guests' disks");
+    }
+
+    private Finding awaiting(Stream<String> hosts, String what) {
+      return hosts
+          .filter(host -> !ledger.agent(host).getOff())
           .findFirst()
           .map(host ->
               Finding.unknown(
-                  "%s has yet to tell what serves its guests' disks; start its agent, or say that it is off with `%s`"
-                      .formatted(host, Shell.option("waves resolve --host-off", host))))
+                  "%s has yet to tell %s; start its agent, or say that it is off with `%s`"
+                      .formatted(host, what, Shell.option("waves resolve --host-off", host))))
           .orElse(Finding.CLEAR);
     }
 

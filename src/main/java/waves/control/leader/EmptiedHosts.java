@@ -68,6 +68,11 @@ final class EmptiedHosts {
     return news(timed, RackCheck.ANY_LISTING).getEmptiedCount() > 0;
   }
 
+  /** Whether this round would be the first to find some host empty. */
+  boolean hasNews(long round) {
+    return news(ledger.fleet().hostDrains().all(), round).getEmptiedCount() > 0;
+  }
+
   private Findings.Builder news(List<HostDrain> drains, long round) {
     Findings.Builder news = Findings.newBuilder();
     Witnesses witnesses = null;

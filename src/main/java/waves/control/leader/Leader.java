@@ -401,6 +401,7 @@ public final class Leader {
                 emptied.check(entry, round);
                 submit(entry, answer, atS);
               },
+          command.getSteerDrain().hasProgramStarts(),
           nowS);
       return;
     }
@@ -479,10 +480,25 @@ public final class Leader {
     long round = registry.nextRequest();
     DoubleConsumer then = forRound.apply(round);
     DoubleConsumer record = atS -> emptied.record(round, then, atS);
+    askForListings(
+        round,
+        withDisks,
+        atS -> {
+          // No host is first called empty on what other hosts' guests had open some time ago.
+          if (!withDisks && emptied.hasNews(round) && !rackCheck.storageUsers().isEmpty()) {
+            askForListings(registry.nextRequest(), true, record, atS);
+          } else {
+            record.accept(atS);
+          }
+        },
+        nowS);
+  }
+
+  private void askForListings(long round, boolean withDisks, DoubleConsumer then, double nowS) {
     rackCheck.ask(
         round,
         withDisks,
-        listedAtS -> prover.read(atS -> outsidePauses(record, atS), listedAtS),
+        listedAtS -> prover.read(atS -> outsidePauses(then, atS), listedAtS),
         nowS);
     roundSoon(toGrant.isEmpty() ? Urgency.NONE : Urgency.FOLLOW_UP);
   }

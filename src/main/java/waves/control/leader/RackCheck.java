@@ -178,17 +178,16 @@ final class RackCheck {
   }
 
   /**
-   * The hosts whose guests can open disks. A listing could lengthen a pause on one that has a move
-   * open.
+   * The hosts that can open or forward disks. A listing could lengthen a pause on one that has a
+   * move open.
    */
-  private List<String> storageUsers() {
+  List<String> storageUsers() {
     List<String> hosts =
         ledger.fleet().site().hosts().stream()
             .map(Host::name)
             .filter(host ->
                 registry.currentListing(host) instanceof Listing listing
                     && listing.getServesAtCount() > 0
-                    && Census.holdsGuest(listing)
                     && ledger.attempts().countAwaiting(host) == 0)
             .limit(MOST_USERS + 1)
             .toList();

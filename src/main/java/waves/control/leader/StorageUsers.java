@@ -38,12 +38,12 @@ final class StorageUsers {
     SERVER,
     /** The same, where no store accounts for some file that the machine may be serving. */
     UNPLACED,
+    /** On the server at this address and port. */
+    ENDPOINT,
     /** On this store. */
     STORE,
     /** Perhaps on this store, which its row names, and which none of its disks is seen to be on. */
     DECLARED,
-    /** Perhaps on this store, as its agent is too old to tell. */
-    POSSIBLE,
     /** On machines that do not show. They stand with this store, or anywhere if none is named. */
     HIDDEN,
     /** The same, where the look-up failed. */
@@ -144,15 +144,13 @@ final class StorageUsers {
   private static Set<Use> uses(List<String> servers, List<OpenFile> files, String declared) {
     Set<Use> uses = new HashSet<>();
     servers.forEach(address -> uses.add(new Use(Kind.SERVER, address)));
-    boolean spent =
-        files.stream()
-            .anyMatch(
-                file -> file.getStore().equals(declared) && file.getTrace() != Trace.POSSIBLE);
+    boolean spent = files.stream().anyMatch(file -> file.getStore().equals(declared));
     boolean unplaced = files.isEmpty() && declared.isEmpty();
     for (OpenFile file : files) {
+      file.getEndpointsList().forEach(endpoint -> uses.add(new Use(Kind.ENDPOINT, endpoint)));
       String store = file.getStore();
       if (!store.isEmpty()) {
-        uses.add(new Use(file.getTrace() == Trace.POSSIBLE ? Kind.POSSIBLE : Kind.STORE, store));
+        uses.add(new Use(Kind.STORE, store));
       } else if (file.getTrace() != Trace.LOCAL && !spent && !declared.isEmpty()) {
         uses.add(new Use(Kind.DECLARED, declared));
         store = declared;
@@ -162,7 +160,7 @@ final class StorageUsers {
         case FAILED -> uses.add(new Use(Kind.FAILED, store));
         case UNTOLD, UNRECOGNIZED -> uses.add(new Use(Kind.UNTOLD, ""));
         case TRACED -> unplaced |= store.isEmpty();
-        case LOCAL, POSSIBLE -> {}
+        case LOCAL -> {}
       }
     }
     if (unplaced) {

@@ -46,13 +46,8 @@ public final class StorageCensus {
     } else if (guest.getDiskServersList().contains(Store.ANYWHERE)) {
       files.add(file("", Trace.HIDDEN));
     }
-    if (!tellsServers(listing)) {
+    if (!listing.getTellsStorage()) {
       files.add(file("", Trace.UNTOLD));
-    } else if (!listing.getTellsStorage()) {
-      files.add(file("", Trace.TRACED));
-      listing.getDiskFoldersList().stream()
-          .filter(folder -> !folder.getStore().isEmpty())
-          .forEach(folder -> files.add(file(folder.getStore(), Trace.POSSIBLE)));
     }
     return files;
   }

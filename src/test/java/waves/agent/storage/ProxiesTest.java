@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.site.Store;
 
 class ProxiesTest {
@@ -28,8 +31,65 @@ class ProxiesTest {
       tcp   ESTAB  0 0 127.0.0.1:3260 127.0.0.1:40003
       """;
 
-  private static Proxies proxies() {
-    return new Proxies(TABLE, Set.of("10.0.0.1"));
+  /** Process 6 is a child of process 5, and process 7 has a file of 10.0.0.7 open. */
+  private static List<String> behind(String table, String server) throws IOException {
+    return new Proxies(
+            table,
+            Set.of("10.0.0.1"),
+            pid -> pid.equals("5") ? Stream.of("5", "6") : Stream.of(pid))
+        .behind(server, pid -> pid.equals("7") ? Stream.of("10.0.0.7") : Stream.of());
+  }
+
+  @Test
+  void aProxyMayDialFromAChild() throws IOException {
+    String table =
+        """
+        u_str ESTAB 0 0 /run/tunnel 11 * 12 users:(("ssh",pid=5,fd=5))
+        tcp   ESTAB 0 0 10.0.0.1:40002 10.0.0.8:22 users:(("nc",pid=6,fd=3))
+        """;
+
+    assertThat(behind(table, "/run/tunnel")).containsExactly("10.0.0.8:22");
+  }
+
+  @Test
+  @KnownBug(value = "server-with-no-agent-leaves-rack-safe", failsWith = "the servers")
+  void aProxyMayBeTwoEndsOfAPipe() throws IOException {
+    String table =
+        """
+        u_str ESTAB 0 0 /run/tunnel 11 * 12 users:(("nc",pid=8,fd=4))
+        tcp   ESTAB 0 0 10.0.0.1:40002 10.0.0.8:10809 users:(("nc",pid=9,fd=3))
+        """;
+
+    assertThat(behind(table, "/run/tunnel")).as("the servers").isNotEmpty();
+  }
+
+  @Test
+  void aServerMayExportAnotherMachinesFile() throws IOException {
+    assertThat(
+            behind("u_str ESTAB 0 0 /run/db 11 * 12 users:((\"qemu-nbd\",pid=7,fd=5))", "/run/db"))
+        .containsExactly("10.0.0.7");
+  }
+
+  @Test
+  void anotherUsersProxyIsFollowedByItsService() throws IOException {
+    String table =
+        """
+        tcp LISTEN 0 5 127.0.0.1:7000 0.0.0.0:* uid:99 cgroup:/system.slice/haproxy.service <->
+        tcp ESTAB 0 0 127.0.0.1:7000 127.0.0.1:40000 uid:99 cgroup:/system.slice/haproxy.service <->
+        tcp ESTAB 0 0 10.0.0.1:40001 10.0.0.8:7000 uid:99 cgroup:/system.slice/haproxy.service <->
+        tcp ESTAB 0 0 10.0.0.1:40002 10.0.0.6:389 cgroup:/system.slice/sssd.service <->
+        """;
+
+    assertThat(behind(table, "127.0.0.1:7000"))
+        .containsExactly(Store.BEHIND_LOCAL, "10.0.0.8:7000");
+  }
+
+  @Test
+  void aHostServesWhereOthersThanItsAgentHaveClientsFromOutside() {
+    var proxies = new Proxies(TABLE, Set.of("10.0.0.1"), Stream::of);
+
+    assertThat(proxies.served(9)).containsExactly("10.0.0.1:10809");
+    assertThat(proxies.served(3)).isEmpty();
   }
 
   @Test
@@ -39,33 +99,31 @@ class ProxiesTest {
         "u_str ESTAB 0 0 /mnt/db 11 * 12 users:((\"qemu-nbd\",pid=1,fd=5)) <-> ino:%s dev:0/1"
             .formatted(Files.getAttribute(file, "unix:ino"));
 
-    assertThat(new Proxies(table, Set.of()).behind(file.toString())).isEmpty();
-    assertThat(new Proxies("", Set.of()).behind(file.toString()))
-        .containsExactly(Store.BEHIND_LOCAL);
+    assertThat(behind(table, file.toString())).isEmpty();
+    assertThat(behind("", file.toString())).containsExactly(Store.BEHIND_LOCAL);
   }
 
   @Test
   void aHopMayBeAUnixSocketOrTheHostsOwnAddress() throws IOException {
-    assertThat(proxies().behind("/run/front")).containsExactly("10.0.0.9:10809");
-    assertThat(proxies().behind("10.0.0.1:10809"))
-        .containsExactly("10.0.0.1:10809", "10.0.0.9:10809");
-    assertThat(proxies().behind("10.0.0.1:2049")).containsExactly("10.0.0.1:2049");
+    assertThat(behind(TABLE, "/run/front")).containsExactly("10.0.0.9:10809");
+    assertThat(behind(TABLE, "10.0.0.1:10809")).containsExactly("10.0.0.1:10809", "10.0.0.9:10809");
+    assertThat(behind(TABLE, "10.0.0.1:2049")).containsExactly("10.0.0.1:2049");
   }
 
   @Test
   void aChainOfProxiesIsFollowedToItsServerAndNotToItsOtherClients() throws IOException {
-    assertThat(proxies().behind("/run/relay")).containsExactly("10.0.0.9:10809");
+    assertThat(behind(TABLE, "/run/relay")).containsExactly("10.0.0.9:10809");
   }
 
   @Test
   void aServerThatDialsNobodyIsTheHostsOwn() throws IOException {
-    assertThat(proxies().behind("/run/own")).isEmpty();
+    assertThat(behind(TABLE, "/run/own")).isEmpty();
   }
 
   @Test
   void whatCannotBeSeenMayLeadAnywhere() throws IOException {
-    assertThat(proxies().behind("127.0.0.1:3260")).containsExactly(Store.BEHIND_LOCAL);
-    assertThat(proxies().behind("127.0.0.1")).containsExactly(Store.BEHIND_LOCAL);
-    assertThatIOException().isThrownBy(() -> proxies().behind("127.0.0.1:9"));
+    assertThat(behind(TABLE, "127.0.0.1:3260")).containsExactly(Store.BEHIND_LOCAL);
+    assertThat(behind(TABLE, "127.0.0.1")).containsExactly(Store.BEHIND_LOCAL);
+    assertThatIOException().isThrownBy(() -> behind(TABLE, "127.0.0.1:9"));
   }
 }

@@ -62,7 +62,7 @@ final class VolumesTest {
 
   @Test
   void theDefaultWwidOfASoftwareTargetNamesAVolumeOnlyAtItsServer() throws IOException {
-    var machine = new Machine("kernel", "net", Set.of());
+    var machine = new Machine("kernel", "net", Set.of(), Set.of());
     Function<String, Volume> at =
         server ->
             Volumes.withWwid(
@@ -213,6 +213,16 @@ final class VolumesTest {
     return new Disk("nbd", List.of(server), export, "", false);
   }
 
+  @Test
+  void aHostServesAtItsLinkLocalAddressesToo() throws IOException {
+    var machine = new Machine("kernel", "net", Set.of(), Set.of("169.254.0.1"));
+    Files.createDirectory(root.resolve("proc"));
+    var host = new Volumes(root, Mounts.OWN, () -> machine, List.of());
+
+    assertThat(host.ownAddresses())
+        .isEqualTo(host(1, LOCAL).servers(new Disk("nbd", List.of("169.254.0.1"), "", "", false)));
+  }
+
   private static Optional<String> objection(Volumes source, Volumes destination, Disk disk) {
     return destination.objection(source.identify(disk), destination.identify(disk));
   }
@@ -223,7 +233,8 @@ final class VolumesTest {
         write(
             "mounts-%d-%d".formatted(number, mounted.hashCode()),
             "1 1 999:1 / / rw - %s\n2 1 999:2 / %s/vms rw - %s\n".formatted(LOCAL, root, mounted));
-    var machine = new Machine("kernel-" + number, "net", Set.of("10.0.0." + number, BRIDGE));
+    var machine =
+        new Machine("kernel-" + number, "net", Set.of("10.0.0." + number, BRIDGE), Set.of());
     return new Volumes(
         root.resolve("" + number), new Mounts(table), () -> machine, List.of(vouched));
   }
