@@ -1,10 +1,19 @@
 # A group with a member in a further hall stays split, and is not named
 
-**Open. Found by** `bench/faults --mixed`, once its operator could take a hall out of the targets. It showed in five of the first hundred or so trials.
+**Found by** `bench/faults --mixed`, once its operator could take a hall out of the targets. It showed in five of the first hundred or so trials.
 A boot or new files put a member in a hall that the evacuation neither empties nor fills. Its mates moved without it, and `move` refused it.
 
-**Cause.** `Splits.counts` reckons only with the evacuation's halls and a drain's two. A split's record has two halls, so it cannot hold such a group. No fix was tried.
+**Cause.** `Splits.counts` reckons only with the evacuation's halls and a drain's two. A split's record has two halls, so it cannot hold such a group.
 
-For a while the mixed trial's operator gave the site's own targets back before the calm. That hid this bug, and was undone, so such trials fail.
+For a while the mixed trial's operator gave the site's own targets back before the calm. That hid this bug, and was undone.
 
-**Test.** `FoundSplitTest.itIsNamedAsSplitThoughThatHallIsNoPartOfTheEvacuation` is expected to fail.
+**Fix.** When a group is asked to move, or gains such a member while a request stands, its split's record takes in those halls (`FurtherHalls`). From then on it is a
+group that was found split, like any other. Nothing moves unasked, and a group that a drain has taken whole to such a hall stays there.
+
+A member that cannot move live, or has no path, is left out, since it would keep its mates in the hall that is to lose power. Status warns of any group that runs in
+several halls with no request to join it.
+
+**Tests.** The last three of `FurtherHallsTest`. `FoundSplitTest.itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation` replaces the expected failure, which asked only
+that the split be named. Random logs found a slip in the first fix: a replica that loaded a snapshot forgot that such a group had turned back.
+
+**Cost.** Such a member needs an agent, and room in the target hall.

@@ -62,6 +62,12 @@ public record Site(
         .toList();
   }
 
+  /** Whether the files let a VM of that hall move live to whichever of these its group goes to. */
+  public boolean canFollow(Vm vm, String hall, List<String> targets) {
+    return vm.coldMoveReason() == null
+        && targets.stream().noneMatch(to -> paths(hall, to).isEmpty());
+  }
+
   /** The {@link #paths(String, String)} between every two different places at once. */
   public ListMultimap<HallPair, LinkPath> pathsByEnds() {
     return Multimaps.index(

@@ -35,7 +35,6 @@ class FoundSplitTest {
   }
 
   @Test
-  @KnownBug(value = "found-split-group-has-a-member-that-cannot-move", failsWith = "a1")
   void itTurnsBackIfTheRoundTripIsTooLongForOneMember() {
     World world = World.asGuessed(site(vm -> vm.withLimits(0.12, 0.99)));
     Drill drill = new Drill(world, Policies.waves(Order.GRAPH), 0.047).evacuate();
@@ -65,8 +64,7 @@ class FoundSplitTest {
   }
 
   @Test
-  @KnownBug(value = "group-with-a-member-in-a-further-hall-stays-split", failsWith = "split groups")
-  void itIsNamedAsSplitThoughThatHallIsNoPartOfTheEvacuation() {
+  void itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation() {
     Site two = site(UnaryOperator.identity());
     Site three =
         two.withHosts(
@@ -76,15 +74,14 @@ class FoundSplitTest {
             .withLinks(List.of(two.links().getFirst(), new Link("far", "b", "c", Units.GBPS, 0)))
             .withVms(List.of(two.vms().getFirst().on("c0"), two.vms().getLast()));
 
-    assertThat(
-            new Drill(World.asGuessed(three))
-                .evacuate()
-                .pass(2 * LIMIT_S)
-                .ledger()
-                .fleet()
-                .splits())
-        .as("split groups")
-        .isNotEmpty();
+    Drill drill =
+        new Drill(World.asGuessed(three.withLimits(two.limits().withMaxSplit(900))))
+            .evacuate()
+            .pass(10);
+    assertThat(drill.ledger().fleet().splits()).as("split groups").isNotEmpty();
+
+    assertThat(drill.judge().findings()).isEmpty();
+    assertThat(drill.ledger().fleet().all()).allMatch(vm -> vm.host().hall().equals("b"));
   }
 
   @Test

@@ -218,7 +218,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         return requests().cancel(command.getCancel());
       }
       case EXCLUDE -> {
-        return requests().exclude(command.getExclude());
+        return requests().exclude(command.getExclude(), moves.unconfirmed());
       }
       case SURVEY -> {
         var change = new InventoryChange(ledger, Objects.requireNonNull(intake), epochMs);
@@ -439,6 +439,6 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   }
 
   private Requests requests() {
-    return new Requests(ledger, ledger.fleet());
+    return new Requests(ledger, ledger.fleet(), epochMs);
   }
 }

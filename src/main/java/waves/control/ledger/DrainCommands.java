@@ -74,7 +74,21 @@ record DrainCommands(Ledger ledger, long epochMs) {
     fleet.reopen(host -> filled.contains(host.hall()));
     List<String> halls =
         drains().halls(HostDrains.inEffect(drain), fleet.host(hosts.getFirst()).hall());
-    return reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+    Reply.Builder reply =
+        reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+    if (halls.stream().allMatch(new FurtherHalls(fleet)::has)) {
+      fleet.withMatesOn(hosts).stream()
+          .filter(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))
+          .filter(vm -> !vm.assignment().hasOriginalHost() && !vm.assignment().getFromAnyHall())
+          .filter(vm -> !halls.contains(vm.host().hall()))
+          .findFirst()
+          .ifPresent(vm ->
+              Commands.addNote(
+                  reply,
+                  "that takes the place of moves to %s, such as that of %s"
+                      .formatted(vm.askedHall(), vm.name())));
+    }
+    return reply;
   }
 
   private static boolean namesTheSame(AskDrain given, AskDrain open) {

@@ -232,6 +232,11 @@ public final class Fleet {
     return splits.open().stream().filter(split -> isSplit(split.getGroup())).toList();
   }
 
+  /** The halls of the other groups that run in several. No request reaches all their members. */
+  public Map<String, Set<String>> scattered() {
+    return splits.scattered();
+  }
+
   public boolean isSplit(String group) {
     return splits.of(group).isSplit();
   }
@@ -242,7 +247,8 @@ public final class Fleet {
   }
 
   public boolean mayRetreat(String group) {
-    return isSplit(group) && (isCrossing(group) || splits.isFreeToTurn(group));
+    return isSplit(group)
+        && (isCrossing(group) || splits.isFreeToTurn(group, splits.of(group).split()));
   }
 
   /** By VM, the unknown member of its group that blocks it. No plan has such a VM. */

@@ -64,6 +64,11 @@ record GroupState(
     return split.getRetreating() ? split.getFromHall() : split.getToHall();
   }
 
+  /** Whether a member runs in that hall, and a host drain is not taking the group there. */
+  boolean isBehindIn(String hall) {
+    return split != null && halls.contains(hall) && !hall.equals(split.getToHall());
+  }
+
   /** The member that a move from these halls would leave behind. A group that is split goes on. */
   @Nullable Absentee absenteeIn(Predicate<String> left) {
     return split != null || absentees.isEmpty()

@@ -215,6 +215,10 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     var movesBack = new MovesBack(ledger);
     vms.forEach(movesBack::follow);
     vms.forEach(vm -> movesBack.rejoin(vm, presences.epochMs()));
+    ledger.fleet().get(vms).stream()
+        .map(VmState::group)
+        .distinct()
+        .forEach(group -> Newcomers.reachFurther(ledger.fleet(), group, presences.epochMs()));
     Set<String> groups =
         ledger.fleet().get(vms).stream()
             .filter(vm -> vm.due() || (!ledger.isFormat4() && vm.drainsOnly() && !vm.staysInHall()))

@@ -46,7 +46,10 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (sharedBy(fleet.withMates(List.of(vm))) instanceof Undo standing) {
       return standing.getToHall();
     } else if (group.drainedTo() != null) {
-      return requireNonNull(group.split()).getFromHall();
+      String own = requireNonNullElse(lastKnown(vm.leftHost()), vm.host()).hall();
+      return group.retreatsTo() == null && group.isBehindIn(own)
+          ? own
+          : requireNonNull(group.split()).getFromHall();
     } else if (vm.request().hasUndo()) {
       return vm.request().getUndo().getToHall();
     }

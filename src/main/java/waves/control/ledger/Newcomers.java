@@ -110,8 +110,29 @@ record Newcomers(Fleet fleet, Set<String> names) {
     vms.forEach(vm -> newcomers.takeIn(fleet.get(vm)));
   }
 
+  /**
+   * Has the request that stands for a group take in its members in further halls, unless a drain
+   * has decided where it belongs.
+   */
+  static void reachFurther(Fleet fleet, String group, long epochMs) {
+    List<VmState> members = fleet.get(fleet.members(group));
+    long drain =
+        latestDrain(
+            members,
+            vm -> vm.due() || (vm.requested() && vm.goalHall().equals(fleet.files().toHall())));
+    if (drain != 0
+        && MovesBack.sharedBy(members) == null
+        && fleet.groups().reach(group, fleet.drains().get(drain).getToHallsList(), epochMs)) {
+      new Newcomers(fleet, Set.of())
+          .ask(
+              fleet.get(fleet.members(group)),
+              drain,
+              members.stream().anyMatch(vm -> vm.assignment().getCancelled()));
+    }
+  }
+
   private void takeIn(VmState vm) {
-    joinReturn(fleet.withMates(List.of(vm)));
+    joinFetch(fleet.withMates(List.of(vm)));
     List<VmState> all = fleet.withMates(List.of(fleet.get(vm.name())));
     if (all.stream().anyMatch(VmState::excluded)) {
       all.stream()
@@ -136,9 +157,11 @@ record Newcomers(Fleet fleet, Set<String> names) {
     }
   }
 
-  /** A return that has yet to fetch one member from a further hall fetches every member there. */
-  private void joinReturn(List<VmState> group) {
-    if (group.stream().anyMatch(vm -> vm.assignment().getFromAnyHall() && vm.unmet())) {
+  /** A request that would fetch one member from a further hall fetches every member. */
+  private void joinFetch(List<VmState> group) {
+    if (group.stream().anyMatch(Requests::isFetchedByAMove)) {
+      group.forEach(vm -> fleet.assign(vm.name(), next -> next.setFromAnyHall(true)));
+    } else if (group.stream().anyMatch(vm -> vm.assignment().getFromAnyHall() && vm.unmet())) {
       group.stream()
           .filter(vm -> !fleet.files().isEitherHall(vm.host().hall()))
           .forEach(vm ->

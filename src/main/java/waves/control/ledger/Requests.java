@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import waves.control.ledger.VmState.Standing;
+import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Drain;
@@ -21,7 +22,7 @@ import waves.control.proto.RequestedVm;
 import waves.control.proto.Scope;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
-record Requests(Ledger ledger, Fleet fleet) {
+record Requests(Ledger ledger, Fleet fleet, long epochMs) {
   private static final int MOST_NAMED = 1_000;
 
   /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
@@ -96,10 +97,17 @@ record Requests(Ledger ledger, Fleet fleet) {
                 asked
                     .setEvacuates(asked.hasEmpties() && !ledger.isFormat4())
                     .setAfterHostDrain(ledger.isFormat4() ? 0 : fleet.hostDrains().lastId()));
+    vms.stream()
+        .map(VmState::group)
+        .distinct()
+        .forEach(group -> fleet.groups().reach(group, drain.getToHallsList(), epochMs));
     List<String> assigned = new ArrayList<>();
     for (VmState vm : fleet.withMates(vms)) {
       if (vm.request().hasUndo()) {
         fleet.request(vm.name(), RequestedVm.Builder::clearUndo);
+      }
+      if (hasOutlivedItsFetch(vm)) {
+        fleet.assign(vm.name(), Assignment.Builder::clearFromAnyHall);
       }
       if (!isMovable(vm)) {
         fleet.assign(vm.name(), next -> next.clearDrain().clearCancelled());
@@ -121,6 +129,15 @@ record Requests(Ledger ledger, Fleet fleet) {
     return fleet.get(assigned);
   }
 
+  /** Whether the {@code move} that would have fetched it from a further hall is over. */
+  private static boolean hasOutlivedItsFetch(VmState vm) {
+    return isFetchedByAMove(vm) && !vm.pending();
+  }
+
+  static boolean isFetchedByAMove(VmState vm) {
+    return vm.assignment().getFromAnyHall() && !vm.assignment().hasOriginalHost();
+  }
+
   /** A VM that was put first on its way out stays first. */
   private boolean isAhead(VmState vm, Drain drain) {
     return !vm.assignment().getCancelled()
@@ -135,6 +152,9 @@ record Requests(Ledger ledger, Fleet fleet) {
     if (!undoes) {
       Evacuations.requireOne(fleet.files());
     }
+    List<String> halls =
+        request.getBack() ? List.of(fleet.files().fromHall()) : fleet.files().toHalls();
+    var further = new FurtherHalls(fleet);
     for (VmState vm : named) {
       if (vm.excluded()) {
         throw new Refusal(vm.name() + " is excluded; include it again first");
@@ -144,6 +164,8 @@ record Requests(Ledger ledger, Fleet fleet) {
                 .formatted(vm.name()));
       } else if (!(vm.present()
           && (undoes
+              || isFetchedByAMove(vm)
+              || further.following(vm.group(), halls).contains(vm.host().hall())
               || Splits.counts(
                   vm.host().hall(), fleet.files(), fleet.groups().of(vm.group()).split())))) {
         throw new Refusal(
@@ -155,12 +177,19 @@ record Requests(Ledger ledger, Fleet fleet) {
     }
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
-    List<String> halls =
-        request.getBack() ? List.of(fleet.files().fromHall()) : fleet.files().toHalls();
     named.forEach(vm -> fleet.groups().endRetreat(vm.group()));
     Drain.Builder drain = Drain.newBuilder().addAllToHalls(halls).setPriority(priority);
 
-    return Reply.newBuilder().setVms(ask(named, drain).size());
+    int asked = ask(named, drain).size();
+    for (VmState vm : named) {
+      List<VmState> group = fleet.withMates(List.of(fleet.get(vm.name())));
+      List<VmState> movable =
+          group.stream().filter(one -> one.standing() != Standing.UNASKED).toList();
+      if (further.mayHold(movable)) {
+        movable.forEach(one -> fleet.assign(one.name(), next -> next.setFromAnyHall(true)));
+      }
+    }
+    return Reply.newBuilder().setVms(asked);
   }
 
   /** It marks the VMs. {@link VmStates} says when that holds them, and when they must go on. */
@@ -278,7 +307,8 @@ record Requests(Ledger ledger, Fleet fleet) {
     return members;
   }
 
-  Reply.Builder exclude(Exclude request) throws Refusal {
+  /** {@code unconfirmed} is as in the entry. */
+  Reply.Builder exclude(Exclude request, List<Long> unconfirmed) throws Refusal {
     List<VmState> named = fleet.withMates(lookUp(request.getVmsList()));
     for (VmState vm : request.getExcluded() ? named : List.<VmState>of()) {
       if (fleet.isCrossing(vm.group())) {
@@ -288,6 +318,10 @@ record Requests(Ledger ledger, Fleet fleet) {
         throw new Refusal(
             "%s is switching over, and group %s is split if that fails; exclude it once it runs"
                 .formatted(vm.name(), vm.group()));
+      } else if (fleet.members(vm.group()).size() > 1 && mayHaveCrossed(vm, unconfirmed)) {
+        throw new Refusal(
+            "a new leader has yet to hear whether %s has crossed, and so split group %s; cancel it, and exclude it once one of its hosts answers"
+                .formatted(vm.name(), vm.group()));
       }
     }
     named.forEach(vm -> fleet.request(vm.name(), row -> row.setExcluded(request.getExcluded())));
@@ -295,6 +329,12 @@ record Requests(Ledger ledger, Fleet fleet) {
       Newcomers.takeIn(fleet, named.stream().map(VmState::name).toList());
     }
     return Reply.newBuilder().setVms(named.size());
+  }
+
+  private boolean mayHaveCrossed(VmState vm, List<Long> unconfirmed) {
+    return !ledger.isFormat4()
+        && ledger.attempts().ofVm(vm.name()).stream()
+            .anyMatch(attempt -> attempt.getStaged() && unconfirmed.contains(attempt.getId()));
   }
 
   private boolean isSwitching(VmState vm) {

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,12 @@ final class Splits {
     return states.values().stream().map(GroupState::split).filter(Objects::nonNull).toList();
   }
 
+  Map<String, Set<String>> scattered() {
+    return Maps.transformValues(
+        Maps.filterValues(states, state -> !state.halls().isEmpty() && !state.isSplit()),
+        GroupState::halls);
+  }
+
   /** When the split reaches its limit. */
   long endsEpochMs(SplitState split) {
     return split.getSinceEpochMs() + Math.round(1e3 * fleet.site().limits().maxSplitS());
@@ -65,11 +72,10 @@ final class Splits {
             vm -> (vm.present() || vm.awaited()) && counts(vm.host().hall(), fleet.files(), split));
   }
 
-  /**
-   * Whether members in this hall count. Those elsewhere were never the group's to keep together.
-   */
+  /** Whether members in this hall count. No request reaches those elsewhere. */
   static boolean counts(String hall, SiteIndex files, @Nullable SplitState split) {
     return files.isEitherHall(hall)
+        || (split != null && split.getFurtherHallsList().contains(hall))
         || (split != null
             && !split.getToHall().isEmpty()
             && List.of(split.getFromHall(), split.getToHall()).contains(hall));
@@ -122,21 +128,67 @@ final class Splits {
    */
   void reviewMoved(String group, String fromHall, String toHall, long epochMs) {
     SplitState split = of(group).split();
-    SplitState begun =
-        SplitState.newBuilder()
-            .setGroup(group)
-            .setSinceEpochMs(epochMs)
-            .setFromHall(fromHall)
-            .setToHall(toHall)
-            .build();
+    SplitState begun = fromAHallBehind(begun(group, fromHall, toHall, epochMs));
     if (split != null
         && !toHall.isEmpty()
         && (split.getToHall().isEmpty() || (!fleet.isFormat4() && !of(group).isCrossing()))) {
       split = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs()).build();
     } else if (split != null && isMerelyFound(split)) {
       split = split.toBuilder().clearToHall().build();
+    } else if (split != null) {
+      split = fromAHallBehind(split);
     }
     update(group, split != null || !runsInBothHalls(group, begun) ? split : begun);
+  }
+
+  /** A group that a drain draws from several halls is leaving one that it is still in. */
+  private SplitState fromAHallBehind(SplitState split) {
+    if (split.getToHall().isEmpty() || fleet.isFormat4()) {
+      return split;
+    }
+    List<String> behind =
+        fleet.get(fleet.members(split.getGroup())).stream()
+            .filter(VmState::present)
+            .map(vm -> vm.host().hall())
+            .filter(hall -> !hall.equals(split.getToHall()))
+            .toList();
+    return behind.isEmpty() || behind.contains(split.getFromHall())
+        ? split
+        : split.toBuilder().setFromHall(behind.getFirst()).build();
+  }
+
+  /**
+   * Has a group's members in further halls count, if they are to follow the rest to these halls.
+   * Says whether that has changed anything.
+   */
+  boolean reach(String group, List<String> targets, long epochMs) {
+    GroupState state = of(group);
+    SplitState split = state.split();
+    if (state.halls().isEmpty() || (split != null && !split.getToHall().isEmpty())) {
+      return false;
+    }
+    List<String> before = split == null ? List.of() : split.getFurtherHallsList();
+    Set<String> halls = new TreeSet<>(new FurtherHalls(fleet).following(group, targets));
+    if (state.isCrossing()) {
+      halls.addAll(before);
+    }
+    if (List.copyOf(halls).equals(before)) {
+      return false;
+    } else if (split == null) {
+      closeWayBack(group);
+      split = begun(group, fleet.files().fromHall(), "", epochMs);
+    }
+    update(group, split.toBuilder().clearFurtherHalls().addAllFurtherHalls(halls).build());
+    return true;
+  }
+
+  private static SplitState begun(String group, String fromHall, String toHall, long epochMs) {
+    return SplitState.newBuilder()
+        .setGroup(group)
+        .setSinceEpochMs(epochMs)
+        .setFromHall(fromHall)
+        .setToHall(toHall)
+        .build();
   }
 
   /**
@@ -195,7 +247,11 @@ final class Splits {
   /** Sends a group that a drain has split on or back, whichever leads to that hall. */
   void turnTo(String group, String hall) {
     if (of(group).drainedTo() != null && of(group).split() instanceof SplitState split) {
-      update(group, split.toBuilder().setRetreating(hall.equals(split.getFromHall())).build());
+      SplitState.Builder next = split.toBuilder();
+      if (of(group).isBehindIn(hall)) {
+        next.setFromHall(hall);
+      }
+      update(group, next.setRetreating(hall.equals(next.getFromHall())).build());
     }
   }
 
@@ -252,7 +308,9 @@ final class Splits {
             && takingPart(group, split).anyMatch(VmState::hasLeftAHost);
     SplitState kept = null;
     if (split != null && (isSplit || isCrossing)) {
-      boolean mayRetreat = isSplit && (isCrossing || isFreeToTurn(group));
+      boolean mayRetreat =
+          isSplit
+              && (isCrossing || isFreeToTurn(group, fleet.isFormat4() ? of(group).split() : split));
       kept = mayRetreat ? split : split.toBuilder().clearRetreating().build();
     }
     return new GroupState(
@@ -283,9 +341,9 @@ final class Splits {
   }
 
   /** A group that was found split turns back only under no cancel, and to members that are seen. */
-  boolean isFreeToTurn(String group) {
-    return takingPart(group).noneMatch(vm -> vm.assignment().getCancelled())
-        && spansHalls(takingPart(group).filter(vm -> vm.present() && vm.confirmed()));
+  boolean isFreeToTurn(String group, @Nullable SplitState split) {
+    return takingPart(group, split).noneMatch(vm -> vm.assignment().getCancelled())
+        && spansHalls(takingPart(group, split).filter(vm -> vm.present() && vm.confirmed()));
   }
 
   boolean runsInBothHalls(String group, @Nullable SplitState split) {

@@ -86,7 +86,7 @@ final class VmStates {
                     listed.affinityGroup().isEmpty() ? "" : request.getFullHall())
             : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
-    boolean fetched = assignment.getFromAnyHall() && returns(assignment, hall, files);
+    boolean fetched = assignment.getFromAnyHall() && standing != Standing.UNASKED;
     boolean inEitherHall = Splits.counts(host.hall(), files, group.split()) || fetched;
     var state =
         new VmState(
@@ -104,7 +104,11 @@ final class VmStates {
             null,
             List.of(),
             false);
-    boolean onItsWay = fetched && hall.equals(group.drainedTo()) && group.retreatsTo() == null;
+    boolean onItsWay =
+        fetched
+            && group.drainedTo() instanceof String to
+            && halls.equals(List.of(to))
+            && group.retreatsTo() == null;
     if (state.requested() && (group.drainedTo() == null || onItsWay)) {
       Absentee heldBy =
           state.due()

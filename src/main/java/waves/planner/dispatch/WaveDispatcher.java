@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
@@ -281,7 +282,8 @@ public final class WaveDispatcher implements Dispatcher {
         abortIfAbandoned(group, directives);
       }
       launcher.bookings().drainInto(directives);
-      splits.steer(directives, nowS);
+      var blocked = Suppliers.memoize(() -> explainer.blocked(bandwidth));
+      splits.steer(directives, vm -> blocked.get().containsKey(vm), nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && !cluster.isSeeding()
           && (queue.hasHomeless() || !queue.aside().isEmpty())

@@ -255,6 +255,17 @@ class RankedRequestsTest {
   }
 
   @Test
+  void aStagedGroupIsNotExcludedWhileANewLeaderCannotRuleOutACommit() {
+    log.move("db1", false);
+    long attempt = log.admit("db1", "b1", true);
+    Entry.Builder exclude = Entry.newBuilder().addUnconfirmed(attempt);
+    exclude.getCommandBuilder().getExcludeBuilder().addVms("db2").setExcluded(true);
+
+    assertRefused(requireNonNull(log.apply(exclude).reply()), "db1", "has crossed");
+    assertAccepted(log.exclude("db2", true));
+  }
+
+  @Test
   @KnownBug(value = "excluded-group-stays-split-after-a-restore", failsWith = "a move ahead")
   void aGroupRejoinsThoughItWasExcludedBeforeARestoreShowedItsSplit() {
     log.move("db1", false);
