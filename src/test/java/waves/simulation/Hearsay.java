@@ -70,7 +70,8 @@ final class Hearsay {
             .removeIf(claim ->
                 claim.lasts != Lasts.UNTIL_CORRECTED
                     && claim.fromS < read.sentS()
-                    && !claim.host.equals(read.host()));
+                    && !claim.host.equals(read.host())
+                    && !mayRestOnOvertakingFiles(read, claim, evidence));
       }
       if (event instanceof Event.StatusRead read && !isTrue(read, hosts) && repeatsAClaim(read)) {
         repeats++;
@@ -84,6 +85,25 @@ final class Hearsay {
       }
     }
     return kept;
+  }
+
+  /**
+   * Whether files from after the claim had been sent, and older ones were yet to be answered. A
+   * true read may then repeat the newer, and does not show that any agent has listed the guest.
+   */
+  private static boolean mayRestOnOvertakingFiles(
+      Event.StatusRead read, Claim claim, List<Event> evidence) {
+    boolean newer = false;
+    boolean older = false;
+    for (Event event : evidence) {
+      if (event instanceof Event.Request files
+          && files.action() == Event.Action.HALLS
+          && files.outcome() != Event.Outcome.REFUSED) {
+        newer |= claim.fromS <= files.sentS() && files.sentS() <= read.atS();
+        older |= files.sentS() < claim.fromS && read.atS() < files.atS();
+      }
+    }
+    return newer && older;
   }
 
   /** No later read will do better, so all but the host is judged. */
