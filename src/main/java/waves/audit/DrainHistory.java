@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,6 +46,10 @@ final class DrainHistory {
 
   private final List<DrainsRead> reads;
   private final Set<String> perhapsUnlisted;
+
+  /** The most hosts that the files can have given it when it was asked for. */
+  private final int mostListed;
+
   private final Map<String, Double> perhapsBackS = new HashMap<>();
   private final Map<String, Double> surelyBackS = new HashMap<>();
   private final Map<String, Double> seenOutS = new HashMap<>();
@@ -56,7 +61,13 @@ final class DrainHistory {
     this.reads = reads;
     name = asked.names().getFirst();
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
-    Set<String> lacking = perhapsUnlisted(asked, requests);
+    List<Request> files = perhapsInForce(asked, requests);
+    Set<String> lacking = leftOut(files);
+    mostListed =
+        files.stream().collect(groupingBy(one -> List.of(one.sentS(), one.atS()))).values().stream()
+            .mapToInt(one -> Sets.difference(hosts, leftOut(one)).size())
+            .max()
+            .orElse(hosts.size());
     // A drain of no listed host is refused.
     perhapsUnlisted = lacking.containsAll(hosts) ? Set.of() : lacking;
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
@@ -94,7 +105,10 @@ final class DrainHistory {
     List<Request> requests = all.stream().filter(one -> one.outcome() != Outcome.REFUSED).toList();
     List<DrainHistory> drains = new ArrayList<>();
     for (Request asked : requests) {
-      if (asked.action() != Action.DRAIN) {
+      if (asked.action() != Action.DRAIN
+          || drains.stream()
+              .anyMatch(
+                  drain -> drain.isNamedIn(asked) && drain.hasAnInventedHostOut(asked, requests))) {
         continue;
       }
       List<DrainHistory> open =
@@ -114,6 +128,20 @@ final class DrainHistory {
       }
     }
     return drains;
+  }
+
+  /** Files can put a host that does not exist in its racks. That keeps it open like any other. */
+  private boolean hasAnInventedHostOut(Request repeat, List<Request> requests) {
+    return requests.stream()
+        .filter(files -> files.action() == Action.INVENT && files.sentS() < repeat.sentS())
+        .flatMap(files -> files.names().stream())
+        .filter(host -> seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < repeat.sentS())
+        .anyMatch(host ->
+            later.stream()
+                .filter(one -> isNamedIn(one) && one.sentS() <= repeat.atS())
+                .noneMatch(one ->
+                    one.action() == Action.END_DRAIN
+                        || (one.action() == Action.GIVE_BACK && one.names().contains(host))));
   }
 
   @Nullable DrainShown in(DrainsRead read) {
@@ -168,8 +196,8 @@ final class DrainHistory {
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  /** The hosts that the files in force may have lacked when the request was committed. */
-  private static Set<String> perhapsUnlisted(Request asked, List<Request> requests) {
+  /** What the files said that may have been in force when the request was committed. */
+  private static List<Request> perhapsInForce(Request asked, List<Request> requests) {
     double replacedS =
         requests.stream()
             .filter(files -> files.action() == Action.HALLS && files.atS() < asked.sentS())
@@ -178,9 +206,16 @@ final class DrainHistory {
             .max()
             .orElse(Double.NEGATIVE_INFINITY);
     return requests.stream()
-        .filter(files -> files.action() == Action.LEAVE_OUT && files.sentS() <= asked.atS())
+        .filter(files -> Set.of(Action.HALLS, Action.LEAVE_OUT).contains(files.action()))
+        .filter(files -> files.sentS() <= asked.atS())
         .filter(files -> files.outcome() == Outcome.UNANSWERED || files.atS() >= replacedS)
-        .flatMap(files -> files.names().stream())
+        .toList();
+  }
+
+  private static Set<String> leftOut(List<Request> files) {
+    return files.stream()
+        .filter(one -> one.action() == Action.LEAVE_OUT)
+        .flatMap(one -> one.names().stream())
         .collect(ImmutableSet.toImmutableSet());
   }
 
@@ -225,13 +260,14 @@ final class DrainHistory {
             .collect(groupingBy(Host::rack, mapping(Host::name, toList())))
             .values()
             .stream()
-            .anyMatch(rack -> rack.size() <= atOnce && hosts.containsAll(rack));
+            .anyMatch(
+                rack -> Math.min(rack.size(), mostListed) <= atOnce && hosts.containsAll(rack));
   }
 
   /** Whether it surely took the store down, and had yet to give all of its racks back then. */
   boolean surelyTakesDown(Store store, Site site, double fromS, double toS) {
     return mayTakeDown(store, site)
-        && atOnce >= hosts.size()
+        && atOnce >= mostListed
         && site.hosts().stream()
             .filter(host -> hosts.contains(host.name()) && store.standsIn(host.hall(), host.rack()))
             .anyMatch(host -> surelyHasOut(host.name(), fromS, toS));

@@ -1,5 +1,7 @@
 package waves.audit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,22 +102,14 @@ final class WindowsCheck {
 
   /**
    * When the clocks that its windows may count by began: the evacuation's, and that of each drain
-   * which may have asked for the move while the evacuation had no VM left.
+   * which may have asked for the move.
    */
   private static List<Range<Double>> clocks(Night night, GuestHistory guest, Pause move) {
     List<Range<Double>> clocks = new ArrayList<>();
     clocks.add(Range.closed(earliestZeroS(night), latestZeroS(night, move.resumeS())));
     new Drains(night)
         .mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
-        .map(drain -> drain.asked)
-        .filter(asked ->
-            night.due().stream()
-                .noneMatch(one ->
-                    night.behind(one.hostAt(asked.atS() + Night.REACTION_S))
-                        && !one.wasDead(asked.sentS(), asked.atS())
-                        && one.stopsDuring(asked.sentS(), asked.atS()).isEmpty()
-                        && night.steering.wanted(one.vm()).least(asked.sentS(), asked.atS()) > 0))
-        .forEach(asked -> clocks.add(Range.closed(asked.sentS(), asked.atS())));
+        .forEach(drain -> clocks.addAll(clocksOfDrain(night, drain.asked)));
     // A return from several halls starts the clock afresh, within its evacuation.
     night.requests.stream()
         .filter(back ->
@@ -124,6 +118,35 @@ final class WindowsCheck {
                 && back.outcome() != Outcome.REFUSED
                 && back.sentS() < move.resumeS())
         .forEach(back -> clocks.add(Range.closed(back.sentS(), back.atS())));
+    return clocks;
+  }
+
+  /**
+   * A drain keeps the clock of the evacuation that had VMs left when it was asked for, if one had.
+   */
+  private static List<Range<Double>> clocksOfDrain(Night night, Request asked) {
+    Night then =
+        requireNonNullElse(night.run, night).evacuations.reversed().stream()
+            .filter(one -> one.changedS <= asked.atS())
+            .findFirst()
+            .orElseThrow();
+    double sentS = asked.sentS();
+    double atS = asked.atS();
+    List<Range<Double>> clocks = new ArrayList<>();
+    if (then.guests().stream()
+        .anyMatch(one ->
+            then.behind(one.hostAt(sentS))
+                && then.steering.wanted(one.vm()).most(sentS, atS) > 0)) {
+      clocks.add(Range.closed(earliestZeroS(then), latestZeroS(then, atS)));
+    }
+    if (then.due().stream()
+        .noneMatch(one ->
+            then.behind(one.hostAt(atS + Night.REACTION_S))
+                && !one.wasDead(sentS, atS)
+                && one.stopsDuring(sentS, atS).isEmpty()
+                && then.steering.wanted(one.vm()).least(sentS, atS) > 0)) {
+      clocks.add(Range.closed(sentS, atS));
+    }
     return clocks;
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import waves.audit.evidence.Event;
@@ -177,6 +178,11 @@ public final class Asks {
     List<Ask> asks = new ArrayList<>(List.of(halls));
     if (!others.isEmpty()) {
       asks.add(new Ask(Action.LEAVE_OUT, others, 0));
+    }
+    Set<String> invented = new TreeSet<>(listed);
+    site.get().hosts().forEach(host -> invented.remove(host.name()));
+    if (!invented.isEmpty()) {
+      asks.add(new Ask(Action.INVENT, List.copyOf(invented), 0));
     }
     regrouped(given, site.get())
         .forEach((vm, group) -> asks.add(new Ask(Action.REGROUP, List.of(group, vm), 0)));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
@@ -69,6 +70,32 @@ class DrainsAuditTest {
     History night =
         rolling().ask(35, Action.LEAVE_OUT, 0, "b2").ask(43, Action.GIVE_BACK, 0, "patch", "b1");
     assertThat(repeated(night).failures()).containsEntry("durable", Verdict.BROKEN);
+  }
+
+  @Test
+  void aHostThatFilesInventedKeepsADrainOpenUntilItIsGivenBack() {
+    String words = "a drain had its destination out";
+    breaks("durable", words, filledAfterARepeat());
+    History invented = filledAfterARepeat().ask(22, Action.INVENT, 0, "ghost");
+    holds(invented);
+    breaks("durable", words, invented.ask(27, Action.GIVE_BACK, 0, "patch", "ghost"));
+    breaks(
+        "durable",
+        words,
+        filledAfterARepeat()
+            .ask(22, Action.INVENT, 0, "ghost")
+            .ask(27, Action.END_DRAIN, 0, "patch"));
+  }
+
+  /** A drain gives b3 back and is asked for again. The evacuation then sends a guest there. */
+  private static History filledAfterARepeat() {
+    return History.withGroupMoved()
+        .threeHalls()
+        .ask(23, Action.DRAIN, 0, "patch", "b3")
+        .drain(24, "", "ghost", "b3")
+        .ask(25, Action.GIVE_BACK, 0, "patch", "b3")
+        .ask(28, Action.DRAIN, 0, "patch", "b3")
+        .move("solo", "a1", "b3", 40, 0.05);
   }
 
   /** The drain is asked for again, and a new guest leaves the host that it had given back. */
@@ -201,6 +228,29 @@ class DrainsAuditTest {
         "windows",
         "one switched over",
         drained().rules("one", VmRules.NONE.withWindow(null, Moment.after(9))));
+  }
+
+  @Test
+  void aDrainKeepsItsEvacuationsClockWhenTheHallsChange() {
+    assertThat(drainedInTheNextEvacuation(Moment.after(35), null).failures())
+        .doesNotContainKey("windows");
+    breaks("windows", "one switched over", drainedInTheNextEvacuation(Moment.after(40), null));
+    breaks(
+        "windows",
+        "one switched over",
+        drainedInTheNextEvacuation(Moment.after(20), Moment.after(30)));
+  }
+
+  /**
+   * The guest stops 39 s after the first evacuation, 25 after the drain and 12 after the second.
+   */
+  private static History drainedInTheNextEvacuation(Moment opens, @Nullable Moment closes) {
+    return night()
+        .ask(15, Action.DRAIN, 0, "patch", "b1")
+        .ask(27, Action.HALLS, 0, "a", "c")
+        .ask(28, Action.EVACUATE, 0)
+        .move("one", "b1", "b3", 40, 0.05)
+        .rules("one", VmRules.NONE.withWindow(opens, closes));
   }
 
   @Test
@@ -366,6 +416,27 @@ class DrainsAuditTest {
     assertThat(blocked(racksDrainedBut("b3"))).noneMatch(one -> one.contains("solo"));
     assertThat(blocked(racksDrainedBut("b2")))
         .anyMatch(one -> one.contains("solo could have moved"));
+  }
+
+  @Test
+  void aRollingDrainTakesAStoreDownIfItsFilesListNoMoreHostsThanItMayHaveOut() {
+    breaks("one-host", "a drain had taken down", copied(rolledWithout("b3")));
+    assertThat(blocked(rolledWithout("b3"))).noneMatch(one -> one.contains("solo"));
+    assertThat(blocked(rolledWithout("c1"))).anyMatch(one -> one.contains("solo could have moved"));
+    assertThat(blocked(rolledWithout("b3").ask(2.7, Action.HALLS, 0, "a", "b", "c")))
+        .anyMatch(one -> one.contains("solo could have moved"));
+  }
+
+  private static History rolledWithout(String host) {
+    return hostDrained()
+        .threeHalls()
+        .without(event -> event.atS() >= 2.9 && event.atS() < 4.1)
+        .add(new Event.Deleted(2, "two", "b2"))
+        .ask(2.5, Action.HALLS, 0, "a", "b", "c")
+        .ask(2.5, Action.LEAVE_OUT, 0, host)
+        .ask(3, Action.DRAIN, 1, "patch", "b2", "b3")
+        .ask(3, Action.DRAIN_WHOLE, 0, "patch")
+        .drain(3.5, "b3", "b2", "");
   }
 
   private static List<String> blocked(History night) {

@@ -331,6 +331,8 @@ public sealed interface Event {
     RETURN,
     /** The inventory that came with {@link #HALLS} leaves out the named hosts. */
     LEAVE_OUT,
+    /** It lists the named hosts, which do not exist. */
+    INVENT,
     /** It puts a VM, the second name, in the declared group of the first. An empty one is none. */
     REGROUP,
     /** Seed the disks of the evacuation ahead of it. */
