@@ -20,7 +20,7 @@ These come from model-run readings of the agent. A name in the second column is 
 | A store has no hard links. | Refused before the seed: `aCopyThatCouldNotBeGivenItsNameIsNotSeeded`. |
 | A share that a btrfs hides counts as mounted. | Showed on a made-up table, and fixed: `aShareThatABtrfsHidesDoesNotCount`. |
 | With small socket buffers, a frozen agent holds up its guest. | Not run, since `net.core.wmem_default` is the whole machine's. It would have to be lowered from 208 KiB to about 128. |
-| A copy gets `qemu-img`'s defaults. | True, and in the manual. The guest reads the same bytes. |
+| A copy gets `qemu-img`'s defaults. | Fixed: `copy-loses-its-qcow2-options`. |
 | A disk that grows just before the stop arrives short. | Fixed: `disk-grown-in-a-move-fails-writes-after-it`. |
 | A raw disk with an offset arrives shifted. | Showed, and fixed: the destination checks the size that its QEMU opened. |
 | A seed takes a flawed qcow2 disk from its guest. | Fixed: `aFlawWhereTheGuestNeverLooksFailsTheSeedAndLeavesItsDisk`. |

@@ -8,6 +8,6 @@
 
 **Fix.** The flash is always remembered, and each definition that carries one is synced as it is stored.
 
-**Test.** None. The case passed once on real programs after the fix.
+**Test.** `LibvirtDriverIT.aLostGuestFindsItsVariablesAtADestinationThatHadDefinedIt`. The case passed once on real programs after the fix.
 
 **Cost.** For such a guest, a sync of the definitions' folder at the stop. It was not measured.

@@ -18,6 +18,5 @@ arrive, and leaves shared ones so when that fails. A source whose old copy died 
 **Test.** `LibvirtDriverIT.aSourceThatIsLockedOutOfItsImageHasLibvirtTakeItAgain`. Its daemons change no owners, so it shows only the request. The death of
 either copy before the resume, and of the source's after it, were each run once under system libvirt.
 
-**Cost.** Such a pause is longer by a start of QEMU. A transient source that dies after the landing has no definition left to go by. A destination still drops a copy
-that is refused for another reason, without asking whether the source has one.
-The tests of those two are marked `dead-transient-copy-takes-the-shared-disk` and `refused-copy-is-dropped-though-it-is-the-last`. No fix was tried for either.
+**Cost.** Such a pause is longer by a start of QEMU. Two cases were fixed later: [a transient guest](dead-transient-copy-takes-the-shared-disk.md), and
+[a copy that is refused for another reason](refused-copy-is-dropped-though-it-is-the-last.md).

@@ -8,6 +8,6 @@
 
 **Fix.** The state is found by that socket. [Three more regressions](slow-system-disk-keeps-a-uefi-guest-from-moving.md) were mended with it.
 
-**Test.** None. The case passed once on real programs after the fix.
+**Test.** `LibvirtDriverIT.aGuestWithAnExternalTpmMoves`. The case passed once on real programs after the fix.
 
 **Cost.** None is known.

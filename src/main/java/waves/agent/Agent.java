@@ -99,7 +99,7 @@ public final class Agent implements Closeable {
               deputy,
               config.onResume(),
               config.checks())) {
-        lost.thenRun(() -> incarnation.startOver("lost the hypervisor"));
+        lost.thenRun(incarnation::lostHypervisor);
         schedulers
             .anotherCluster()
             .thenRun(() -> incarnation.startOverUnsettled("the schedulers are a new cluster"));

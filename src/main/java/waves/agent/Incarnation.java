@@ -158,7 +158,12 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
         || attempts.values().stream().anyMatch(AttemptStream::isHurried);
   }
 
-  void startOver(String reason) {
+  void lostHypervisor() {
+    startOver("lost the hypervisor");
+    loop.post((agent, _) -> agent.cutOff());
+  }
+
+  private void startOver(String reason) {
     LOG.warn("{}", reason);
     loop.post((_, nowS) -> lostAtS = Math.min(lostAtS, nowS));
   }

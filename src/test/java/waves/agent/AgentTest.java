@@ -112,6 +112,10 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
     connection.send(ToAgent.newBuilder().setMembers(news).build());
 
     assertThat(hungUp).succeedsWithin(Duration.ofSeconds(30));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> assertThat(folder.resolve("agent")).isDirectoryContaining("glob:**.revoked"));
   }
 
   @Test

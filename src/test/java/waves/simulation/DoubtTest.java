@@ -236,16 +236,39 @@ class DoubtTest {
     assertThat(hypervisor("a0").condition(VM)).isEqualTo(GuestState.PAUSED);
   }
 
-  @Test
-  @KnownBug(value = "refused-copy-is-dropped-though-it-is-the-last", failsWith = "the last copy")
-  void aRefusedCopyIsKeptIfItsSourceHasJustDied() {
-    Site narrow =
-        site.withHosts(site.hosts().stream().filter(host -> host.name().endsWith("0")).toList());
-    var defect = new Defects.Defect(Defects.Kind.NO_RESUME, "b0");
-    drill = new Drill(World.asGuessed(narrow).withDefects(new Defects(Map.of(defect, 1e6))));
-    drill.at(Fault.Step.RESUME, _ -> powerOn = drill.simulation.injector.cutPower("a0"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedCopyIsKeptIfItsSourceHasJustDied(boolean withItsHost) {
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> {
+          drill.simulation.injector.cutStorage(attempt.getDestination(), 20);
+          if (withItsHost) {
+            powerOn = drill.simulation.injector.cutPower("a0");
+          } else {
+            hypervisor("a0").delete(VM);
+          }
+        });
     drill.evacuate().untilSeen(Event.Stopped.class).pass(10);
-    assertThat(hypervisor("b0").condition(VM)).as("the last copy").isNotEqualTo(GuestState.ABSENT);
+    Hypervisor destination = hypervisor(drill.events(Event.Receiving.class).getLast().host());
+    assertThat(destination.condition(VM)).as("the last copy").isEqualTo(GuestState.PAUSED);
+    assertThat(vm().reason()).contains(Defects.Kind.NO_RESUME.words, "may be the last");
+
+    drill.pass(15);
+    assertThat(destination.running()).containsExactly(VM);
+    assertThat(vm().state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
+  @Test
+  void aRefusedGuestGoesBackOnceItsSourcesAgentHasRestarted() {
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> {
+          drill.simulation.injector.cutStorage(attempt.getDestination(), 60);
+          drill.fault(Fault.Action.KILL, "a0", 5);
+        });
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(8);
+    assertThat(drill.runs(VM)).startsWith("a0", "a0");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ class StoppedGuestsTest {
   private static final double LIMIT_S = 0.3;
   private static final String PAUSE = "the first pause";
 
-  private final Drill drill = new Drill(Drill.hall(1));
+  private Drill drill = new Drill(Drill.hall(1));
 
   private double pauseWith(Fault.Step step, Consumer<Attempt> fault) {
     drill.at(step, fault).evacuate();
@@ -73,6 +74,28 @@ class StoppedGuestsTest {
     drill.evacuate().until(() -> !destination.isEmpty()).pass(0.05);
     drill.fault(Fault.Action.CUT_IN, destination.getFirst(), FAULT_S);
     assertThat(firstPauseS()).as(PAUSE).isLessThan(LIMIT_S);
+  }
+
+  @Test
+  @KnownBug(value = "guest-stopped-while-destination-or-majority-is-down", failsWith = PAUSE)
+  void aGuestRunsSoonAfterAFailoverThoughItsDestinationIsSilent() {
+    List<String> destination = new ArrayList<>();
+    drill =
+        new Drill(
+            Drill.hall(1),
+            Spoilt.agents(_ ->
+                (method, _, passOn) -> {
+                  // The source is becoming ready.
+                  if (method.equals("dismissDeputy") && !destination.isEmpty()) {
+                    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, FAULT_S);
+                    cutFromSchedulers(destination.removeFirst());
+                  }
+                  return passOn.get();
+                }));
+    drill.at(Fault.Step.RECEIVED, attempt -> destination.add(attempt.getDestination())).evacuate();
+    double pauseS = firstPauseS();
+    checkState(drill.runs("vm0").get(1).equals("a0"), "it was committed");
+    assertThat(pauseS).as(PAUSE).isLessThan(FAULT_S / 2);
   }
 
   @Test

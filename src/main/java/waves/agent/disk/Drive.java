@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
+import waves.control.proto.Qcow2Options;
 import waves.control.proto.Transfer;
 
 /**
@@ -23,8 +25,15 @@ import waves.control.proto.Transfer;
  * @param node the image's own node, beneath any filters
  * @param hasDataFile whether it is a qcow2 image that keeps its data in another file
  * @param mayCopyOnRead whether it is a {@code -drive} with a backing image
+ * @param qcow2 null for any other format
  */
-record Drive(GuestDisk disk, String top, String node, boolean hasDataFile, boolean mayCopyOnRead) {
+record Drive(
+    GuestDisk disk,
+    String top,
+    String node,
+    boolean hasDataFile,
+    boolean mayCopyOnRead,
+    @Nullable Qcow2Options qcow2) {
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
   /**
@@ -76,10 +85,23 @@ record Drive(GuestDisk disk, String top, String node, boolean hasDataFile, boole
                 top,
                 node,
                 graph.child(node, "data-file") != null,
-                !device.path("device").asText().isEmpty() && graph.child(node, "backing") != null));
+                !device.path("device").asText().isEmpty() && graph.child(node, "backing") != null,
+                format.equals("qcow2") ? optionsOf(image.path("image")) : null));
       }
     }
     return drives;
+  }
+
+  private static Qcow2Options optionsOf(JsonNode image) {
+    JsonNode header = image.at("/format-specific/data");
+    return Qcow2Options.newBuilder()
+        .setClusterBytes(image.path("cluster-size").asInt())
+        .setRefcountBits(header.path("refcount-bits").asInt())
+        .setIsVersion2(header.path("compat").asText().equals("0.10"))
+        .setLazyRefcounts(header.path("lazy-refcounts").asBoolean())
+        .setExtendedL2(header.path("extended-l2").asBoolean())
+        .setZstd(header.path("compression-type").asText().equals("zstd"))
+        .build();
   }
 
   /** The node of a disk's own file. A job's filter has its target beneath it too. */

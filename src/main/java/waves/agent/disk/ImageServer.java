@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.OwnSession;
 import waves.agent.qemu.Polling;
+import waves.control.proto.OfferedDisk;
+import waves.control.proto.Qcow2Options;
 import waves.site.Json;
 
 /**
@@ -75,8 +77,10 @@ final class ImageServer implements Closeable {
     }
   }
 
-  /** Makes an empty image, which only the agent's user and this group can open. */
-  static void create(Seed.Image image, int group) throws IOException {
+  /**
+   * Makes an empty image like its original, which only the agent's user and this group can open.
+   */
+  static void create(Seed.Image image, OfferedDisk original, int group) throws IOException {
     Files.createFile(
         image.path(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----")));
@@ -92,10 +96,20 @@ final class ImageServer implements Closeable {
             "-q",
             "-f",
             image.format(),
-            image.file(),
-            Long.toString(image.sizeBytes())));
+            "-o",
+            "size=" + image.sizeBytes() + (original.hasQcow2() ? words(original.getQcow2()) : ""),
+            image.file()));
     Folders.sync(image.path());
     Folders.sync(requireNonNull(image.path().getParent()));
+  }
+
+  private static String words(Qcow2Options options) {
+    return ",cluster_size=%s,refcount_bits=%s"
+            .formatted(options.getClusterBytes(), options.getRefcountBits())
+        + (options.getIsVersion2() ? ",compat=0.10" : "")
+        + (options.getLazyRefcounts() ? ",lazy_refcounts=on" : "")
+        + (options.getExtendedL2() ? ",extended_l2=on" : "")
+        + (options.getZstd() ? ",compression_type=zstd" : "");
   }
 
   /** The data in an image that a guest has open, without that of its backing images. */

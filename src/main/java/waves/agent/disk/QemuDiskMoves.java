@@ -49,6 +49,7 @@ import waves.control.proto.DiskFolder;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.OfferedDisk;
+import waves.control.proto.Qcow2Options;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
 
@@ -228,13 +229,16 @@ public final class QemuDiskMoves implements DiskMoves {
       } else {
         shelf.expect(vm, attempt, offered.size(), store, image, drive.disk().getDataBytes());
       }
-      offered.add(
+      OfferedDisk.Builder disk =
           OfferedDisk.newBuilder()
               .setDisk(drive.disk())
               .setFileSystem(folders.mountOf(store).type())
               .setIsMounted(folders.isMounted(store))
-              .setPathInFolder(folders.pathIn(store, drive.disk().getPath()))
-              .build());
+              .setPathInFolder(folders.pathIn(store, drive.disk().getPath()));
+      if (drive.qcow2() instanceof Qcow2Options options) {
+        disk.setQcow2(options);
+      }
+      offered.add(disk.build());
     }
     return new DiskSender.Opened(
         qmp,

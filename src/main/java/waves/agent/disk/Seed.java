@@ -122,7 +122,7 @@ record Seed(
     UNMADE.saved(file);
     for (int i = 0; i < images.size(); i++) {
       Files.deleteIfExists(images.get(i).path());
-      ImageServer.create(images.get(i), group);
+      ImageServer.create(images.get(i), offered.get(i), group);
     }
     return new Seed(images, "", 0, 0, List.of()).saved(file);
   }

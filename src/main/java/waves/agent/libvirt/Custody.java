@@ -47,7 +47,8 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
             Autostart.OFF,
             settings,
             disks,
-            System.currentTimeMillis()));
+            System.currentTimeMillis(),
+            Ownership.Taken.by(domain, libvirt)));
     Mark.COPY.write(libvirt, domain, Long.toString(attempt));
     definitions.announce(domain, attempt);
     // An agent's first reading of each takes tens of milliseconds, which its switchover lacks.

@@ -771,12 +771,12 @@ final class LibvirtGuest implements DrivenGuest {
       if (ending == Ending.ARRIVED && client().find(vm).orElse(null) instanceof Domain domain) {
         attachment.nvramFiles.finishArrival(domain, client());
       }
-      if (ending == Ending.LEFT
+      if ((ending == Ending.LEFT || ending == Ending.TURNED_BACK)
           && dropped != attempt
-          && notes.read(vm, attempt).isPresent()
-          && client().find(vm).orElse(null) instanceof Domain dead
-          && !dead.isActive()) {
-        attachment.ownership.restoreAfter(dead, client());
+          && notes.read(vm, attempt).orElse(null) instanceof Note note
+          && note.stage() != Note.Stage.UNRUN // An unfinished copy leaves the owners as they are.
+          && active() == null) {
+        attachment.ownership.restoreAfter(note, client());
       }
       custody().settle(attempt, ending);
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());

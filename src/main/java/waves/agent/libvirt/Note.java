@@ -13,6 +13,7 @@ import waves.agent.qemu.DiskLayout;
  * @param settings a source's, from before the copy
  * @param disks the same, for as long as they are the attempt's to mend
  * @param beganEpochMs when the attempt began here, or 0 if that is not known
+ * @param files those that the copy runs with, which a dead one's definition need not name
  */
 record Note(
     String vm,
@@ -23,7 +24,8 @@ record Note(
     Autostart owed,
     @Nullable MigrationSettings settings,
     @Nullable DiskLayout disks,
-    long beganEpochMs) {
+    long beganEpochMs,
+    Ownership.@Nullable Taken files) {
   /** How far the copy has come. */
   enum Stage {
     /** The attempt has not stopped it, or has run it since. */
@@ -58,18 +60,22 @@ record Note(
   }
 
   Note at(Stage next) {
-    return new Note(vm, attempt, arriving, next, domain, owed, settings, disks, beganEpochMs);
+    return new Note(
+        vm, attempt, arriving, next, domain, owed, settings, disks, beganEpochMs, files);
   }
 
   Note of(Domain started) {
-    return new Note(vm, attempt, arriving, stage, started, owed, settings, disks, beganEpochMs);
+    return new Note(
+        vm, attempt, arriving, stage, started, owed, settings, disks, beganEpochMs, files);
   }
 
   Note withoutDisks() {
-    return new Note(vm, attempt, arriving, stage, domain, owed, settings, null, beganEpochMs);
+    return new Note(
+        vm, attempt, arriving, stage, domain, owed, settings, null, beganEpochMs, files);
   }
 
   Note owing(Autostart held) {
-    return new Note(vm, attempt, arriving, stage, domain, held, settings, disks, beganEpochMs);
+    return new Note(
+        vm, attempt, arriving, stage, domain, held, settings, disks, beganEpochMs, files);
   }
 }

@@ -105,7 +105,8 @@ final class Notes {
                 Autostart.OFF,
                 null,
                 null,
-                0));
+                0,
+                null));
       }
       Files.delete(earlier.file(vm, "unrun"));
     }

@@ -27,18 +27,64 @@ record Ownership(Attachment attachment) {
   private static final Logger LOG = LoggerFactory.getLogger(Ownership.class);
   private static final int LETTERS = 26;
 
+  /**
+   * The files that a guest writes, and that libvirt gives to its QEMU's user.
+   *
+   * @param owner that user and its group, if the definition names them, or else empty
+   */
+  record Taken(List<String> files, String owner) {
+    static Taken by(Domain domain, Libvirt libvirt) throws IOException {
+      return by(Xml.parse(libvirt.xml(domain, 0)), libvirt);
+    }
+
+    static Taken by(Element definition, Libvirt pools) throws IOException {
+      Element xml = withoutUnlabelled(definition);
+      return of(xml, DomainDisks.asFarAsKnown(xml, pools));
+    }
+
+    static Element withoutUnlabelled(Element definition) {
+      var xml = (Element) definition.cloneNode(true);
+      for (Element disk : DomainDisks.elements(xml)) {
+        if (SharedFiles.keepsOwners(Xml.child(disk, "source"))) {
+          disk.getParentNode().removeChild(disk);
+        }
+      }
+      return xml;
+    }
+
+    static Taken of(Element xml, List<Disk> disks) {
+      Stream<String> images =
+          disks.stream().filter(disk -> disk.hasPath() && !disk.readOnly()).map(Disk::name);
+      return new Taken(
+          Stream.concat(images, Stream.of(DomainDisks.nvram(xml).name()))
+              .filter(file -> SharedFiles.isFile(file) && !SharedFiles.keepsOwners(xml))
+              .distinct()
+              .toList(),
+          Xml.children(xml, "seclabel").stream()
+              .filter(label -> label.getAttribute("model").equals("dac"))
+              .filter(label -> label.getAttribute("type").equals("static"))
+              .map(label -> Xml.text(label, "label"))
+              .findFirst()
+              .orElse(""));
+    }
+  }
+
   static boolean mayExplain(IOException failure) {
     return String.valueOf(failure.getMessage()).contains("Permission denied");
   }
 
   /** For a copy that is locked out. */
   void restore(Domain domain, Libvirt libvirt) throws IOException {
-    take(domain, libvirt, _ -> true);
+    take(domain.name(), Taken.by(domain, libvirt), libvirt, _ -> true);
   }
 
-  /** For a source whose old copy may have died, while the guest runs elsewhere. */
-  void restoreAfter(Domain dead, Libvirt libvirt) throws IOException {
-    take(dead, libvirt, Ownership::isRoots);
+  /** For a copy that has died, while the guest runs elsewhere. */
+  void restoreAfter(Note note, Libvirt libvirt) throws IOException {
+    if (note.files() instanceof Taken taken) {
+      take(note.vm(), taken, libvirt, Ownership::isRoots);
+    } else if (libvirt.find(note.vm()).orElse(null) instanceof Domain dead) {
+      take(note.vm(), Taken.by(dead, libvirt), libvirt, Ownership::isRoots);
+    }
   }
 
   private static boolean isRoots(String file) {
@@ -49,19 +95,12 @@ record Ownership(Attachment attachment) {
     }
   }
 
-  private synchronized void take(Domain domain, Libvirt libvirt, Predicate<String> lost)
+  private synchronized void take(String vm, Taken taken, Libvirt libvirt, Predicate<String> lost)
       throws IOException {
-    Element xml = Xml.parse(libvirt.xml(domain, 0));
-    Stream<String> images =
-        DomainDisks.asFarAsKnown(xml, libvirt).stream()
-            .filter(disk -> disk.hasPath() && !disk.readOnly())
-            .map(Disk::name);
     List<String> files =
-        Stream.concat(images, Stream.of(DomainDisks.nvram(xml).name()))
-            .filter(SharedFiles::isFile)
+        taken.files().stream()
             .filter(attachment.host(libvirt).places()::isSharedToLibvirt)
             .filter(lost)
-            .distinct()
             .toList();
     if (files.isEmpty()) {
       return;
@@ -69,11 +108,12 @@ record Ownership(Attachment attachment) {
     Path socket = attachment.streamSocket();
     try {
       var _ =
-          new Phases(libvirt).prepare(HELPER, new Phases.Begun(new byte[0], helper(files)), socket);
+          new Phases(libvirt)
+              .prepare(HELPER, new Phases.Begun(new byte[0], helper(files, taken.owner())), socket);
     } catch (Refused always) {
       LOG.info(
           "had libvirt take shared files again vm={} files={} answer=\"{}\"",
-          domain.name(),
+          vm,
           files,
           always.getMessage());
     } finally {
@@ -82,7 +122,12 @@ record Ownership(Attachment attachment) {
   }
 
   /** Its QEMU ends at once. With one that lived and was cancelled, libvirt 11.3 died. */
-  private static String helper(List<String> files) {
+  private static String helper(List<String> files, String owner) {
+    String label =
+        owner.isEmpty()
+            ? ""
+            : "<seclabel type='static' model='dac' relabel='yes'><label>%s</label></seclabel>"
+                .formatted(XmlEscapers.xmlContentEscaper().escape(owner));
     var disks = new StringBuilder();
     for (int i = 0; i < files.size(); i++) {
       disks.append(
@@ -99,9 +144,9 @@ record Ownership(Attachment attachment) {
     }
     return """
     <domain type='qemu'><name>%s</name><memory>16384</memory><os><type>hvm</type></os>
-    <devices><controller type='scsi' model='virtio-scsi'/>%s</devices>
+    <devices><controller type='scsi' model='virtio-scsi'/>%s</devices>%s
     <commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><arg value='-version'/></commandline></domain>
     """
-        .formatted(HELPER, disks);
+        .formatted(HELPER, disks, label);
   }
 }

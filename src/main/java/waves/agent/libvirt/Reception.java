@@ -106,7 +106,8 @@ final class Reception {
             Autostart.OFF,
             null,
             null,
-            System.currentTimeMillis()));
+            System.currentTimeMillis(),
+            Ownership.Taken.by(live, libvirt)));
     if (!found) { // One that is here is replaced only at the stop, so most aborts leave it alone.
       keep(described);
     }

@@ -95,7 +95,7 @@ record SharedFiles(
         .toList();
   }
 
-  private static boolean keepsOwners(@Nullable Element part) {
+  static boolean keepsOwners(@Nullable Element part) {
     return children(part, "seclabel").stream()
         .anyMatch(label ->
             label.getAttribute("model").equals("dac")

@@ -9,12 +9,15 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 
 /**
- * The receiving side. It runs its own copy only on a commit, and never after a refusal, or after a
- * report on which the source's copy may be resumed.
+ * The receiving side. It runs its own copy only on a commit, and never after a report on which the
+ * source's copy may be resumed. A copy that it cannot run may be the last, so it gives that up only
+ * once the source is known to hold its own.
  */
 final class Destination extends Side {
   /** A hypervisor may take this many watches to say what it holds, while the guest stands still. */
   private static final int MOST_UNANSWERED_WATCHES = 6;
+
+  private static final String SILENT = "its hypervisor did not answer after the commit";
 
   private int unansweredWatches;
   private boolean receiving;
@@ -22,6 +25,12 @@ final class Destination extends Side {
   private boolean mayHaveRun;
   private boolean mayHaveRunBeforeResume;
   private String refusal = "";
+  private boolean refusedAfterOrder;
+
+  /** Why it offers the guest back, or empty. */
+  private String offer = "";
+
+  private boolean cutOff;
   private double doneAtS = NEVER;
   private boolean foundRunning;
   private boolean refusedGuest;
@@ -51,6 +60,52 @@ final class Destination extends Side {
   @Override
   void neverResumed() {
     mayHaveRun = false;
+  }
+
+  /** This incarnation will never reach the hypervisor again, so it has nothing to wait for. */
+  void cutOff() {
+    cutOff = true;
+  }
+
+  /** The leader repeats this, so it is not kept for a command that is under way. */
+  void takenBack() {
+    if (!wantsReturn()) {
+      return;
+    }
+    if (busy() ? hangs() : refusal.isEmpty()) {
+      giveBack();
+    } else if (!busy()) {
+      retryAt(NEVER);
+      ask(Task.DESTROY); // The source needs whatever locks this copy has taken on the disks.
+    }
+  }
+
+  @Override
+  boolean wantsReturn() {
+    return !offer.isEmpty()
+        && outcome == Outcome.COMMITTED
+        && !mayHaveRun
+        && step != Step.LOST
+        && step != Step.IN_DOUBT
+        && step != Step.DONE;
+  }
+
+  private boolean hangs() {
+    return awaits(Task.INSPECT) && unansweredWatches >= MOST_UNANSWERED_WATCHES;
+  }
+
+  private void offerBack(String why, double retryAtS) {
+    offer = why;
+    retryAt(retryAtS);
+    if (cutOff && refusal.isEmpty()) {
+      giveBack();
+    }
+  }
+
+  private void giveBack() {
+    retryAt(NEVER);
+    step = Step.LOST;
+    failure = offer.isEmpty() ? failure : offer;
   }
 
   void arrived(double atS) {
@@ -111,14 +166,13 @@ final class Destination extends Side {
     } else if (++unansweredWatches < MOST_UNANSWERED_WATCHES) {
       retryAt(nowS + WATCH_S);
     } else {
-      retryAt(NEVER);
-      step = Step.LOST;
-      failure = "its hypervisor did not answer after the commit";
+      offerBack(SILENT, nowS + WATCH_S);
     }
   }
 
   @Override
   void inspected(Holding holding, double nowS) {
+    unansweredWatches = 0;
     if (keepsGuest()) {
       retryAt(NEVER);
       if (step != Step.LOST) {
@@ -141,14 +195,16 @@ final class Destination extends Side {
       doubt("another guest of that name has taken its place", nowS);
     } else if (step == Step.IN_DOUBT) {
       retryAt(nowS + WATCH_S);
-    } else if (copy == GuestState.PAUSED && !refusal.isEmpty()) {
+    } else if (copy == GuestState.PAUSED && refusedAfterOrder) {
       doubt(refusal, nowS);
     } else if (copy == GuestState.PAUSED) {
       mayHaveRunBeforeResume = mayHaveRun;
       mayHaveRun = true;
       ask(Task.RESUME);
+    } else if (!mayHaveRun && copy == GuestState.UNKNOWN) {
+      offerBack(SILENT, nowS + WATCH_S);
     } else if (!mayHaveRun) {
-      step = Step.LOST;
+      giveBack();
     } else if (copy == GuestState.ABSENT) {
       doubt("", nowS);
     } else {
@@ -179,14 +235,14 @@ final class Destination extends Side {
     }
     if (answer.kind() == Answer.Kind.REFUSED) {
       refusal = "its hypervisor refused to run the guest: " + answer.cause();
+      refusedAfterOrder = mayHaveRun;
     }
     if (!keepsGuest()) {
       advance(nowS);
     } else if (answer.kind() == Answer.Kind.DONE) {
       finish(nowS);
     } else if (answer.kind() == Answer.Kind.REFUSED && !mayHaveRun) {
-      // The source needs whatever locks this copy has taken on the disks.
-      ask(Task.DESTROY);
+      offerBack(refusal, nowS + AFTER_REFUSAL_S);
     } else {
       retryLater(nowS);
     }
@@ -195,10 +251,10 @@ final class Destination extends Side {
   private void droppedRefusedCopy(Answer answer, double nowS) {
     if (answer.kind() == Answer.Kind.FOREIGN) {
       mayHaveRun = true;
+      refusedAfterOrder = true;
       advance(nowS);
     } else {
-      step = Step.LOST;
-      failure = refusal;
+      giveBack();
     }
   }
 
@@ -221,6 +277,7 @@ final class Destination extends Side {
     AttemptReport.Builder report =
         super.report(nowS)
             .setAnswersCalls(true)
+            .setOffersBack(wantsReturn())
             .setRefusedGuest(refusedGuest)
             .setHostAtFault(hostAtFault)
             .setFoundRunning(foundRunning)
@@ -237,6 +294,6 @@ final class Destination extends Side {
 
   @Override
   double reportWithinS(double nowS) {
-    return step == Step.PREPARED ? Timing.QUIET_REPORT_S : Timing.REPORT_S;
+    return step == Step.PREPARED && !wantsReturn() ? Timing.QUIET_REPORT_S : Timing.REPORT_S;
   }
 }

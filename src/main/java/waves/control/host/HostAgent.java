@@ -310,6 +310,7 @@ public final class HostAgent {
         self.reporter().reportNow(nowS);
       }
       flows.granted(grant, nowS);
+      hearOfReturns(grant, nowS);
       for (Side side : sides.all()) {
         if (side instanceof Source source
             && source.meter.hear(grant, nowS)
@@ -330,6 +331,28 @@ public final class HostAgent {
             && side.obey(order, grant, nowS)) {
           self.reporter().pollNow(nowS);
         }
+      }
+    }
+  }
+
+  private void hearOfReturns(Grant grant, double nowS) {
+    for (int i = 0; i < grant.getOfferedBackCount(); i++) {
+      if (sides.get(grant.getOfferedBack(i)) instanceof Source source) {
+        change(source, _ -> source.offeredBack(nowS), nowS);
+      }
+    }
+    for (int i = 0; i < grant.getTakenBackCount(); i++) {
+      if (sides.get(grant.getTakenBack(i)) instanceof Destination destination) {
+        change(destination, _ -> destination.takenBack(), nowS);
+      }
+    }
+  }
+
+  /** This incarnation has lost its hypervisor for good. */
+  public void cutOff() {
+    for (Side side : sides.all()) {
+      if (side instanceof Destination destination) {
+        destination.cutOff();
       }
     }
   }
@@ -613,8 +636,12 @@ public final class HostAgent {
 
   private void change(Side side, Consumer<Side> event, double nowS) {
     Step before = side.step;
+    boolean wantedReturn = side.wantsReturn();
     event.accept(side);
     noteStep(side, before, nowS);
+    if (side.wantsReturn() && !wantedReturn && member != null) {
+      member.reporter().reportNow(nowS);
+    }
   }
 
   private void noteStep(Side side, Step before, double nowS) {

@@ -19,6 +19,9 @@ abstract sealed class Side permits Source, Destination, Witness {
   /** How often a copy whose fate is open is looked at. */
   static final double WATCH_S = 0.5;
 
+  /** The hypervisor checks the guest's disks each time that it is asked again. */
+  static final double AFTER_REFUSAL_S = 1;
+
   private static final String UNANSWERED = "its hypervisor does not say what it holds";
 
   /** A command to the hypervisor. */
@@ -221,6 +224,11 @@ abstract sealed class Side permits Source, Destination, Witness {
 
   /** The hypervisor has proof that no agent has told the copy here to run. */
   void neverResumed() {}
+
+  /** Whether it offers the committed guest back, or as its source can take it back. */
+  boolean wantsReturn() {
+    return false;
+  }
 
   void turned(double atS) {
     turnedAtS = atS;

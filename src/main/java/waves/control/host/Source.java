@@ -28,9 +28,6 @@ final class Source extends Side {
   static final double URGENT_FOR_S = 2;
   private static final double LEAST_POLL_S = 0.002;
 
-  /** The hypervisor checks the guest's disks each time that it is asked again. */
-  private static final double AFTER_REFUSAL_S = 1;
-
   /** A reckoned figure errs low, since it may later be given as a lower bound. */
   private static final double LOW_SIDE = 0.99;
 
@@ -60,6 +57,10 @@ final class Source extends Side {
   private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
   private double watchAtS = Double.NEGATIVE_INFINITY;
+
+  private boolean offered;
+  private boolean looksForOffer;
+  private boolean takesBack;
 
   final Meter meter;
 
@@ -371,8 +372,25 @@ final class Source extends Side {
     return outcome == Outcome.COMMITTED || holdsStoppedGuest();
   }
 
+  /**
+   * An earlier look proves nothing, since this copy's death may be what the other is refused for.
+   */
+  void offeredBack(double nowS) {
+    if (!offered) {
+      offered = true;
+      watchAtS = nowS;
+      advance(nowS);
+    }
+  }
+
+  @Override
+  boolean wantsReturn() {
+    return takesBack;
+  }
+
   private void watch(double nowS) {
     if (nowS >= watchAtS) {
+      looksForOffer = offered;
       watchAtS = nowS + WATCH_S;
       ask(Task.INSPECT);
     } else {
@@ -387,6 +405,7 @@ final class Source extends Side {
 
   @Override
   void inspected(Holding holding, double nowS) {
+    takesBack = looksForOffer && copy == GuestState.PAUSED;
     if (outcome == Outcome.LANDED) {
       dropCopy(true, nowS);
     } else if (awaitsLog() && copy == GuestState.RUNNING) {
@@ -573,6 +592,9 @@ final class Source extends Side {
     }
     if (adopted && timedPauseS < NEVER) {
       report.setAdoptedPauseS(timedPauseS);
+    }
+    if (awaitsLog()) {
+      report.setTakesBack(takesBack);
     }
     if (confirmedAtS < NEVER) {
       report.setConfirmed(asksFirst);

@@ -195,6 +195,9 @@ final class Flights {
               flight.sender.host.equals(session.host)
                   ? hearSource(flight, report, part, settle, nowS)
                   : hearDestination(flight, part, settle, nowS));
+      if (relayReturn(flight, session, part)) {
+        urgency = urgency.or(Urgency.FOLLOW_UP);
+      }
       hypervisorTimes.note(flight, before, nowS);
     }
     if (settle.getAttemptsCount() > 0) {
@@ -203,6 +206,26 @@ final class Flights {
           Entry.newBuilder().setSettle(settle.build()), (_, _) -> registry.check(session));
     }
     return urgency;
+  }
+
+  /**
+   * Passes a destination's offer to give its guest back on to the source, and the source's answer
+   * back. Returns whether a grant is due. A source of an earlier release gives no answer, so its
+   * latest look counts.
+   */
+  private boolean relayReturn(Flight flight, Session session, AttemptReport part) {
+    if (!flight.reports.destination().getOffersBack()) {
+      return false;
+    } else if (flight.receiver.host.equals(session.host)) {
+      flight.sender.offeredBack.add(flight.attempt());
+      toGrant.add(flight.sender);
+      return true;
+    } else if (part.hasTakesBack() ? part.getTakesBack() : part.getCopy() == GuestState.PAUSED) {
+      flight.receiver.takenBack.add(flight.attempt());
+      toGrant.add(flight.receiver);
+      return true;
+    }
+    return false;
   }
 
   private void hearWitness(Flight flight, Session session, AttemptReport part, double nowS) {

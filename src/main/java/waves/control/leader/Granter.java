@@ -82,6 +82,11 @@ final class Granter {
       session.calls.forEach(call -> call.called(seq));
       session.calls.clear();
     }
+    if (!session.offeredBack.isEmpty() || !session.takenBack.isEmpty()) {
+      grant.addAllOfferedBack(session.offeredBack).addAllTakenBack(session.takenBack);
+      session.offeredBack.clear();
+      session.takenBack.clear();
+    }
     if (ledger.hasInventory()) {
       grant.setMigrationCores(ledger.fleet().migrationCores(session.host));
     }

@@ -35,6 +35,11 @@ final class Session {
   /** The moves to this host for which its next grant asks it to report at once. */
   final List<LastCall> calls = new ArrayList<>();
 
+  /** The attempts for its next grant's {@code offered_back} and {@code taken_back}. */
+  final Set<Long> offeredBack = new LinkedHashSet<>();
+
+  final Set<Long> takenBack = new LinkedHashSet<>();
+
   /** Between this leader and the host. */
   final RoundTrip roundTrip = new RoundTrip();
 

@@ -496,7 +496,8 @@ record VmRows(
     } else if (!silent.contains(needed) && !flight.hindrance().words().isEmpty()) {
       String wayOut =
           flight.committed()
-              ? "end its copy on %s, and this will say how to go on".formatted(needed)
+              ? "see that the agent of %s runs, since the copy on %s may be the last. Failing that, end that copy, and this will say how to go on"
+                  .formatted(copy.source(), needed)
               : "end its copy on %s and boot it again".formatted(needed);
       return new Reason(
           "%s. %s. The agent keeps trying. If that cannot be mended, %s."

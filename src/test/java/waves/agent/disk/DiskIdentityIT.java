@@ -60,6 +60,34 @@ final class DiskIdentityIT {
   }
 
   @Test
+  void aCopyHasTheOptionsOfItsOriginal(@TempDir Path other) throws IOException {
+    pair.close();
+    pair = new DiskPair(other, other, "qcow2", "qcow2");
+    pair.kill();
+    List<String> options =
+        List.of(
+            "cluster_size=4k,compat=0.10",
+            "cluster_size=2M,extended_l2=on,lazy_refcounts=on,refcount_bits=64,compression_type=zstd");
+    for (int disk = 0; disk < options.size(); disk++) {
+      DiskPair.run(
+          "qemu-img create -f qcow2 -o",
+          options.get(disk),
+          pair.image("a", disk),
+          DiskPair.DISK_BYTES);
+    }
+    pair.boot();
+    pair.write();
+    pair.seed();
+    pair.write();
+    pair.copy(2);
+    pair.assertWhole("b");
+    assertThat(DiskPair.run("qemu-img info", pair.image("b", 0)))
+        .contains("cluster_size: 4096", "compat: 0.10");
+    assertThat(DiskPair.run("qemu-img info", pair.image("b", 1)))
+        .contains("cluster_size: 2097152", "l2: true", "refcounts: true", "bits: 64", "zstd");
+  }
+
+  @Test
   void disksThatChangePlacesAfterTheirSeedKeepTheirOwnData() throws IOException {
     pair.seed();
     pair.qmp().call("device_del", Map.of("id", "disk0"));

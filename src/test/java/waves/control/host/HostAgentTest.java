@@ -165,6 +165,12 @@ class HostAgentTest {
     agent.wake(nowS + 0.6);
   }
 
+  private void takeBack(double nowS) {
+    Grant.Builder grant =
+        Grant.newBuilder().setTerm(1).setSeq(++grantSeq).setIncarnation(INCARNATION);
+    agent.received("s", ToAgent.newBuilder().setGrant(grant.addTakenBack(ID)).build(), nowS);
+  }
+
   private void copying() {
     welcome();
     tell(true, Outcome.UNDECIDED, 0);
@@ -238,10 +244,34 @@ class HostAgentTest {
       assertThat(step()).isEqualTo(Step.PREPARED);
       agent.wake(nowS);
     }
+    takeBack(4);
     assertThat(step()).isEqualTo(Step.LOST);
     agent.inspected(ID, OWN_PAUSED, 5);
     agent.wake(6);
     assertThat(did.take()).isEmpty();
+  }
+
+  @Test
+  void aHypervisorThatAnswersLateRunsAGuestThatNoSourceHasTakenBack() {
+    committedHere();
+    for (double nowS = 1.5; nowS <= 10; nowS += 0.5) {
+      agent.wake(nowS);
+    }
+    agent.inspected(ID, Holding.UNKNOWN, 10);
+    agent.wake(11);
+    assertThat(did.report.getAttempts(0).getOffersBack()).isTrue();
+    agent.inspected(ID, OWN_PAUSED, 11);
+    takeBack(11);
+    agent.carriedOut(ID, Answer.DONE, 11);
+    assertThat(step()).isEqualTo(Step.DONE);
+  }
+
+  @Test
+  void aDestinationThatHasLostItsHypervisorWaitsForNoSource() {
+    committedHere();
+    agent.cutOff();
+    agent.inspected(ID, Holding.UNKNOWN, 1);
+    assertThat(step()).isEqualTo(Step.LOST);
   }
 
   @Test
@@ -395,6 +425,7 @@ class HostAgentTest {
   void aDestinationThatGaveItsWordNeverResumes() {
     committedHere();
     agent.inspected(ID, Holding.UNKNOWN, 1);
+    takeBack(1);
     assertThat(step()).isEqualTo(Step.LOST);
     agent.wake(100);
     tell(false, Outcome.REVERTED, 101);
@@ -528,6 +559,7 @@ class HostAgentTest {
     committedHere();
     agent.inspected(ID, OWN_PAUSED, 1);
     agent.carriedOut(ID, REFUSED, 1);
+    takeBack(1);
     agent.carriedOut(ID, Answer.DONE, 1);
     agent.wake(100);
     assertThat(did.take()).containsExactly("resume", "destroy");

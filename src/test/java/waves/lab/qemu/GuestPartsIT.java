@@ -130,8 +130,8 @@ final class GuestPartsIT extends OrdinaryQemus {
   @Test
   @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
   void theStateOfATpmIsSyncedAtItsLanding() throws IOException {
-    Process there = startTpm("a", true);
-    Process here = startTpm("b", true);
+    Process there = startTpm(root, "a", true);
+    Process here = startTpm(root, "b", true);
     try {
       bootWith(TPM);
       open(1).relay();
@@ -152,8 +152,8 @@ final class GuestPartsIT extends OrdinaryQemus {
   @EnabledIf(value = "hasSwtpm", disabledReason = "needs swtpm")
   void aGuestIsConfirmedOnlyIfSwtpmHasStoredItsState(boolean version2, boolean stored)
       throws IOException {
-    Process there = startTpm("a", version2);
-    Process here = startTpm("b", version2);
+    Process there = startTpm(root, "a", version2);
+    Process here = startTpm(root, "b", version2);
     try {
       bootWith(TPM);
       Copy copy = open(1);
@@ -184,7 +184,7 @@ final class GuestPartsIT extends OrdinaryQemus {
       value = "slow-system-disk-keeps-a-uefi-guest-from-moving",
       failsWith = "syncs in the pause")
   void thePauseOfAGuestWithATpmWaitsForNoDisk() throws IOException {
-    List<Process> swtpms = List.of(startTpm("a", true), startTpm("b", true));
+    List<Process> swtpms = List.of(startTpm(root, "a", true), startTpm(root, "b", true));
     try {
       bootWith(TPM);
       open(1).relay();
@@ -343,9 +343,12 @@ final class GuestPartsIT extends OrdinaryQemus {
     }
   }
 
-  private Process startTpm(String host, boolean version2) throws IOException {
-    Path socket = root.resolve(host + ".tpm");
-    Path state = Files.createDirectory(root.resolve(host + ".state"));
+  static Process startTpm(Path root, String host, boolean version2) throws IOException {
+    return startTpm(root.resolve(host + ".tpm"), root.resolve(host + ".state"), version2);
+  }
+
+  static Process startTpm(Path socket, Path state, boolean version2) throws IOException {
+    Files.createDirectory(state);
     Process tpm =
         new ProcessBuilder(
                 "swtpm",

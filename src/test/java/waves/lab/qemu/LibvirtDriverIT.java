@@ -328,6 +328,19 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
+  void aLostGuestFindsItsVariablesAtADestinationThatHadDefinedIt(@TempDir Path local)
+      throws IOException {
+    try (Libvirt libvirt = hosts.daemon(DESTINATION).connect()) {
+      var _ = libvirt.define(xml(SOURCE, Libvirt.XML_INACTIVE));
+    }
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    destination = reboot(DESTINATION);
+    assertThat(nvram).hasBinaryContent(variables(7));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void aGuestLeavesItsVariablesToNoNamesake(@TempDir Path local) throws IOException {
     Path nvram = copyWithLocalNvram(local);
     destination.awaitFullState(VM);
@@ -360,10 +373,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   private Path copyWithLocalNvram(Path local) throws IOException {
-    Files.writeString(
-        Files.createDirectories(hosts.daemon(DESTINATION).home.resolve("etc/waves"))
-            .resolve("libvirt-allowed"),
-        local.toString());
+    allow(local);
     Path nvram = local.resolve("own/nvram");
     actAs(SOURCE, local);
     restartWithNvram(Files.write(nvram, variables(7)));
@@ -379,6 +389,39 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(Syncs.during(() -> destination.startReceiving(VM, 1, MEMORY_BYTES).write(stream)))
         .contains(hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu"));
     return nvram;
+  }
+
+  /** Both hosts have one name for the socket, which here leads to each one's swtpm in turn. */
+  @Test
+  @Execution(CONCURRENT)
+  @EnabledIf(value = "waves.lab.qemu.GuestPartsIT#hasSwtpm", disabledReason = "needs swtpm")
+  void aGuestWithAnExternalTpmMoves(@TempDir Path local) throws IOException {
+    allow(local);
+    Process there = GuestPartsIT.startTpm(local, SOURCE, true);
+    Process here = there;
+    try {
+      String tpm =
+          "<tpm><backend type='external'><source type='unix' mode='connect'"
+              + " path='%s'/></backend></tpm></devices>";
+      Files.move(local.resolve(SOURCE + ".tpm"), local.resolve("own.tpm"));
+      restartWith("</devices>", tpm.formatted(local.resolve("own.tpm")));
+      Files.delete(local.resolve("own.tpm"));
+      here = GuestPartsIT.startTpm(local.resolve("own.tpm"), local.resolve("arrived"), true);
+      assertThat(Syncs.during(() -> copyWhole(source, destination)))
+          .contains(local.resolve("arrived/tpm2-00.permall"));
+      destination.resume(VM, 1);
+      assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+    } finally {
+      there.destroyForcibly().onExit().join();
+      here.destroyForcibly().onExit().join();
+    }
+  }
+
+  private void allow(Path folder) throws IOException {
+    Files.writeString(
+        Files.createDirectories(hosts.daemon(DESTINATION).home.resolve("etc/waves"))
+            .resolve("libvirt-allowed"),
+        folder + "\ndevices/tpm/backend[external]");
   }
 
   /** The hosts share all paths here, so a link leads to the folder of the one that acts. */
@@ -1634,9 +1677,6 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   @Test
-  @KnownBug(
-      value = "dead-transient-copy-takes-the-shared-disk",
-      failsWith = "the files that were given back")
   void aTransientSourceThatDiesAfterTheLandingGivesItsImageBack() throws IOException {
     Path image = bootWithImage();
     ReadableByteChannel out = source.startSending(WITH_IMAGE, 1);
