@@ -222,11 +222,14 @@ public final class Backlogs {
   private static Vm toPlace(VmState vm, Set<String> retreating) {
     if (!vm.present()) {
       return vm.vm().withoutGroup();
+    } else if (!retreating.contains(vm.group()) || vm.goal() == null) {
+      return vm.vm();
     }
     // A group that turns back is exempt on the hosts that it left. Admission guards the rest.
-    return retreating.contains(vm.group()) && vm.goal() != null
-        ? vm.vm().withoutConstraints()
-        : vm.vm();
+    Vm free = vm.vm().withoutConstraints();
+    List<String> closed =
+        free.rules().emptiedHosts().stream().filter(host -> !host.equals(vm.leftHost())).toList();
+    return free.withRules(free.rules().withEmptiedHosts(closed));
   }
 
   private static Site asAgentsHaveIt(Ledger ledger, Site listed) {

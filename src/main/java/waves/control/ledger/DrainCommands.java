@@ -63,7 +63,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       fixReach(drain, fleet.files());
       SplitCheck.requireStores(ledger, drain.build(), epochMs);
     }
-    requireWayOut(HostDrains.inEffect(drain), hosts);
+    requireWayOut(drain.build(), hosts);
     long nightMs = fleet.vmsLeft() > 0 ? ledger.clock().acknowledgedEpochMs() : 0;
     put(drain.setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs), "asked for");
     HostDrain opened = drain.build();
@@ -71,9 +71,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
         Set.copyOf(
             Sets.filter(
                 fleet.site().halls(), hall -> HostDrains.mayFill(opened, hall, fleet.files())));
-    fleet.reopen(host -> filled.contains(host.hall()));
-    List<String> halls =
-        drains().halls(HostDrains.inEffect(drain), fleet.host(hosts.getFirst()).hall());
+    String left = drains().goesWithScheduledNight(opened) ? fleet.files().fromHall() : "";
+    fleet.reopen(host -> filled.contains(host.hall()) && !host.hall().equals(left));
+    List<String> halls = drains().halls(drain, fleet.host(hosts.getFirst()).hall());
     Reply.Builder reply =
         reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
     if (halls.stream().allMatch(new FurtherHalls(fleet)::has)) {
@@ -168,7 +168,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .toList();
   }
 
-  private void requireWayOut(AskDrain asked, List<String> hosts) throws Refusal {
+  private void requireWayOut(HostDrain drain, List<String> hosts) throws Refusal {
+    AskDrain asked = HostDrains.inEffect(drain);
     Fleet fleet = ledger.fleet();
     if (hosts.isEmpty()) {
       throw new Refusal("name hosts, racks or a hall that has hosts");
@@ -177,7 +178,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Set<String> out = Sets.union(drains().out(), rolls ? Set.of() : Set.copyOf(hosts));
     for (String hall : hosts.stream().map(host -> fleet.host(host).hall()).distinct().toList()) {
       List<String> halls =
-          drains().halls(asked, hall).stream()
+          drains().halls(drain, hall).stream()
               .filter(to -> !fleet.site().paths(hall, to).isEmpty())
               .toList();
       if (halls.isEmpty()) {

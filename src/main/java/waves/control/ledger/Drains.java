@@ -17,7 +17,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Drain;
 import waves.control.proto.Scope;
@@ -43,7 +42,7 @@ final class Drains {
 
   private long lastId;
   String paused = "";
-  private boolean openUntilStart;
+  private long openUntilStart;
 
   /** With id 0, one that asks for nothing. */
   Drain get(long id) {
@@ -61,20 +60,25 @@ final class Drains {
 
   /** The id of the latest drain that empties the host, or 0. */
   long emptying(Host host) {
-    return Stream.of(
-            new Part(host.hall(), "", ""),
-            new Part(host.hall(), host.rack(), ""),
-            new Part(host.hall(), "", host.name()))
-        .mapToLong(part -> latestByPart.getOrDefault(part, 0L))
-        .max()
-        .orElseThrow();
+    return Math.max(latest(host.hall(), "", ""), emptyingPartOfHall(host));
+  }
+
+  private long emptyingPartOfHall(Host host) {
+    return Math.max(latest(host.hall(), host.rack(), ""), latest(host.hall(), "", host.name()));
+  }
+
+  private long latest(String hall, String rack, String host) {
+    return latestByPart.getOrDefault(new Part(hall, rack, host), 0L);
   }
 
   /** Where the guests go if all of this hall is being emptied, or else nothing. */
   List<String> waysOutOf(String hall) {
-    return openUntilStart
-        ? List.of()
-        : get(latestByPart.getOrDefault(new Part(hall, "", ""), 0L)).getToHallsList();
+    return isOpenUntilStart() ? List.of() : waysOutOf(hall, Long.MAX_VALUE);
+  }
+
+  /** The same, for the guests of the host drain with this id. */
+  List<String> waysOutOf(String hall, long hostDrain) {
+    return hostDrain <= openUntilStart ? List.of() : get(latest(hall, "", "")).getToHallsList();
   }
 
   /** The hosts that later drains empty. The later request outranks the earlier. */
@@ -100,7 +104,7 @@ final class Drains {
 
   /** Whether it is closed even to a drain that is asked for now. */
   boolean isEvacuating(Host host) {
-    return !openUntilStart && emptying(host) != 0;
+    return isOpenUntilStart() ? emptyingPartOfHall(host) != 0 : emptying(host) != 0;
   }
 
   /** The hosts of these halls that it {@link #closes}. */
@@ -137,12 +141,16 @@ final class Drains {
   }
 
   /** As in {@link waves.control.proto.RequestedTable}. */
-  boolean isOpenUntilStart() {
+  long openUntilStart() {
     return openUntilStart;
   }
 
-  void setOpenUntilStart(boolean open) {
-    openUntilStart = open;
+  boolean isOpenUntilStart() {
+    return openUntilStart != 0;
+  }
+
+  void setOpenUntilStart(long lastHostDrain) {
+    openUntilStart = lastHostDrain;
     emptiedIn = null;
   }
 
@@ -219,7 +227,7 @@ final class Drains {
   void stopEmptying() {
     byScope.values().forEach(this::dropScope);
     byScope.clear();
-    openUntilStart = false;
+    openUntilStart = 0;
     latestByPart.clear();
     emptiedIn = null;
   }

@@ -83,7 +83,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         && fleet.hostDrains().filling(fleet.files()) != null
         && !ledger.emptying().getWholeHall()) {
       fleet.keepEmptied();
-      fleet.drains().setOpenUntilStart(true);
+      fleet.drains().setOpenUntilStart(fleet.hostDrains().lastId());
     }
   }
 

@@ -452,9 +452,9 @@ public final class Fleet {
   /** Says whether that may have changed a goal. */
   boolean setBeforeStart(boolean isBefore) {
     boolean before = isBefore && !hostDrains.out().isEmpty();
-    boolean closes = drains.isOpenUntilStart() && (!isBefore || hostDrains.filling(files) == null);
+    boolean closes = drains.isOpenUntilStart() && (!isBefore || !hostDrains.needsOpenHall(files));
     if (closes) {
-      drains.setOpenUntilStart(false);
+      drains.setOpenUntilStart(0);
       followScopes();
     }
     if (hostDrains.beforeStart == before) {

@@ -43,7 +43,6 @@ record FurtherHalls(Fleet fleet) {
     HostDrains drains = fleet.hostDrains();
     return drains.open().stream()
         .filter(drain -> drain.getOutList().contains(host) || drain.getWaitingList().contains(host))
-        .flatMap(
-            drain -> drains.halls(HostDrains.inEffect(drain), fleet.host(host).hall()).stream());
+        .flatMap(drain -> drains.halls(drain, fleet.host(host).hall()).stream());
   }
 }

@@ -21,7 +21,7 @@ import waves.site.VmRules;
  * @param seenHalls those of them in which more than files say so
  * @param claims those of host drains on any member, oldest first
  * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
- * @param timed the rules of its running members that have a window
+ * @param timed the rules of its members that have a window, and run or may be rebooting
  */
 record GroupState(
     @Nullable SplitState split,

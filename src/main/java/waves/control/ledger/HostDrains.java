@@ -140,7 +140,7 @@ public final class HostDrains {
     }
     return havingOut(host.name()).stream()
         .map(drain -> {
-          List<String> halls = halls(inEffect(drain), host.hall());
+          List<String> halls = halls(drain, host.hall());
           if (fullHall.equals(host.hall()) && !halls.stream().allMatch(fullHall::equals)) {
             halls = halls.stream().filter(hall -> !hall.equals(fullHall)).toList();
           }
@@ -151,12 +151,14 @@ public final class HostDrains {
   }
 
   /** Where the drain sends the guests of a hall. */
-  List<String> halls(AskDrain asked, String hall) {
+  List<String> halls(HostDrainOrBuilder drain, String hall) {
+    AskDrain asked = inEffect(drain);
     Stream<List<String>> others =
         byId.values().stream()
             .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(inEffect(other), hall))
             .map(other -> other.getAsked().getToHallsList());
-    return Stream.concat(Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall)), others)
+    return Stream.concat(
+            Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
         .map(halls ->
             halls.stream()
                 .filter(to -> halls.size() == 1 || !to.equals(hall) || !emptiesAll(asked, hall))
@@ -202,6 +204,20 @@ public final class HostDrains {
               .orElse(null);
     }
     return filling;
+  }
+
+  /** Whether a drain may send guests into the hall that a scheduled night has left open. */
+  boolean needsOpenHall(SiteIndex files) {
+    return open().stream()
+        .anyMatch(
+            drain -> !goesWithScheduledNight(drain) && mayFill(drain, files.fromHall(), files));
+  }
+
+  /** Whether it came after such a night, and so takes its guests out of the hall. */
+  boolean goesWithScheduledNight(HostDrain drain) {
+    return evacuation.isOpenUntilStart()
+        && drain.getId() > evacuation.openUntilStart()
+        && drain.getAsked().getToHallsCount() == 0;
   }
 
   static boolean mayFill(HostDrain drain, String hall, SiteIndex files) {

@@ -248,7 +248,9 @@ record MoveRecords(
             journey.clearLeftHost();
           }
         });
-    if (attempt.getDrainsOnly()
+    if (attempt.getDrainsOnly() && entersAheadOfTheNight(attempt)) {
+      Newcomers.takeIn(fleet, List.of(vm.name()));
+    } else if (attempt.getDrainsOnly()
         && vm.standing() == Standing.MET
         && fleet.get(vm.name()).unmet()
         && (ledger.isFormat4() || !hasMateToMove(vm))) {
@@ -260,6 +262,13 @@ record MoveRecords(
         .count(
             attempt, drain -> drain.setMoved(drain.getMoved() + 1).setLastSwitchEpochMs(epochMs));
     told.ofMove(Kind.SWITCHOVER, attempt, "");
+  }
+
+  private boolean entersAheadOfTheNight(Attempt attempt) {
+    Fleet fleet = ledger.fleet();
+    return fleet.drains().isOpenUntilStart()
+        && fleet.files().isBeingEmptied(attempt.getDestination())
+        && !isInHall(fleet, attempt);
   }
 
   /** Whether its request, which is its whole group's, has yet to be met for another member. */

@@ -46,7 +46,7 @@ public final class Snapshots {
             .addAllHostDrains(fleet.hostDrains().all())
             .setEvacuationPaused(fleet.evacuationPaused())
             .addAllKeptEmpty(fleet.drains().keptEmpty())
-            .setOpenUntilStart(fleet.drains().isOpenUntilStart())
+            .setOpenUntilStart(fleet.drains().openUntilStart())
             .setBeforeStart(fleet.hostDrains().beforeStart)
             .setSettings(ledger.settings());
     Snapshot rest =

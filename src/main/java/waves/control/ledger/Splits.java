@@ -325,7 +325,7 @@ final class Splits {
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
             : Set.of(),
         members.stream()
-            .filter(vm -> vm.present() && !fleet.isFormat4())
+            .filter(vm -> (vm.present() || vm.keepsPlace()) && !fleet.isFormat4())
             .map(vm -> vm.listed().rules())
             .filter(VmRules::hasWindow)
             .distinct()

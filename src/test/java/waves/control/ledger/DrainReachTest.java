@@ -16,12 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.Entry;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Store;
+import waves.site.Vm;
 import waves.site.VmDisks;
 
 /** What a drain empties, takes down and may fill, whatever cancels and files follow it. */
@@ -165,10 +168,70 @@ class DrainReachTest {
   }
 
   @Test
+  void thatOpensNoHostWhichWasEvacuatedBefore() {
+    log.give(
+        "evacuate { hosts: 'a3' }", "drain { hosts: 'a1' }", "evacuate { start_epoch_ms: 100000 }");
+    log.give("drain { hosts: 'b1' to_halls: 'a' }");
+
+    assertThat(Admissions.fits(log.ledger, log.get("lone"), log.ledger.fleet().host("a3")))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move { vms: 'lone' }", "drain { name: 'd' hosts: 'a1' to_halls: 'b' }"})
+  void aGuestThatADrainBringsInUntilThenLeavesWithTheNight(String out) {
+    log.give(out);
+    log.cross("lone", "b1", false);
+    log.send("steer_drain { name: 'd' end: true }");
+    log.give("drain { hosts: 'b1' to_halls: 'a' }", "evacuate { start_epoch_ms: 100000 }");
+    log.cross("lone", "a3", false);
+
+    assertThat(log.get("lone").due()).isTrue();
+  }
+
+  @Test
+  void aMemberThatMayBeRebootingKeepsItsMateToItsWindow() {
+    Vm db2 = LedgerFixture.row("db2");
+    log =
+        surveyed(
+            LedgerFixture.with(
+                HostDrainsTest.SITE,
+                db2.withRules(db2.rules().withWindow(Moment.after(9000), null))));
+    log.list("a2", LedgerFixture.row("spare"), db2);
+    log.give("drain { hosts: 'a1' }");
+    log.list("a2", LedgerFixture.row("spare"));
+    assertThat(maySwitch("db1")).isFalse();
+
+    log.resolveGone("db2");
+    assertThat(maySwitch("db1")).isTrue();
+  }
+
+  private boolean maySwitch(String vm) {
+    return Admissions.window(log.ledger, log.get(vm).vm(), false).allowsCommit(log.nowMs());
+  }
+
+  @Test
+  void aPlanMayTakeASplitGroupBackToTheEvacuatedHostThatItLeft() {
+    log = surveyed(HostDrainsTest.SITE.withStaging());
+    log.give("evacuate { start_epoch_ms: 100000 }", "drain { hosts: 'a1' to_halls: 'c' }");
+    log.cross("db1", "c1", true);
+    log.apply(Entry.newBuilder().setRetreat("db"));
+
+    assertThat(log.ledger.backlog(log.nowMs()).get().site().vms())
+        .filteredOn(vm -> vm.name().equals("db1"))
+        .flatMap(vm -> vm.rules().emptiedHosts())
+        .containsExactly("a2", "a3");
+  }
+
+  @Test
   void aNightThatWasScheduledBesideADrainRefusesNoLaterOne() {
     log.give(
-        "drain { hosts: 'a1' }", "evacuate { start_epoch_ms: 100000 }", "drain { hosts: 'a2' }");
-    assertThat(log.boundFor("spare")).containsExactly("a");
+        "drain { hosts: 'a1' }",
+        "evacuate { start_epoch_ms: 100000 }",
+        "drain { hosts: 'a2' }",
+        "evacuate {}");
+    assertThat(log.boundFor("lone")).containsExactly("a");
+    assertThat(log.boundFor("spare")).containsExactly("b");
 
     log.give(
         "steer_drain { name: 'a1' end: true }",
