@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -14,10 +15,18 @@ import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 import waves.net.Address;
 
-/** Tries other agents' addresses for a survey. It sends no bytes, and so needs no lease. */
+/** Tries and times other agents' addresses. It sends no bytes, and so needs no lease. */
 final class Prober {
   private static final int MOST_ADDRESSES = 64;
   private static final int TIMEOUT_MS = 3_000;
+
+  /** A cold or busy agent answers late, so the least of several times counts. */
+  private static final int TIMINGS = 4;
+
+  private static final int TIMING_MS = 1_000;
+
+  /** {@code roundTripS} is infinite if it could not be timed. */
+  private record Outcome(String error, double roundTripS) {}
 
   private final @Nullable InetAddress from;
   private final Semaphore slots = new Semaphore(4);
@@ -33,13 +42,18 @@ final class Prober {
     }
     Thread.startVirtualThread(() -> {
       try {
-        List<CompletableFuture<String>> tries =
+        List<CompletableFuture<Outcome>> tries =
             probe.getAddressesList().stream()
                 .map(
                     to -> CompletableFuture.supplyAsync(() -> dial(to), Thread::startVirtualThread))
                 .toList();
         Probed.Builder probed = Probed.newBuilder().setId(probe.getId());
-        tries.forEach(one -> probed.addErrors(one.join()));
+        for (CompletableFuture<Outcome> each : tries) {
+          Outcome one = each.join();
+          probed
+              .addErrors(one.error)
+              .addRoundTripsS(Double.isFinite(one.roundTripS) ? one.roundTripS : 0);
+        }
         answer.accept(probed.build());
       } finally {
         slots.release();
@@ -47,13 +61,45 @@ final class Prober {
     });
   }
 
-  private String dial(String address) {
+  private Outcome dial(String address) {
+    long began = System.nanoTime();
+    double leastS = Double.POSITIVE_INFINITY;
+    int opened = 0;
+    try {
+      InetSocketAddress to = Address.parse(address).resolve();
+      do {
+        leastS = Math.min(leastS, time(to));
+      } while (++opened < TIMINGS && System.nanoTime() - began < TIMING_MS * 1e6);
+    } catch (IOException | IllegalArgumentException e) {
+      if (opened == 0) {
+        return new Outcome(e.getMessage() == null ? e.toString() : e.getMessage(), leastS);
+      }
+    }
+    return new Outcome("", leastS);
+  }
+
+  /**
+   * A proxy on the way may answer TCP's handshake itself. So this also waits for the agent to hang
+   * up in its turn, which makes two round trips.
+   */
+  private double time(InetSocketAddress to) throws IOException {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.bind(new InetSocketAddress(from, 0));
-      socket.connect(Address.parse(address).resolve(), TIMEOUT_MS);
-      return "";
-    } catch (IOException | IllegalArgumentException e) {
-      return e.getMessage() == null ? e.toString() : e.getMessage();
+      socket.setSoTimeout(TIMING_MS);
+      long began = System.nanoTime();
+      socket.connect(to, TIMEOUT_MS);
+      return hangsUp(socket) ? (System.nanoTime() - began) / 2e9 : Double.POSITIVE_INFINITY;
+    }
+  }
+
+  private static boolean hangsUp(Socket socket) {
+    try {
+      socket.shutdownOutput();
+      return socket.getInputStream().read() < 0;
+    } catch (SocketTimeoutException silence) {
+      return false;
+    } catch (IOException reset) {
+      return true;
     }
   }
 }

@@ -95,6 +95,7 @@ final class PlanCommand implements Callable<Integer> {
                 Map.of(),
                 PastMoves.NONE,
                 _ -> false,
+                List.of(),
                 new OnOtherCores())
             : whatIf.evacuate(site, request.build()).plan(prepare.seconds(site));
     List<String> doubts =

@@ -193,9 +193,9 @@ final class SurveyCommand extends SteeringCommand {
                         client.vms(VmStatus.State.UNKNOWN),
                         client.coldMoves())),
                 latest));
+    Paths paths = trying.get();
     LedgerCopy ledger = client.ledger();
     var planning = new Ahead<>(() -> new WhatIf(ledger, latest, sampled, 0).ofHall(files));
-    Paths paths = trying.get();
     List<String> problems = problems(files, hosts, known.get());
     addColdMoves(problems, known.get().vms(), cpus);
     problems.addAll(CloudSurvey.problems(ledger.cloud(), known.get().status(), known.get().vms()));

@@ -120,16 +120,22 @@ public record Assessment(
       Map<String, Writes> measured,
       Map<Hop, LinkState> links,
       PastMoves pastMoves) {
-    return of(backlog, measured, links, pastMoves, _ -> false, SideWork.IN_TURN);
+    return of(backlog, measured, links, pastMoves, _ -> false, List.of(), SideWork.IN_TURN);
   }
 
-  /** {@code asked} says whether a host is asked what guests need, and what it can give them. */
+  /**
+   * With what only a cluster knows.
+   *
+   * @param asked whether a host is asked what guests need, and what it can give them
+   * @param leftovers see {@link Fit#despite}
+   */
   public static Assessment of(
       Backlog backlog,
       Map<String, Writes> measured,
       Map<Hop, LinkState> links,
       PastMoves pastMoves,
       Predicate<String> asked,
+      List<Obstacle> leftovers,
       SideWork side) {
     var planned = new PlannedLinks(backlog, links);
     var drains = new BesideDrains(backlog, planned);
@@ -149,7 +155,7 @@ public record Assessment(
     double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
     double withHeadersS = ranged.withHeadersS() - laterS;
-    Fit fit = Fit.of(plan, ranged.plan(), planned);
+    Fit fit = Fit.of(plan, ranged.plan(), planned).despite(leftovers);
     return new Assessment(
         fit.fits(),
         fit.fits()

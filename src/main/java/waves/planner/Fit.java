@@ -3,7 +3,9 @@ package waves.planner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import waves.site.Hop;
 import waves.site.Times;
 
@@ -41,6 +43,16 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies) {
       binds.add("open drains: without them, fewer VMs would be blocked");
     }
     return new Fit(fits, binds, fits ? List.of() : advice.remedies());
+  }
+
+  /** These keep the hall from being emptied, though they stop no move. */
+  public Fit despite(List<Obstacle> leftovers) {
+    return new Fit(
+        fits && leftovers.isEmpty(),
+        Stream.concat(leftovers.stream().map(Obstacle::reason), binds.stream()).toList(),
+        Stream.concat(
+                leftovers.stream().map(Obstacle::fix).filter(Objects::nonNull), remedies.stream())
+            .toList());
   }
 
   /** From the start; infinite where there is none. */

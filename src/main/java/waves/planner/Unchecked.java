@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -39,6 +40,18 @@ final class Unchecked {
         && hosts.stream().allMatch(host -> host.dedicated().isEmpty())) {
       all.add("room for pinned CPUs and huge pages, since the files state no `dedicated`");
     }
+    hosts.stream()
+        .filter(host -> sources.contains(host.name()))
+        .map(Host::hall)
+        .distinct()
+        .flatMap(from -> targets.stream().sorted().map(to -> new HallPair(from, to)))
+        .filter(halls -> !halls.isLocal() && backlog.roundTripS(halls) == 0)
+        .filter(halls -> !backlog.site().paths(halls.from(), halls.to()).isEmpty())
+        .findFirst()
+        .ifPresent(halls ->
+            all.add(
+                "the round trip from %s to %s, which counts as 0 until a survey has timed it"
+                    .formatted(halls.from(), halls.to())));
     all.add("domains, saved images and NVRAM files that a destination has under a guest's name");
     return List.copyOf(all);
   }

@@ -122,7 +122,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     agentAuthority = AgentAuthority.load(config.replica().cluster().credentials(), id);
     renewals = new Renewals(agentAuthority, meters);
     agents = new AgentLines(loop, new FromAgents(), renewals);
-    paths = new PathCheck(agents::send);
+    paths = new PathCheck(agents::send, loop::post);
     cpus = new FitCheck(agents::send, loop::post, clock::nowS);
     statusCache = new StatusCache(id);
     feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
@@ -265,7 +265,8 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<LedgerCopy>> ledger() {
-    return read(view -> reader(view).ledgerCopy())
+    return check(paths::timeUnknown)
+        .thenCompose(_ -> read(view -> reader(view).ledgerCopy()))
         .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
   }
 

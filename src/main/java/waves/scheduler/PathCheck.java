@@ -5,11 +5,15 @@ import com.google.common.collect.Multimap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.LinkAddresses;
@@ -22,51 +26,89 @@ import waves.site.LinkPath;
 import waves.site.Site;
 
 /**
- * Has agents try the evacuation's paths, or with none all within and between halls. Every host is
- * tried on every link, but not every pair of hosts. One check runs at a time. Its methods are for
- * the loop.
+ * Has agents try and time the evacuation's paths, or with none all within and between halls. Every
+ * host is tried on every link, but not every pair of hosts. One check runs at a time. Its methods
+ * are for the loop.
  */
 final class PathCheck {
   private static final int MOST_FROM_A_HOST = 64;
+  private static final int PAIRS_TO_TIME = 4;
   private static final Duration PATIENCE = Duration.ofSeconds(6);
 
   private record Path(String link, String destination, String address) {}
 
-  private final Questions<List<String>> questions;
+  private final Questions<Probed> questions;
+  private final Executor loop;
   private @Nullable CompletableFuture<Paths> running;
+  private boolean runningIsWhole;
 
-  PathCheck(BiConsumer<String, ToAgent> send) {
+  PathCheck(BiConsumer<String, ToAgent> send, Executor loop) {
     questions = new Questions<>(send, PATIENCE);
+    this.loop = loop;
   }
 
   CompletableFuture<Paths> start(LeaderView view) {
+    return running != null && !running.isDone() && runningIsWhole
+        ? running
+        : enqueue(view, paths(view, Integer.MAX_VALUE, _ -> true), true);
+  }
+
+  /** Has a few hosts time the paths that neither a check nor a stream has under this leader. */
+  CompletableFuture<Paths> timeUnknown(LeaderView view) {
     if (running != null && !running.isDone()) {
       return running;
     }
-    Map<String, List<Path>> bySource = view.ledger().hasInventory() ? paths(view) : Map.of();
+    Set<String> known = view.roundTripsS().keySet();
+    return enqueue(
+        view,
+        paths(view, PAIRS_TO_TIME, way -> !way.links().isEmpty() && !known.contains(way.name())),
+        false);
+  }
+
+  private CompletableFuture<Paths> enqueue(
+      LeaderView view, Map<String, List<Path>> bySource, boolean whole) {
+    runningIsWhole = whole;
     running =
-        questions
-            .ask(
-                bySource.keySet(),
-                (source, id) -> {
-                  Probe.Builder probe = Probe.newBuilder().setId(id);
-                  bySource
-                      .getOrDefault(source, List.of())
-                      .forEach(path -> probe.addAddresses(path.address()));
-                  return ToAgent.newBuilder().setProbe(probe);
-                })
-            .thenApply(answers -> collect(bySource, answers));
+        running == null || running.isDone()
+            ? ask(view, bySource)
+            : running.thenComposeAsync(_ -> ask(view, bySource), loop);
     return running;
   }
 
-  void answered(String host, Probed probed) {
-    questions.answered(host, probed.getId(), probed.getErrorsList());
+  private CompletableFuture<Paths> ask(LeaderView view, Map<String, List<Path>> bySource) {
+    if (bySource.isEmpty()) {
+      return CompletableFuture.completedFuture(new Paths(0, List.of()));
+    }
+    return questions
+        .ask(
+            bySource.keySet(),
+            (source, id) -> {
+              Probe.Builder probe = Probe.newBuilder().setId(id);
+              bySource
+                  .getOrDefault(source, List.of())
+                  .forEach(path -> probe.addAddresses(path.address()));
+              return ToAgent.newBuilder().setProbe(probe);
+            })
+        .thenApplyAsync(
+            answers -> {
+              view.probedPaths(roundTripsS(bySource, answers));
+              return collect(bySource, answers);
+            },
+            loop);
   }
 
-  private static Map<String, List<Path>> paths(LeaderView view) {
-    Site site = view.ledger().fleet().site();
+  void answered(String host, Probed probed) {
+    questions.answered(host, probed.getId(), probed);
+  }
+
+  private static Map<String, List<Path>> paths(
+      LeaderView view, int mostPairs, Predicate<LinkPath> wanted) {
     Map<String, List<Path>> bySource = new LinkedHashMap<>();
-    ways(site).forEach((from, to) -> addPaths(view, from, to, bySource));
+    if (view.ledger().hasInventory()) {
+      ways(view.ledger().fleet().site())
+          .forEach((from, to) -> addPaths(view, from, to, mostPairs, wanted, bySource));
+    }
+    bySource.values().removeIf(List::isEmpty);
     return bySource;
   }
 
@@ -86,8 +128,16 @@ final class PathCheck {
   }
 
   private static void addPaths(
-      LeaderView view, String from, String to, Map<String, List<Path>> bySource) {
+      LeaderView view,
+      String from,
+      String to,
+      int mostPairs,
+      Predicate<LinkPath> wanted,
+      Map<String, List<Path>> bySource) {
     List<LinkPath> ways = view.ledger().fleet().site().paths(from, to);
+    if (ways.stream().noneMatch(wanted)) {
+      return;
+    }
     List<String> sources = Questions.connected(view, from);
     List<String> destinations = new ArrayList<>(Questions.connected(view, to));
     // Within a hall, each host tries its neighbour.
@@ -96,26 +146,43 @@ final class PathCheck {
         sources.isEmpty() || destinations.isEmpty()
             ? 0
             : Math.max(sources.size(), destinations.size());
-    for (int i = 0; i < pairs; i++) {
+    for (int i = 0; i < Math.min(pairs, mostPairs); i++) {
       String destination = destinations.get(i % destinations.size());
       AgentState agent = view.ledger().agent(destination);
       List<Path> paths =
           bySource.computeIfAbsent(sources.get(i % sources.size()), _ -> new ArrayList<>());
       for (LinkPath way : ways) {
         String address = LinkAddresses.of(agent, way, ways);
-        if (address != null && paths.size() < MOST_FROM_A_HOST) {
+        if (address != null && wanted.test(way) && paths.size() < MOST_FROM_A_HOST) {
           paths.add(new Path(way.name(), destination, address));
         }
       }
     }
   }
 
-  private static Paths collect(
-      Map<String, List<Path>> bySource, Map<String, List<String>> answers) {
+  /** By path, the least of its hosts' figures, or 0 if none has one. */
+  private static Map<String, Double> roundTripsS(
+      Map<String, List<Path>> bySource, Map<String, Probed> answers) {
+    Map<String, Double> least = new HashMap<>();
+    bySource.forEach((source, paths) -> {
+      Probed answer = answers.getOrDefault(source, Probed.getDefaultInstance());
+      for (int i = 0; i < Math.min(paths.size(), answer.getRoundTripsSCount()); i++) {
+        double tookS = answer.getRoundTripsS(i);
+        if (tookS > 0 && tookS < (double) PATIENCE.toSeconds()) {
+          least.merge(paths.get(i).link(), tookS, Math::min);
+        }
+      }
+    });
+    bySource.values().forEach(paths -> paths.forEach(path -> least.putIfAbsent(path.link(), 0.0)));
+    return least;
+  }
+
+  private static Paths collect(Map<String, List<Path>> bySource, Map<String, Probed> answers) {
     List<Paths.Failure> failures = new ArrayList<>();
     int tried = 0;
     for (var entry : bySource.entrySet()) {
-      List<String> errors = answers.getOrDefault(entry.getKey(), List.of());
+      List<String> errors =
+          answers.getOrDefault(entry.getKey(), Probed.getDefaultInstance()).getErrorsList();
       for (int i = 0; i < entry.getValue().size(); i++, tried++) {
         Path path = entry.getValue().get(i);
         String error = i < errors.size() ? errors.get(i) : "the source's agent did not answer";

@@ -2,17 +2,40 @@ package waves.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 
 class ProberTest {
+  @Test
+  void timesTheFarEndAndNotAProxysHandshake() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var proxy = new ServerSocket(0, 1, loopback)) {
+      Thread.startVirtualThread(() -> {
+        while (!proxy.isClosed()) {
+          try (Socket _ = proxy.accept()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(40));
+          } catch (IOException closed) {
+            return;
+          }
+        }
+      });
+      var probe = Probe.newBuilder().addAddresses("127.0.0.1:" + proxy.getLocalPort());
+      var answer = new CompletableFuture<Probed>();
+      new Prober(loopback).probe(probe.build(), answer::complete);
+
+      assertThat(answer.join().getRoundTripsS(0)).isGreaterThanOrEqualTo(0.02);
+    }
+  }
+
   @Test
   void saysWhichAddressesAreOpenAndSendsThemNothing() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();

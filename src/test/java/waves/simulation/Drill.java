@@ -278,13 +278,20 @@ final class Drill {
   private <T> T look(
       Function<StatusReader, T> read,
       Function<SchedulerCore, ObjDoubleConsumer<Consumer<Optional<LeaderView>>>> kind) {
+    return view(
+        view ->
+            read.apply(simulation.operator.reader(requireNonNull(simulation.log.leader()), view)),
+        kind);
+  }
+
+  <T> T view(
+      Function<LeaderView, T> read,
+      Function<SchedulerCore, ObjDoubleConsumer<Consumer<Optional<LeaderView>>>> kind) {
     status();
     List<T> answers = new ArrayList<>();
     Replica leader = requireNonNull(simulation.log.leader());
     kind.apply(requireNonNull(leader.core()))
-        .accept(
-            view -> answers.add(read.apply(simulation.operator.reader(leader, view.orElseThrow()))),
-            leader.node.nowS());
+        .accept(view -> answers.add(read.apply(view.orElseThrow())), leader.node.nowS());
     until(() -> !answers.isEmpty());
     return answers.getFirst();
   }

@@ -56,8 +56,10 @@ class KnownToTheLeaderTest {
                           .addDisks(disk.setName("vdb").setStore("two")));
             }));
 
-    drill.survey(drill.simulation.scene.world.site());
-
+    assertThat(drill.survey(drill.simulation.scene.world.site()).blocked())
+        .singleElement()
+        .asString()
+        .contains("both be web.qcow2");
     assertThat(drill.look(reader -> reader.measurements().get()).servedAfterwards())
         .singleElement()
         .asString()

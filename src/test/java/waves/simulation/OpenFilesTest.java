@@ -9,6 +9,7 @@ import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.OpenFile;
 import waves.control.proto.OpenFile.Trace;
@@ -48,12 +49,22 @@ class OpenFilesTest {
   }
 
   @Test
-  @KnownBug(value = "hall-fits-though-its-store-can-never-be-emptied", failsWith = "it fits")
   void aHallDoesNotFitWhileAFileWouldStayOnItsStore() {
     files = List.of(file(1, "old", Trace.LOCAL), file(2, "old", Trace.LOCAL));
     Drill drill = withDiskOnOld();
 
-    assertThat(drill.survey(drill.simulation.scene.world.site()).fits()).as("it fits").isFalse();
+    Site site = drill.simulation.scene.world.site();
+
+    Assessment plan = drill.survey(site);
+    assertThat(plan.fits()).as("it fits").isFalse();
+    assertThat(plan.blocked()).isEmpty();
+    assertThat(plan.binds()).anyMatch(bind -> bind.startsWith("store old: it keeps files of vm0"));
+    assertThat(drill.whatIf().evacuate(site, Evacuate.getDefaultInstance()).fit().fits()).isFalse();
+    var otherRack = Evacuate.newBuilder().addRacks("r0").build();
+    assertThat(drill.whatIf().evacuate(site, otherRack).fit().fits()).isTrue();
+
+    files = files.subList(0, 1);
+    assertThat(drill.survey(site).fits()).as("it fits once the file is gone").isTrue();
   }
 
   @Test

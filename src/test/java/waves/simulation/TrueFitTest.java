@@ -86,6 +86,21 @@ class TrueFitTest {
   }
 
   @Test
+  void aPlanCountsTheRoundTripThatProbesFound() {
+    World world = Drill.hall(1, vm -> vm.withLimits(0.15, 0));
+    var drill = new Drill(world);
+    assertThat(drill.survey(world.site()).unchecked())
+        .anyMatch(what -> what.contains("round trip"));
+
+    for (double roundTripS : List.of(0.08, 0.002)) {
+      drill.view(view -> view, core -> core::read).probedPaths(Map.of("link", roundTripS));
+      Assessment plan = drill.whatIf().ofHall(world.site());
+      assertThat(plan.fits()).isEqualTo(roundTripS < 0.01);
+      assertThat(plan.unchecked()).noneMatch(what -> what.contains("round trip"));
+    }
+  }
+
+  @Test
   void aPlanNamesWhatItCouldNotCheck() {
     World world = Drill.hall(1);
     assertThat(fromFiles(world, 0).unchecked())

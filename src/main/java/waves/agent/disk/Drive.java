@@ -73,11 +73,7 @@ record Drive(
                 .setObstacle(obstacle(qmp, device, image, format));
         if (!store.isEmpty()) {
           disk.setPathInFolder(folders.pathIn(store, disk.getPath()));
-          addBacking(
-              disk,
-              underFilters(device.at("/inserted/image")).path("backing-image"),
-              folders,
-              store);
+          addBacking(disk, underFilters(device.at("/inserted/image")), folders, store);
         }
         drives.add(
             new Drive(
@@ -113,12 +109,14 @@ record Drive(
 
   /** Another host that mounts the store can then read the whole disk, to index it. */
   private static void addBacking(
-      GuestDisk.Builder above, JsonNode image, Folders folders, String store) throws IOException {
+      GuestDisk.Builder above, JsonNode own, Folders folders, String store) throws IOException {
+    above.setHasDataFile(own.at("/format-specific/data").has("data-file"));
+    JsonNode image = own.path("backing-image");
     String file = image.path("filename").asText();
     if (folders.storeOf(file).filter(store::equals).isPresent()) {
       GuestDisk.Builder backing = above.getBackingBuilder();
       backing.setFormat(image.path("format").asText()).setPathInFolder(folders.pathIn(store, file));
-      addBacking(backing, image.path("backing-image"), folders, store);
+      addBacking(backing, image, folders, store);
     }
   }
 

@@ -30,6 +30,7 @@ final class Accounts {
   private final Map<HallPair, List<PathAccount>> paths = new LinkedHashMap<>();
   private final Map<String, Outages> outages = new HashMap<>();
   private final Map<List<String>, RoundTrip> roundTrips = new HashMap<>();
+  private final Map<String, Double> probedS = new HashMap<>();
   private @Nullable Site site;
   private @Nullable Topology topology;
 
@@ -117,6 +118,25 @@ final class Accounts {
   /** The same for every pair of halls that a path joins. */
   Map<HallPair, Double> roundTripsS() {
     return requireNonNull(site).longestBetweenHalls(path -> roundTripS(path.halls()));
+  }
+
+  /** Takes what probes found, by path. One that could not be timed has 0. */
+  void probed(Map<String, Double> byPathS) {
+    byPathS.forEach((path, tookS) -> probedS.merge(path, tookS, (old, now) -> now > 0 ? now : old));
+  }
+
+  /**
+   * By path, for plans that are made beforehand: what streams have measured, or else probes. The
+   * night goes only by its streams.
+   */
+  Map<String, Double> knownRoundTripsS() {
+    Map<String, Double> byPath = new HashMap<>(probedS);
+    roundTrips.forEach((key, roundTrip) -> {
+      if (key.size() == 1 && roundTrip.seconds() > 0) {
+        byPath.put(key.getFirst(), roundTrip.seconds());
+      }
+    });
+    return byPath;
   }
 
   /** The latest of the shortest path over the link that has been measured, or 0. */

@@ -6,13 +6,13 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -107,7 +107,9 @@ final class DiskDependents {
                     .map(later::ofStore))
             .filter(finding -> finding.kind() == Finding.Kind.OCCUPIED);
     return Streams.concat(
-            served, clashes(hall), hall.isEmpty() ? Stream.of() : Stream.of(later.inAnyRack(hall)))
+            served,
+            clashes().values().stream().map(Finding::occupied),
+            hall.isEmpty() ? Stream.of() : Stream.of(later.inAnyRack(hall)))
         .filter(finding -> !finding.isClear())
         .map(Finding::reason)
         .sorted()
@@ -115,8 +117,12 @@ final class DiskDependents {
   }
 
   /** The guests with two disks that would leave the hall's stores for one place. */
-  private Stream<Finding> clashes(String hall) {
-    List<Finding> found = new ArrayList<>();
+  Map<String, String> clashes() {
+    Map<String, String> found = new TreeMap<>();
+    if (!ledger.hasInventory()) {
+      return found;
+    }
+    String hall = ledger.fleet().site().evacuation().from();
     Map<String, Store> stores = ledger.diskRules().stores();
     for (Listing listing : stores.size() > 2 ? listings.values() : List.<Listing>of()) {
       for (Guest guest : listing.getGuestsList()) {
@@ -127,15 +133,15 @@ final class DiskDependents {
               && !store.movesTo().isEmpty()
               && !disk.getPathInFolder().isEmpty()
               && !places.add(List.of(store.movesTo(), disk.getPathInFolder()))) {
-            found.add(
-                Finding.occupied(
-                    "two disks of %s would both be %s on store %s; rename one, or give their stores different moves_to"
-                        .formatted(guest.getVm(), disk.getPathInFolder(), store.movesTo())));
+            found.put(
+                guest.getVm(),
+                "two disks of %s would both be %s on store %s; rename one, or give their stores different moves_to"
+                    .formatted(guest.getVm(), disk.getPathInFolder(), store.movesTo()));
           }
         }
       }
     }
-    return found.stream();
+    return found;
   }
 
   /** A guest with several servers may have a disk on one that is not its store's. */
@@ -146,29 +152,11 @@ final class DiskDependents {
         && vm.host().hall().equals(hall)
         && !vm.excluded()
         && vm.diskServers().size() <= 1
-        && !hasOtherFilesOnStores(vm, hall)
+        && StayingFiles.storesOf(ledger, vm).noneMatch(store -> store.hall().equals(hall))
         && stores.get(vm.vm().store()) instanceof Store from
         && from.hall().equals(hall)
         && stores.get(from.movesTo()) instanceof Store to
         && !to.hall().equals(hall);
-  }
-
-  /** Firmware variables and read-only images do not go with the disks. */
-  private boolean hasOtherFilesOnStores(VmState vm, String hall) {
-    Multiset<String> files = HashMultiset.create();
-    vm.observed().getStorage().getFilesList().stream()
-        .filter(file -> file.getKey() != 0)
-        .forEach(file -> files.add(file.getStore()));
-    for (GuestDisk disk : vm.observed().getDisksList()) {
-      files.remove(disk.getStore());
-      for (GuestDisk image = disk; image.hasBacking(); image = image.getBacking()) {
-        files.remove(disk.getStore());
-      }
-    }
-    return files.elementSet().stream()
-        .anyMatch(name ->
-            ledger.diskRules().stores().get(name) instanceof Store store
-                && store.hall().equals(hall));
   }
 
   private List<String> servesAt(String host) {

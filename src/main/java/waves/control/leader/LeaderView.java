@@ -241,6 +241,21 @@ public final class LeaderView {
     registry.impediments.followLedger();
   }
 
+  /** Takes the round trips that probes found, by path. It too may be called after the read. */
+  public void probedPaths(Map<String, Double> roundTripsS) {
+    leases.accounts().probed(roundTripsS);
+  }
+
+  /** By path. One that was probed in vain has 0, and one that was never tried has none. */
+  public Map<String, Double> roundTripsS() {
+    return leases.accounts().knownRoundTripsS();
+  }
+
+  /** By VM, why two of its disks cannot both leave the hall's stores. */
+  public Map<String, String> diskClashes() {
+    return registry.dependents.clashes();
+  }
+
   /** Whether the host's listing is due, and not yet overdue. */
   public boolean awaits(String host) {
     return registry.awaits(host);

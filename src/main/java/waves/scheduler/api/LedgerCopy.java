@@ -30,6 +30,8 @@ import waves.site.Vm;
  * @param ledger a snapshot with no history, in Base64
  * @param outgrown the guests that cannot move live only because their rows do not describe them
  * @param agents those that are connected, and have listed their guests
+ * @param diskClashes by VM, why two of its disks cannot both leave the hall's stores
+ * @param roundTripsS by path, as far as they are known
  * @param sampled there are flow samples to plan from
  */
 public record LedgerCopy(
@@ -41,6 +43,8 @@ public record LedgerCopy(
     List<DiskFolders.HostFolders> folders,
     List<SeedFinding> seeds,
     List<Abilities> agents,
+    Map<String, String> diskClashes,
+    Map<String, Double> roundTripsS,
     boolean sampled) {
 
   /**

@@ -15,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.DiskFolders;
 import waves.control.leader.SeedFinding;
+import waves.control.leader.StayingFiles;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
@@ -23,6 +24,7 @@ import waves.control.ledger.VmState;
 import waves.control.ledger.VmTable;
 import waves.control.ledger.WayBack;
 import waves.control.proto.Command;
+import waves.control.proto.DiskCopy;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
@@ -57,7 +59,7 @@ import waves.site.Site;
  * copy of the ledger, so the plan goes by the very rules that the night will. A command that the
  * ledger refuses is {@link BadInput}.
  *
- * @param leastRoundTripS the halls are at least this far apart, whatever streams have measured
+ * @param leastRoundTripS the halls are at least this far apart, whatever has been measured
  */
 public record WhatIf(
     LedgerCopy copy,
@@ -176,12 +178,18 @@ public record WhatIf(
                   .map(LedgerCopy.Abilities::host)
                   .collect(toSet())
               ::contains,
+          stayingFiles(),
           SideWork.IN_TURN);
     }
 
     /** The verdict alone of {@link #plan}, which is quicker. */
     public Fit fit() {
-      return Fit.of(Indexing.withinStorage(reviewed()), writes(), links(), pastMoves());
+      return Fit.of(Indexing.withinStorage(reviewed()), writes(), links(), pastMoves())
+          .despite(stayingFiles());
+    }
+
+    private List<Obstacle> stayingFiles() {
+      return isReturn || goals().isEmpty() ? List.of() : StayingFiles.onEmptiedStores(ledger);
     }
 
     private Backlog reviewed() {
@@ -252,6 +260,18 @@ public record WhatIf(
           }
         }
       }
+      copy.diskClashes()
+          .forEach((name, why) -> {
+            if (ledger.fleet().find(name) instanceof VmState vm
+                && ledger.diskRules().copies(vm).stream()
+                        .map(DiskCopy::getFromStore)
+                        .filter(store -> !store.isEmpty())
+                        .distinct()
+                        .count()
+                    > 1) {
+              stuck.put(name, new Impediment(new Obstacle(why, null), false));
+            }
+          });
       Map<String, Compression> compressions = new HashMap<>();
       measurements
           .guests()
@@ -359,16 +379,12 @@ public record WhatIf(
       return links;
     }
 
-    /** Between each two halls, the longest that streams have measured on a link of their paths. */
+    /** Between each two halls, the longest of their paths that have a budget. */
     private Map<HallPair, Double> roundTripsS(Site site) {
-      Map<String, Double> byLink = new HashMap<>();
-      measurements
-          .links()
-          .forEach(link -> byLink.put(link.link(), requireNonNullElse(link.roundTripS(), 0.0)));
       return site.longestBetweenHalls(path ->
-          path.links().stream()
-              .mapToDouble(link -> byLink.getOrDefault(link.name(), 0.0))
-              .reduce(leastRoundTripS, Math::max));
+          path.links().stream().allMatch(link -> ledger.controls().budgetBytesPerS(site, link) > 0)
+              ? Math.max(leastRoundTripS, copy.roundTripsS().getOrDefault(path.name(), 0.0))
+              : leastRoundTripS);
     }
 
     private PastMoves pastMoves() {

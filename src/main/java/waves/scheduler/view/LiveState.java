@@ -32,7 +32,9 @@ record LiveState(
     Supplier<SeedFacts> seeds,
     Supplier<List<DiskFolders.HostFolders>> diskFolders,
     Supplier<List<SeedFinding>> seedFindings,
-    Supplier<List<String>> servedAfterwards) {
+    Supplier<List<String>> servedAfterwards,
+    Supplier<Map<String, String>> diskClashes,
+    Supplier<Map<String, Double>> roundTripsS) {
 
   static LiveState of(LeaderView view) {
     return new LiveState(
@@ -49,7 +51,9 @@ record LiveState(
         view::seeds,
         view::diskFolders,
         view::seedFindings,
-        view::disksServedAfterwards);
+        view::disksServedAfterwards,
+        view::diskClashes,
+        view::roundTripsS);
   }
 
   /** What a replica can guess with no word from any agent. */
@@ -74,6 +78,8 @@ record LiveState(
         () -> SeedFacts.of(ledger),
         List::of,
         List::of,
-        List::of);
+        List::of,
+        Map::of,
+        Map::of);
   }
 }

@@ -209,6 +209,8 @@ public final class StatusReader {
     List<LedgerCopy.Outgrown> outgrown = outgrown(guests.keySet());
     var folders = view.diskFolders().get();
     var seeds = view.seedFindings().get();
+    var clashes = view.diskClashes().get();
+    var roundTripsS = view.roundTripsS().get();
     List<LedgerCopy.Abilities> agents = new ArrayList<>();
     for (HostFacts host : leaderFacts.hosts()) {
       if (host.connected() && host.listing() instanceof Listing listing) {
@@ -227,6 +229,8 @@ public final class StatusReader {
             folders,
             seeds,
             agents,
+            clashes,
+            roundTripsS,
             outlook.chatter().measuredBytesPerS() != null);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import waves.site.Json;
 
@@ -20,6 +21,8 @@ class LedgerCopyTest {
             List.of(),
             List.of(),
             List.of(),
+            Map.of(),
+            Map.of(),
             false);
 
     LedgerCopy read = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(copy), LedgerCopy.class);
