@@ -38,7 +38,10 @@ A stricter search, and a reading of what was left, found three more.
 **What is left.** A shorter leap that no second clock sees still counts. And a true freeze that none sees gives only a flagged bound, as "at least 123 ms"
 for a pause of 909 in which the source and the majority were frozen. No process can tell that from a leap.
 
-The throttle of 16.07 s for 18.83 is untraced. Two runs of `checks/promises --scenario disks --seed 207171` on three crowded cores failed `recovers` before any report was made.
+**A throttle of 16.07 s for 18.83.** That run's record is gone, and two runs of `checks/promises --scenario disks --seed 207171` on three crowded cores failed `recovers` before any report was made.
+So one throttled guest was put through 4,500 simulated draws of up to four kills, freezes and cuts. Two were 2.4 s short and unflagged. The source ended its count when it *ordered* the throttle off, and was
+frozen before the order left. A hung hypervisor does the same. An easing that the hypervisor has not answered for within 0.6 s now makes the figure a lower bound (`aThrottleWhoseEndWasHeldUp…`).
+By reading, a long freeze also went unflagged if a leap fell in the same span. That either was the first run's cause is likely, and not proved.
 
 A link's step holds the bytes that were reported in it, so a late report can lift it over the budget. The chart now says so. Moving an excess into
 the step before would also hide a true one.

@@ -116,6 +116,22 @@ class CostRecordTest {
     assertThat(logged.getSentBytes()).isBetween(sentBytes - 1.25e9 * Timing.REPORT_S, sentBytes);
   }
 
+  /** It wakes to a lapsed lease, and is frozen again before its hypervisor hears of that. */
+  @Test
+  void aThrottleWhoseEndWasHeldUpIsALowerBound() {
+    Drill drill = throttled().pass(0.4).fault(Action.PAUSE, "a0", 1.4).pass(1.4);
+    Summary seen = drill.fault(Action.PAUSE, "a0", 5.4).finish();
+
+    Journey logged = drill.ledger().fleet().get("vm0").journey();
+    assertThat(logged.getThrottleS()).isLessThan(seen.throttleS() - 1);
+    assertThat(logged.getCopyUndercounted()).isTrue();
+  }
+
+  @Test
+  void aThrottleWithNoFaultIsExact() {
+    assertThat(check(throttled()).getCopyUndercounted()).isFalse();
+  }
+
   @Test
   void thoughTheLeaderThatSawALeapIsGone() {
     Drill drill = throttled();

@@ -70,6 +70,7 @@ final class Meter {
   private double stoppedS;
   private double stoppedInGapsS;
   private double urgentUntilS;
+  private double easedAtS = Side.NEVER;
   private boolean pauseMayBeShort;
   private boolean throttleMayBeShort;
 
@@ -83,7 +84,21 @@ final class Meter {
 
   void setThrottle(double share, double nowS) {
     advance(nowS);
+    easedAtS = share < throttle ? Math.min(easedAtS, nowS) : easedAtS;
     throttle = share;
+  }
+
+  /** The hypervisor has carried out all that it was told until {@code toldAtS}. */
+  void obeyed(double toldAtS, double nowS) {
+    doubtEasing(nowS);
+    easedAtS = toldAtS >= easedAtS ? Side.NEVER : easedAtS;
+  }
+
+  /**
+   * A throttle counts as lowered from the order on, but a freeze of either process holds that up.
+   */
+  private void doubtEasing(double nowS) {
+    throttleMayBeShort |= nowS - easedAtS > 2 * GAP_S;
   }
 
   void setStopped(boolean isStopped, double nowS) {
@@ -158,6 +173,14 @@ final class Meter {
     } else {
       leaveOutUnwatched(spanS, ownS);
     }
+    // The watchdog counted from the freeze, which began some time after the gap did.
+    throttleMayBeShort |=
+        !(mostS <= Timing.THROTTLED_STALL_S)
+            && unsure.stream()
+                .anyMatch(gap ->
+                    gap.untilS() <= ownS
+                        && gap.throttle() > 0
+                        && gap.lengthS() > Timing.THROTTLED_STALL_S);
     int before = unsure.size();
     while (!unsure.isEmpty() && unsure.getFirst().untilS() <= ownS) {
       unsure.removeFirst();
@@ -208,10 +231,6 @@ final class Meter {
         throttleMayBeShort |= gap.throttle() > 0;
       }
     }
-    // The watchdog counted from the freeze, which began some time after the gap did.
-    throttleMayBeShort |=
-        gaps.stream()
-            .anyMatch(gap -> gap.throttle() > 0 && gap.lengthS() > Timing.THROTTLED_STALL_S);
   }
 
   /** How much of the pause so far has passed in gaps. */
@@ -227,6 +246,7 @@ final class Meter {
    */
   void report(AttemptReport.Builder report, boolean pauseCounts, double nowS) {
     advance(nowS);
+    doubtEasing(nowS);
     double unsureThrottleS = 0;
     boolean unsurePause = false;
     for (int i = 0; i < unsure.size(); i++) {

@@ -79,6 +79,7 @@ final class Source extends Side {
   private Grant progressGrant = Grant.getDefaultInstance();
   private Grant polledGrant = Grant.getDefaultInstance();
   private boolean polling;
+  private double polledAtS;
   private double leastPollS = LEAST_POLL_S;
 
   Source(Attempt attempt, boolean adopted, HostEffects effects) {
@@ -219,6 +220,7 @@ final class Source extends Side {
       progressGrant = inForce;
     } else if (streaming() && !polling && !justStopped) {
       polling = true;
+      polledAtS = nowS;
       lanesChanged = false;
       polledGrant = inForce;
       effects.poll(attempt);
@@ -234,6 +236,7 @@ final class Source extends Side {
     boolean hovering = nowS - progressAtS < URGENT_REPORT_S;
     leastPollS = hovering ? Math.min(1.5 * leastPollS, URGENT_REPORT_S) : LEAST_POLL_S;
     polling = false;
+    meter.obeyed(polledAtS, nowS);
     progress = news;
     progressAtS = nowS;
     progressGrant = polledGrant;
@@ -285,6 +288,7 @@ final class Source extends Side {
     }
     if (confirmedAtS == NEVER) {
       confirmedAtS = nowS;
+      meter.obeyed(nowS, nowS);
       unwatchedS = meter.stoppedInGapsS(nowS);
     }
     if (!asksFirst) {
@@ -435,6 +439,7 @@ final class Source extends Side {
 
   @Override
   void turned(double atS) {
+    meter.obeyed(atS, atS);
     if (awaits(Task.RELEASE)) {
       // Of two answers that follow the order to release, the first was for the stop.
       turnedAtS = Math.min(turnedAtS, resumedAtS);
@@ -486,6 +491,7 @@ final class Source extends Side {
 
   private void released(double nowS) {
     released = true;
+    meter.obeyed(nowS, nowS);
     var _ = effects.dismissDeputy(attempt);
     meter.resumed(Math.min(resumedAtS, nowS), nowS);
     advance(nowS);
