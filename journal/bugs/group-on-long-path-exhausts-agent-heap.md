@@ -16,5 +16,9 @@ guest's memory to another's destination.
 **Measured.** Forty seconds into the same night, the source's live heap was 85 MB and the destination's 78 MB. Dropped blocks
 wait for a full collection, so an agent's resident size still reached about 500 MiB.
 
-**Cost.** A host with more than 160 MiB on its way is slowed, and a full destination has some bytes sent twice. Hundreds
-of streams that are all backed up at once can still pass the limit by their own 1 to 3 MiB each.
+**Cost.** A host with more than 160 MiB on its way is slowed, and a full destination has some bytes sent twice.
+
+**Hundreds of streams.** Each has 1 to 3 MiB of its own beside the limit. The JVM capped all buffers at the heap's 512 MiB, so under 300 backed-up streams ran out of memory.
+Shrinking that share with their number was weighed: a destination must still take a whole frame or batch, so they could starve. The cap is lifted instead, and memory follows the admitted moves,
+each of which has a QEMU that takes far more. The cap had also made the JVM collect dropped blocks, which `Collector` now does after 512 MiB of new ones
+(`BufferLimitTest.anAgentHoldsEveryAdmittedStream…`).

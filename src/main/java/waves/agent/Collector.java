@@ -3,13 +3,18 @@ package waves.agent;
 import waves.agent.compression.Buffers;
 
 /**
- * Gives back the memory of streams that have ended. Their buffers lie outside the heap, and the JVM
- * would let them reach its limit before it collected them. A collection stops the agent for some 20
- * ms, so it waits until no move is under way, or there is much to gain and no guest is stopped.
+ * Gives back the memory of streams that have ended. Their buffers lie outside the heap, so the JVM
+ * sees no reason to collect them. A collection stops the agent for some 20 ms, so it waits until no
+ * move is under way, or there is much to gain and no guest is stopped.
  */
 final class Collector {
   private static final double AFTER_S = 2;
   private static final long MUCH_BYTES = 16 << 20;
+
+  /**
+   * Streams that last drop buffers too. After so many new ones, those are collected at any price.
+   */
+  private static final long MOST_NEW_BYTES = 512 << 20;
 
   private final Buffers buffers;
   private double dueAtS = Double.POSITIVE_INFINITY;
@@ -40,10 +45,19 @@ final class Collector {
     }
   }
 
+  void collectIfOverfull() {
+    if (newBytes() > MOST_NEW_BYTES) {
+      collect();
+    }
+  }
+
+  private long newBytes() {
+    return Buffers.allocatedBytes() - allocatedBeforeBytes;
+  }
+
   /** The young generation's garbage, which grows with the heap, is no reason. */
   void collectIfMuch(boolean switching) {
-    long newBytes = Buffers.allocatedBytes() - allocatedBeforeBytes;
-    if (!switching && usedBytes() + newBytes > keptBytes + keptBytes / 2 + MUCH_BYTES) {
+    if (!switching && usedBytes() + newBytes() > keptBytes + keptBytes / 2 + MUCH_BYTES) {
       collect();
     }
   }

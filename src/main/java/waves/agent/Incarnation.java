@@ -146,6 +146,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     if (nowS >= collector.dueAtS()) {
       collector.look(core.idle(), isSwitching(), nowS);
     }
+    collector.collectIfOverfull();
   }
 
   private void sampledPages() {

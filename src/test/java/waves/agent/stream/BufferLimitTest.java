@@ -1,5 +1,6 @@
 package waves.agent.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,9 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import waves.agent.AgentJvm;
 
 /** Streams with the windows of real bytes, which share one agent's memory. */
 class BufferLimitTest {
@@ -17,7 +20,36 @@ class BufferLimitTest {
 
   private final BufferLimit limit = new BufferLimit(20 * MIB);
 
-  private Outbox filledOutbox() {
+  /** Backs up as many streams as a destination admits, and prints what they hold. */
+  static final class Crowd {
+    static final int STREAMS = 512;
+
+    private Crowd() {}
+
+    @SuppressWarnings("SystemOut")
+    public static void main(String[] arguments) {
+      var limit = new BufferLimit(BufferLimit.AGENT_BYTES);
+      List<Outbox> all = Stream.generate(() -> filledOutbox(limit)).limit(STREAMS).toList();
+      System.out.print(limit.heldBytes());
+      all.forEach(Outbox::close);
+    }
+  }
+
+  @Test
+  void anAgentHoldsEveryAdmittedStreamThoughAllAreBackedUp() throws Exception {
+    List<String> command = new ArrayList<>(List.of(AgentJvm.java()));
+    command.addAll(AgentJvm.options());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Crowd.class.getName()));
+    Process agent = new ProcessBuilder(command).start();
+
+    assertThat(agent.waitFor())
+        .as(new String(agent.getErrorStream().readAllBytes(), UTF_8))
+        .isZero();
+    assertThat(Long.parseLong(new String(agent.getInputStream().readAllBytes(), UTF_8)))
+        .isLessThan(BufferLimit.AGENT_BYTES + 2L * MIB * Crowd.STREAMS);
+  }
+
+  private static Outbox filledOutbox(BufferLimit limit) {
     var outbox = new Outbox(WINDOW, 8 * WINDOW, limit);
     while (outbox.room(MIB) > 0) {
       int bytes = outbox.space(MIB).remaining();
@@ -31,7 +63,7 @@ class BufferLimitTest {
   @Test
   void streamsThatWaitForTheirGroupDoNotKeepTheirPeaks() throws ProtocolException {
     for (int stream = 0; stream < STREAMS; stream++) {
-      Outbox outbox = filledOutbox();
+      Outbox outbox = filledOutbox(limit);
       assertThat(outbox.undeliveredBytes())
           .isBetween(WINDOW - 2L * Records.HEADER_BYTES, (long) WINDOW);
       outbox.delivered(outbox.filledBytes());
@@ -43,7 +75,7 @@ class BufferLimitTest {
   void streamsThatAreAllBackedUpShareTheLimitAndEachCanGoOn() {
     List<Outbox> outboxes = new ArrayList<>();
     for (int stream = 0; stream < STREAMS; stream++) {
-      outboxes.add(filledOutbox());
+      outboxes.add(filledOutbox(limit));
     }
     assertThat(outboxes).allMatch(outbox -> outbox.undeliveredBytes() >= MIB);
     assertThat(limit.heldBytes()).isLessThan((20L + STREAMS) * MIB);
