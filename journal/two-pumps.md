@@ -87,7 +87,7 @@ Twelve guests of 8 GiB, on hosts with ports of 25 Gbps, in simulated seconds:
 
 It landed as "Lease a stream no more than streams carry", and a model-run test then found a regression. A lone stream cannot tell its own limit from its host's. So a host that carried 11 of
 its 25 Gbps was never called slow, its busy guest was throttled late, and a night of 21 s took 65. That hits true files, and the old fault only wrong ones, so it was undone. A ceiling would have to be borne
-out by a second stream on the same host. `LinkLimitsTest.aStreamRateThatNoStreamReachesCostsTheirHostLittle` is expected to fail.
+out by a second stream on the same host. [The third try](bugs/high-stream-rate-halves-a-hosts-rate.md) does that.
 
 ## The series that never ended
 

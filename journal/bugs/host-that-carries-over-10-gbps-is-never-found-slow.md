@@ -8,6 +8,6 @@
 
 **Fix.** [That ceiling was undone](../two-pumps.md#one-ceiling-for-all-streams-which-was-not-kept-either), and the simulated night takes 19 s again. On real processes and crowded cores the case then passed in only one run of three, and abb7adee failed its one run too. That is untraced.
 
-**Test.** None.
+**Test.** `LinkLimitsTest.aHostThatCarriesOverTenGbpsIsStillFoundSlow`.
 
-**Cost.** A `stream_gbps` that is too high again costs a host much of its rate. `LinkLimitsTest.aStreamRateThatNoStreamReachesCostsTheirHostLittle` is expected to fail.
+**Cost.** A `stream_gbps` that was too high again cost a host much of its rate, until [a later fix](high-stream-rate-halves-a-hosts-rate.md).

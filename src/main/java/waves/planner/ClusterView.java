@@ -217,4 +217,9 @@ public interface ClusterView {
    * @param retreating its goals point back to the hall that it came from
    */
   record Split(String group, long sinceEpochMs, boolean retreating) {}
+
+  /** The most that is worth leasing to one stream; infinite unless streams have fallen short. */
+  default double streamCeilingBytesPerS() {
+    return Double.POSITIVE_INFINITY;
+  }
 }

@@ -57,22 +57,28 @@ public record Limits(
   }
 
   public Limits withStaging() {
-    return with(maxSplitS, true, compression);
+    return with(streamBytesPerS, maxSplitS, true, compression);
   }
 
   public Limits withMaxSplit(double seconds) {
-    return with(seconds, allowStaging, compression);
+    return with(streamBytesPerS, seconds, allowStaging, compression);
   }
 
   public Limits withCompression(boolean allowed) {
-    return with(maxSplitS, allowStaging, allowed);
+    return with(streamBytesPerS, maxSplitS, allowStaging, allowed);
   }
 
-  private Limits with(double splitS, boolean staging, boolean compressing) {
+  public Limits withStreamAtMost(double bytesPerS) {
+    return bytesPerS < streamBytesPerS
+        ? with(bytesPerS, maxSplitS, allowStaging, compression)
+        : this;
+  }
+
+  private Limits with(double stream, double splitS, boolean staging, boolean compressing) {
     return new Limits(
         migrationShare,
         rackUplinkBytesPerS,
-        streamBytesPerS,
+        stream,
         maxDowntimeS,
         maxThrottle,
         splitS,

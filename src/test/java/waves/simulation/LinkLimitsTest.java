@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
+import waves.control.leader.LeaderView;
 import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -280,15 +281,35 @@ class LinkLimitsTest {
     assertThat(carriedGbps(drill.pass(60), 5)).as("what the link carries").isPositive();
   }
 
-  @Test
-  @KnownBug(value = "high-stream-rate-halves-a-hosts-rate", failsWith = "what the host carries")
-  void aStreamRateThatNoStreamReachesCostsTheirHostLittle() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aHostThatCarriesOverTenGbpsIsStillFoundSlow(int guests) {
+    Site usual = Drill.ofLargeGuests(guests).site();
+    Site site =
+        usual
+            .withVms(usual.vms().stream().map(vm -> vm.on("a0")).toList())
+            .withHosts(usual.hosts().stream().map(host -> host.withMemory(1L << 40)).toList())
+            .withLimits(
+                new Limits(0.7, 100 * Units.GBPS, 25 * Units.GBPS, 0.3, 0.99, 600, 4, false));
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.halls.host("a0").brake.apply(0.44);
+
+    Map<String, Double> slow =
+        drill.evacuate().pass(15).view(LeaderView::slowHosts, core -> core::read);
+
+    assertThat(slow).containsOnlyKeys("a0");
+    assertThat(slow.get("a0")).isBetween(10 * Units.GBPS, 12.5 * Units.GBPS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 45})
+  void aStreamRateThatNoStreamReachesCostsTheirHostLittle(int gbps) {
     Site site = Drill.hall(12, vm -> vm.on("a0")).site();
     var drill = new Drill(World.asGuessed(site));
     drill.simulation.halls.host("a0").brake.apply(1);
     Site hopeful =
         site.withLimits(
-            new Limits(0.7, 100 * Units.GBPS, 45 * Units.GBPS, 0.3, 0.99, 600, 4, false));
+            new Limits(0.7, 100 * Units.GBPS, gbps * Units.GBPS, 0.3, 0.99, 600, 4, false));
     drill.simulation.begin(
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(hopeful))));

@@ -50,11 +50,20 @@ final class HostRate {
   /** Two rates within this factor are taken for the same. */
   private static final double SAME_RATE = 1.2;
 
+  /** For this long a host may show that it carries more on two streams, in so many reviews. */
+  private static final double TRIAL_S = 3;
+
+  private static final int TRIAL_REVIEWS = 3;
+
+  /** Streams that are held to a ceiling cannot show that it is too low, so it lapses. */
+  private static final double CEILING_S = 120;
+
   private static final double NONE = Double.POSITIVE_INFINITY;
 
   private final double listedBytesPerS;
   private final double streamBytesPerS;
   private final DoubleSupplier leasedBytesPerS;
+  private final StreamCeiling ceiling;
   private double limitBytesPerS = NONE;
   private double step;
   private double raiseAtS;
@@ -94,8 +103,17 @@ final class HostRate {
 
   private double shortShare;
 
+  private double trialUntilS = Flight.NEVER;
+  private int reviewsOverCeiling;
+  private boolean failedTrial;
+
   /** {@code leasedBytesPerS} gives what its moves hold now. */
-  HostRate(double listedBytesPerS, double streamBytesPerS, DoubleSupplier leasedBytesPerS) {
+  HostRate(
+      double listedBytesPerS,
+      double streamBytesPerS,
+      StreamCeiling ceiling,
+      DoubleSupplier leasedBytesPerS) {
+    this.ceiling = ceiling;
     this.listedBytesPerS = listedBytesPerS;
     this.streamBytesPerS = Math.min(streamBytesPerS, listedBytesPerS);
     this.leasedBytesPerS = leasedBytesPerS;
@@ -161,7 +179,11 @@ final class HostRate {
     double leased = leasedBytesPerS.getAsDouble();
     double usableBytesPerS = Math.min(1, share / usualShare) * leased;
     boolean probing = limitBytesPerS < NONE && !atCut;
-    if (hasCutFailed()) {
+    if (trialUntilS < Flight.NEVER) {
+      judgeTrial(share * leased, nowS);
+    } else if (hasCutFailed() && deservesTrial(share * leased)) {
+      beginTrial(nowS);
+    } else if (hasCutFailed()) {
       undoCut(nowS);
     } else if (share >= usualShare * (probing ? KEEPING_UP_SHARE : SHORT_SHARE)) {
       shortBytesPerS = Double.NaN;
@@ -177,6 +199,33 @@ final class HostRate {
       shortShare = share;
     }
     return limitBytesPerS != before || isSlow() != wasSlow;
+  }
+
+  private boolean deservesTrial(double carriedBytesPerS) {
+    return !failedTrial && ceiling.mayExplain(carriedBytesPerS, streamBytesPerS);
+  }
+
+  /** Its step up goes to a second stream, since the first may be at its own limit. */
+  private void beginTrial(double nowS) {
+    trialUntilS = nowS + TRIAL_S;
+    reviewsOverCeiling = 0;
+    atCut = false;
+    ceiling.holdUntil(trialUntilS);
+    limit(2 * ceiling.bytesPerS());
+  }
+
+  private void judgeTrial(double carriedBytesPerS, double nowS) {
+    reviewsOverCeiling =
+        carriedBytesPerS > SAME_RATE * ceiling.bytesPerS() ? reviewsOverCeiling + 1 : 0;
+    if (reviewsOverCeiling >= TRIAL_REVIEWS) {
+      trialUntilS = Flight.NEVER;
+      ceiling.holdUntil(nowS + CEILING_S);
+      limit(NONE);
+    } else if (nowS >= trialUntilS) {
+      trialUntilS = Flight.NEVER;
+      failedTrial = true;
+      cut(cutToBytesPerS, nowS);
+    }
   }
 
   /**
@@ -204,7 +253,7 @@ final class HostRate {
         && isSameRate(carriedBytesPerS, cutToBytesPerS);
   }
 
-  private static boolean isSameRate(double one, double other) {
+  static boolean isSameRate(double one, double other) {
     return Math.max(one, other) <= SAME_RATE * Math.min(one, other);
   }
 
@@ -232,6 +281,10 @@ final class HostRate {
 
   private void raise(double nowS) {
     if (limitBytesPerS == NONE || nowS < raiseAtS || !isReached()) {
+      return;
+    }
+    if (atCut && deservesTrial(cutToBytesPerS)) {
+      beginTrial(nowS);
       return;
     }
     double next = limitBytesPerS * (1 + step);

@@ -176,6 +176,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public double streamCeilingBytesPerS() {
+    return leases.slowHosts().streamBytesPerS();
+  }
+
+  @Override
   public @Nullable Goal goal(String vm) {
     VmState tracked = ledger.fleet().find(vm);
     return tracked == null ? null : tracked.goal();

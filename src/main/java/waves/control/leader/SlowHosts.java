@@ -33,6 +33,7 @@ final class SlowHosts {
   /** What each host's moves held when the last review began. */
   private final Map<String, Double> leased = new HashMap<>();
 
+  private final StreamCeiling ceiling = new StreamCeiling();
   private Map<String, Double> rates = Map.of();
   private double busyAtS;
 
@@ -53,11 +54,17 @@ final class SlowHosts {
         Maps.filterKeys(rates, host -> hosts.get(host) instanceof HostRate rate && rate.isSlow()));
   }
 
+  /** See {@link StreamCeiling}. */
+  double streamBytesPerS() {
+    return ceiling.bytesPerS();
+  }
+
   boolean limits(Flight flight) {
     return rates.containsKey(flight.sender.host) || rates.containsKey(flight.receiver.host);
   }
 
   void measured(Flight flight, Throughput.Span span, double nowS) {
+    ceiling.shown(flight.throughput.shown.possibleBytesPerS(Double.POSITIVE_INFINITY));
     rateOf(flight.source(), flight).note(span.leasedBytes(), span.forSourceBytes(), nowS);
     rateOf(flight.destination(), flight).note(span.leasedBytes(), span.forDestinationBytes(), nowS);
   }
@@ -87,6 +94,7 @@ final class SlowHosts {
             new HostRate(
                 host.migrationBytesPerS(),
                 (double) flight.lease.gauges.getFirst().limitBytesPerS,
+                ceiling,
                 () -> leasedBytesPerS(name)));
   }
 
@@ -97,6 +105,7 @@ final class SlowHosts {
 
   /** Judges each host, and forgets those that nothing has borne out for long. */
   void review(double nowS) {
+    ceiling.age(nowS);
     if (hosts.isEmpty() || flights.stream().anyMatch(flight -> flight.lease.wantedBytesPerS > 0)) {
       busyAtS = nowS;
     }

@@ -21,6 +21,7 @@ import waves.planner.Topology;
 import waves.planner.WireRate;
 import waves.site.HallPair;
 import waves.site.Host;
+import waves.site.Limits;
 
 /**
  * The rate that the links, the hosts and the racks have left while it is being handed out, and
@@ -33,6 +34,7 @@ final class Bandwidth implements StartRule {
   private final Map<HallPair, PairRoom> rooms = new LinkedHashMap<>();
   private Resources resources = new Resources();
   private Map<String, Double> slowHosts = Map.of();
+  private double ceilingBytesPerS = Double.POSITIVE_INFINITY;
   private @Nullable HallTraffic chatter;
   private ToDoubleFunction<HallPair> slackBytesPerS = _ -> 0;
   private LinkRates budgets;
@@ -96,10 +98,11 @@ final class Bandwidth implements StartRule {
 
   /** Takes the slow hosts' rates. If it returns true, every migration must be routed again. */
   boolean slow(Map<String, Double> bytesPerSByHost) {
-    if (bytesPerSByHost.equals(slowHosts)) {
+    if (bytesPerSByHost.equals(slowHosts) && ceilingBytesPerS == cluster.streamCeilingBytesPerS()) {
       return false;
     }
     slowHosts = bytesPerSByHost;
+    ceilingBytesPerS = cluster.streamCeilingBytesPerS();
     limitPorts();
     return true;
   }
@@ -143,19 +146,17 @@ final class Bandwidth implements StartRule {
 
   /** A move's hosts and racks. */
   Needs ports(Host from, Host to, Compression compression) {
-    return resources.between(
-        measured(from), measured(to), cluster.inventory().limits(), compression);
+    return resources.between(measured(from), measured(to), limits(), compression);
   }
 
   /** The same with references, where the destination can read the VM's disks. */
   Needs referring(String vm, Host from, Host to, Compression compression) {
     return resources.between(
-        measured(from),
-        measured(to),
-        cluster.inventory().limits(),
-        compression,
-        cluster.storageAt(to, vm),
-        true);
+        measured(from), measured(to), limits(), compression, cluster.storageAt(to, vm), true);
+  }
+
+  private Limits limits() {
+    return cluster.inventory().limits().withStreamAtMost(ceilingBytesPerS);
   }
 
   List<ClusterView.PressingSeed> pressingSeeds() {

@@ -16,7 +16,7 @@ class HostRateTest {
   private double leased;
   private double nowS;
   private boolean standsOut = true;
-  private final HostRate host = new HostRate(LISTED, STREAM, () -> leased);
+  private final HostRate host = new HostRate(LISTED, STREAM, new StreamCeiling(), () -> leased);
 
   /** Leases it whole streams up to its limit, and returns the least that it was leased. */
   private double run(double forS, DoubleUnaryOperator carriedOf) {
