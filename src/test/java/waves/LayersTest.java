@@ -14,6 +14,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import waves.control.proto.Assignment;
+import waves.control.proto.RequestedVm;
+import waves.control.proto.Undo;
 
 /** Dependencies point one way, and the decisions stay apart from the world that they act on. */
 class LayersTest {
@@ -91,6 +94,17 @@ class LayersTest {
             resideInAPackage("waves..")
                 .and(resideOutsideOfPackages("waves.audit..", "waves.world..", "waves.site..")))
         .allowEmptyShould(true)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void viewsReadTheRankedRequestsAndNotTheRowsBehindThem() {
+    noClasses()
+        .that()
+        .resideInAPackage("waves.scheduler..")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(RequestedVm.class, Assignment.class, Undo.class)
         .check(PRODUCT);
   }
 

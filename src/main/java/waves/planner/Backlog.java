@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.HallPair;
 import waves.site.Host;
@@ -230,14 +232,9 @@ public record Backlog(
 
   /** The same where it begins later. */
   public static Backlog of(Site site, long acknowledgedEpochMs, long epochMs) {
-    Set<String> leaving =
-        site.hosts().stream()
-            .filter(host -> host.hall().equals(site.evacuation().from()))
-            .map(Host::name)
-            .collect(Collectors.toSet());
     Map<String, Goal> goals = new LinkedHashMap<>();
     site.vms().stream()
-        .filter(vm -> leaving.contains(vm.host()))
+        .filter(leaving(site))
         .forEach(vm ->
             goals.put(
                 vm.name(),
@@ -247,5 +244,24 @@ public record Backlog(
         new Controls(
             false, 0, deadline, Map.of(), Set.of(), Set.of(), Set.of(), false, acknowledgedEpochMs);
     return new Backlog(site, goals, Map.of(), controls, epochMs).withDisks(DiskMove.of(site));
+  }
+
+  /** The VMs of the hall that is emptied, and their mates that follow from further halls. */
+  private static Predicate<Vm> leaving(Site site) {
+    Evacuation night = site.evacuation();
+    Map<String, String> halls =
+        site.hosts().stream().collect(Collectors.toMap(Host::name, Host::hall));
+    Set<String> groups =
+        site.vms().stream()
+            .filter(
+                vm -> !vm.affinityGroup().isEmpty() && night.from().equals(halls.get(vm.host())))
+            .map(Vm::affinityGroup)
+            .collect(Collectors.toSet());
+    return vm ->
+        halls.get(vm.host()) instanceof String hall
+            && (hall.equals(night.from())
+                || (groups.contains(vm.affinityGroup())
+                    && !night.targets().contains(hall)
+                    && site.canFollow(vm, hall, night.targets())));
   }
 }

@@ -13,6 +13,7 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.SteerDrain;
+import waves.planner.Backlog;
 import waves.planner.Directives;
 import waves.site.Host;
 import waves.site.Link;
@@ -63,21 +64,32 @@ class FoundSplitTest {
     assertThat(drill.judge().findings()).isEmpty();
   }
 
+  private static Site withAMemberInAFurtherHall() {
+    Site two = site(UnaryOperator.identity());
+    return two.withHosts(
+            Lists.asList(
+                new Host("c0", "c", "c0", 64L << 30, 16, Units.GBPS),
+                two.hosts().toArray(Host[]::new)))
+        .withLinks(List.of(two.links().getFirst(), new Link("far", "b", "c", Units.GBPS, 0)))
+        .withVms(List.of(two.vms().getFirst().on("c0"), two.vms().getLast()))
+        .withLimits(two.limits().withMaxSplit(900));
+  }
+
+  @Test
+  void itIsNamedUntilItIsAskedToMoveAndPlannedForWhole() {
+    Site site = withAMemberInAFurtherHall();
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
+
+    assertThat(drill.pass(5).lookAtRacks().status().warnings())
+        .anyMatch(text -> text.contains("runs in a and c"));
+    assertThat(Backlog.of(site, 0).goals()).containsOnlyKeys("vm0", "vm1");
+  }
+
   @Test
   void itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation() {
-    Site two = site(UnaryOperator.identity());
-    Site three =
-        two.withHosts(
-                Lists.asList(
-                    new Host("c0", "c", "c0", 64L << 30, 16, Units.GBPS),
-                    two.hosts().toArray(Host[]::new)))
-            .withLinks(List.of(two.links().getFirst(), new Link("far", "b", "c", Units.GBPS, 0)))
-            .withVms(List.of(two.vms().getFirst().on("c0"), two.vms().getLast()));
 
-    Drill drill =
-        new Drill(World.asGuessed(three.withLimits(two.limits().withMaxSplit(900))))
-            .evacuate()
-            .pass(10);
+    Drill drill = new Drill(World.asGuessed(withAMemberInAFurtherHall())).evacuate().pass(10);
     assertThat(drill.ledger().fleet().splits()).as("split groups").isNotEmpty();
 
     assertThat(drill.judge().findings()).isEmpty();

@@ -104,6 +104,18 @@ class ImmovableGuestsTest {
   }
 
   @Test
+  void theDrainThatIsNamedIsTheOneThatComesFirst() {
+    World world = Drill.hall(1);
+    var drill = new Drill(world);
+    hypervisor(drill, "a0").stop("vm0");
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    AskDrain.Builder drain = AskDrain.newBuilder().addHosts("a0");
+    drill.pass(5).ask(Command.newBuilder().setDrain(drain.clone().setName("far").addToHalls("b")));
+    drill.ask(Command.newBuilder().setDrain(drain.setName("near")));
+    assertThat(vm(drill.pass(15), "vm0").reason()).endsWith("Drain far is to move it.");
+  }
+
+  @Test
   void aGuestThatIsLargerThanListedIsBlockedAndASmallerOneIsStartedAtItsTrueSize() {
     World world = Drill.hall(2);
     Site listed =

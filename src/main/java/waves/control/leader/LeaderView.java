@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -284,8 +285,22 @@ public final class LeaderView {
    * troubles.
    */
   public List<String> warnings() {
-    return Stream.concat(budgets.warnings(nowS).stream(), bookings.warnings(nowS).stream())
+    return Streams.concat(
+            budgets.warnings(nowS).stream(), bookings.warnings(nowS).stream(), scatteredGroups())
         .toList();
+  }
+
+  private Stream<String> scatteredGroups() {
+    var groups = ledger().fleet().scattered();
+    int more = groups.size() - 1;
+    return groups.entrySet().stream()
+        .limit(1)
+        .map(group ->
+            "group %s runs in %s, and nothing is joining it%s; `waves drain --host HOST --to HALL` moves a whole group"
+                .formatted(
+                    group.getKey(),
+                    String.join(" and ", group.getValue()),
+                    more == 0 ? "" : " or %,d more".formatted(more)));
   }
 
   public List<LinkLeases> links() {

@@ -11,6 +11,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Request.Hold;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.HostDrain;
@@ -41,9 +43,12 @@ public final class HostDrains {
    * One drain's claim on a VM.
    *
    * @param crosses the VM's hall is not among those, so its whole group goes
-   * @param active the drain is not paused, and the VM not cancelled
    */
-  record Claim(long drain, List<String> halls, boolean crosses, boolean active) {}
+  record Claim(long drain, List<String> halls, boolean crosses, Set<Hold> holds) {
+    boolean active() {
+      return holds.isEmpty();
+    }
+  }
 
   /** Of one priority, the earlier deadline goes first. */
   private record Urgency(int priority, long deadlineEpochMs) {
@@ -144,8 +149,14 @@ public final class HostDrains {
           if (fullHall.equals(host.hall()) && !halls.stream().allMatch(fullHall::equals)) {
             halls = halls.stream().filter(hall -> !hall.equals(fullHall)).toList();
           }
-          boolean active = drain.getPaused().isEmpty() && !cancelled.contains(drain.getId());
-          return new Claim(drain.getId(), halls, !halls.contains(host.hall()), active);
+          Set<Hold> holds = EnumSet.noneOf(Hold.class);
+          if (!drain.getPaused().isEmpty()) {
+            holds.add(Hold.PAUSE);
+          }
+          if (cancelled.contains(drain.getId())) {
+            holds.add(Hold.CANCEL);
+          }
+          return new Claim(drain.getId(), halls, !halls.contains(host.hall()), holds);
         })
         .toList();
   }

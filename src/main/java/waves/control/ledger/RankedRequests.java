@@ -2,8 +2,10 @@ package waves.control.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import waves.control.ledger.HostDrains.Claim;
+import waves.control.ledger.Request.Hold;
 import waves.control.ledger.Request.Kind;
 import waves.control.ledger.Request.State;
 import waves.control.ledger.VmState.Standing;
@@ -27,7 +29,7 @@ record RankedRequests(
   List<Request> list() {
     List<Request> ranked = new ArrayList<>(1 + claims.size());
     if (group.drainedTo() instanceof String hall && mayMove() && vm.goal() == null) {
-      ranked.add(new Request(Kind.REJOIN, 0, List.of(hall), hall.equals(here()), State.ACTIVE));
+      ranked.add(new Request(Kind.REJOIN, List.of(hall), hall.equals(here()), State.ACTIVE));
     }
     if (vm.request().hasUndo()) {
       ranked.add(moveBack(vm.request().getUndo()));
@@ -65,7 +67,6 @@ record RankedRequests(
   private Request evacuation() {
     return new Request(
         Kind.EVACUATION,
-        0,
         group.narrow(fleet.drains().get(vm.assignment().getDrain()).getToHallsList()),
         vm.standing() == Standing.MET,
         vm.cancelled() ? State.CANCELLED : activeIf(vm.goal() != null));
@@ -74,7 +75,7 @@ record RankedRequests(
   private Request moveBack(Undo undo) {
     boolean active =
         vm.undoing() && !group.mustGoOn() && (fleet.isFormat4() || !yieldsToADrain(undo));
-    return new Request(Kind.MOVE_BACK, 0, List.of(undo.getToHall()), false, activeIf(active));
+    return new Request(Kind.MOVE_BACK, List.of(undo.getToHall()), false, activeIf(active));
   }
 
   /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
@@ -106,7 +107,8 @@ record RankedRequests(
         claim.drain(),
         halls,
         halls.contains(here()),
-        activeIf(claim.active() && group.isFree()));
+        activeIf(claim.active() && group.isFree()),
+        claim.holds());
   }
 
   private Request within(Claim claim) {
@@ -117,7 +119,18 @@ record RankedRequests(
         claim.drain(),
         vm.group().isEmpty() ? claim.halls() : List.of(here()),
         false,
-        activeIf(active && (group.isFree() || !fleet.isFormat4())));
+        activeIf(active && (group.isFree() || !fleet.isFormat4())),
+        holdsOn(claim));
+  }
+
+  private Set<Hold> holdsOn(Claim own) {
+    return claims.stream().anyMatch(Claim::active)
+        ? own.holds()
+        : claims.stream()
+            .filter(claim -> claim.drain() == own.drain())
+            .findFirst()
+            .orElse(own)
+            .holds();
   }
 
   private State activeIf(boolean active) {

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * One of the requests that stand for a VM. {@link RankedRequests} lists them.
@@ -8,8 +9,15 @@ import java.util.List;
  * @param drain the id of the host drain that makes it, or 0
  * @param halls where it wants the VM
  * @param met the VM is there. The request stands for its mates, or in case it is found elsewhere
+ * @param holds the commands that keep a host drain from moving the VM
  */
-public record Request(Kind kind, long drain, List<String> halls, boolean met, State state) {
+public record Request(
+    Kind kind, long drain, List<String> halls, boolean met, State state, Set<Hold> holds) {
+  /** One that no host drain makes. */
+  Request(Kind kind, List<String> halls, boolean met, State state) {
+    this(kind, 0, halls, met, state, Set.of());
+  }
+
   /** Who asks. */
   public enum Kind {
     /** Its group, which a host drain has split, is going on or back. */
@@ -31,6 +39,14 @@ public record Request(Kind kind, long drain, List<String> halls, boolean met, St
     WAITING,
     /** It counts again only if the evacuation's moves split the VM's group. */
     CANCELLED
+  }
+
+  /** What holds a host drain's request. */
+  public enum Hold {
+    /** The drain is paused. */
+    PAUSE,
+    /** The VM or a mate was cancelled while the drain was open. */
+    CANCEL
   }
 
   /** Whether it is still to move the VM, now or later. */

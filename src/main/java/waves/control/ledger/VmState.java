@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import com.google.common.collect.Iterables;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Assignment;
@@ -207,6 +208,17 @@ public record VmState(
   /** Whether any request is still to move it, though it may be held, excluded or absent. */
   public boolean hasOpenRequest() {
     return Iterables.any(requests, Request::isOpen);
+  }
+
+  /**
+   * The open requests of host drains, and the move back that undoes one, in the order in which they
+   * would be served.
+   */
+  public List<Request> besideEvacuation() {
+    return requests.stream()
+        .filter(one -> one.isOpen() && (one.drain() != 0 || one.kind() == Request.Kind.MOVE_BACK))
+        .sorted(Comparator.comparing(Request::state))
+        .toList();
   }
 
   /** Its first request of this kind, or null. */

@@ -20,6 +20,7 @@ import waves.control.leader.Finding;
 import waves.control.ledger.HostDrains;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.ProgramRuns;
+import waves.control.ledger.Request;
 import waves.control.ledger.VmState;
 import waves.control.proto.HostDrain;
 import waves.control.proto.ProgramRun;
@@ -250,7 +251,11 @@ final class DrainRows {
                 null,
                 null,
                 false,
-                vms.stream().map(vm -> vm.request().getUndo().getToHall()).distinct().toList(),
+                vms.stream()
+                    .flatMap(
+                        vm -> requireNonNull(vm.first(Request.Kind.MOVE_BACK)).halls().stream())
+                    .distinct()
+                    .toList(),
                 0,
                 List.of()));
   }

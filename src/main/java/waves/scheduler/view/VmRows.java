@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Request;
+import waves.control.ledger.Request.Hold;
+import waves.control.ledger.Request.Kind;
 import waves.control.ledger.VmState;
 import waves.control.ledger.VmState.Absentee;
 import waves.control.proto.GuestState;
@@ -98,7 +101,7 @@ record VmRows(
     } else if (vm.due() || vm.drainsOnly() || vm.heldBy() != null || isRetreating(vm)) {
       return obstacle(vm) != null ? State.BLOCKED : State.WAITING;
     } else if (!vm.drains().isEmpty() && !vm.excluded()) {
-      return vm.request().getCancelledDrainsList().containsAll(vm.drains())
+      return ofDrains(vm).allMatch(request -> request.holds().contains(Hold.CANCEL))
           ? State.CANCELLED
           : State.WAITING;
     }
@@ -122,11 +125,10 @@ record VmRows(
     State state = state(vm);
     boolean drained = state == State.STAYING && logged.getSwitchedEpochMs() != 0;
     Reason reason = withheld.explain(vm, reason(vm, state));
-    if (!vm.drains().isEmpty()) {
-
+    if (ofDrains(vm).findFirst().orElse(null) instanceof Request drain) {
       reason =
           new Reason(
-              "%s Drain %s is to move it.".formatted(reason.text(), lastDrainOf(vm)),
+              "%s Drain %s is to move it.".formatted(reason.text(), nameOf(drain)),
               state == State.CANCELLED ? retry(vm) : reason.fix(),
               reason.routine());
     }
@@ -202,18 +204,26 @@ record VmRows(
   private @Nullable String retrying(VmState vm, @Nullable String fix) {
     if (fix == null || !fix.startsWith("waves move ") || !vm.drainsOnly()) {
       return fix;
-    } else if (vm.request().hasUndo()) {
-      return Shell.command("waves move --back", vm.name());
     }
-    return vm.drains().isEmpty() ? null : retry(vm);
+    return vm.besideEvacuation().stream()
+        .findFirst()
+        .map(next ->
+            next.kind() == Kind.MOVE_BACK
+                ? Shell.command("waves move --back", vm.name())
+                : retry(vm))
+        .orElse(null);
   }
 
   private static String retry(VmState vm) {
     return Shell.option("waves drain --retry", vm.name());
   }
 
-  private String lastDrainOf(VmState vm) {
-    return requireNonNull(drains.get(vm.drains().getLast())).getAsked().getName();
+  private static Stream<Request> ofDrains(VmState vm) {
+    return vm.besideEvacuation().stream().filter(request -> request.drain() != 0);
+  }
+
+  private String nameOf(Request ofDrain) {
+    return requireNonNull(drains.get(ofDrain.drain())).getAsked().getName();
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */
@@ -277,12 +287,10 @@ record VmRows(
     if (unheard != null) {
       return unheard;
     }
-    for (long id : vm.goal() == null ? vm.drains() : List.<Long>of()) {
-      HostDrain drain = requireNonNull(drains.get(id));
-      if (!drain.getPaused().isEmpty()) {
+    for (Request request : vm.goal() == null ? vm.requests() : List.<Request>of()) {
+      if (request.isOpen() && request.holds().contains(Hold.PAUSE)) {
         return new Reason(
-            "Its drain is paused.",
-            Shell.option("waves drain --resume", drain.getAsked().getName()));
+            "Its drain is paused.", Shell.option("waves drain --resume", nameOf(request)));
       }
     }
     boolean hasOwnStart =
