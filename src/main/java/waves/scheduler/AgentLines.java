@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import waves.control.proto.Report;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
@@ -30,6 +32,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private final Renewals renewals;
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
   private final MemberNews news = new MemberNews();
+  private final Map<String, Inbox> inboxes = new ConcurrentHashMap<>();
   private volatile int count;
   private boolean speaking;
   private Revocations revoked = Revocations.NONE;
@@ -91,22 +94,26 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   @Override
   public void opened(Connection<ToAgent> connection) {
     String host = connection.peer().name();
-    loop.postFromAgent(() -> {
-      if (connection.closeIfRevoked(revoked)) {
-        return;
-      }
-      Connection<ToAgent> replaced = byHost.put(host, connection);
-      count = byHost.size();
-      if (replaced != null) {
-        replaced.close();
-        renewals.disconnected(replaced);
-        listener.disconnected(host);
-      }
-      // Before any attempt, so that no stream is expected by an agent that lacks the news.
-      news.whole().forEach(connection::send);
-      renewals.connected(connection);
-      listener.connected(host);
-    });
+    inbox(host)
+        .post(
+            0,
+            false,
+            () -> {
+              if (connection.closeIfRevoked(revoked)) {
+                return;
+              }
+              Connection<ToAgent> replaced = byHost.put(host, connection);
+              count = byHost.size();
+              if (replaced != null) {
+                replaced.close();
+                renewals.disconnected(replaced);
+                listener.disconnected(host);
+              }
+              // Before any attempt, so that no stream is expected by an agent that lacks the news.
+              news.whole().forEach(connection::send);
+              renewals.connected(connection);
+              listener.connected(host);
+            });
   }
 
   @Override
@@ -116,11 +123,17 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
       return;
     }
     String host = connection.peer().name();
-    loop.postFromAgent(() -> {
-      if (connection.equals(byHost.get(host))) {
-        listener.received(host, message.hasJoin() ? withKey(message, connection) : message);
-      }
-    });
+    Report report = message.getReport();
+    boolean moves = report.getAttemptsCount() + report.getTransfersCount() > 0;
+    inbox(host)
+        .post(
+            message.getSerializedSize(),
+            moves,
+            () -> {
+              if (connection.equals(byHost.get(host))) {
+                listener.received(host, message.hasJoin() ? withKey(message, connection) : message);
+              }
+            });
   }
 
   private static ToScheduler withKey(ToScheduler join, Connection<ToAgent> connection) {
@@ -133,7 +146,11 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   public void closed(Connection<ToAgent> connection, IOException cause) {
     String host = connection.peer().name();
     EventLog.info("agent_lost", "host", host, "cause", cause.toString());
-    loop.postFromAgent(() -> forget(connection));
+    inbox(host).post(0, false, () -> forget(connection));
+  }
+
+  private Inbox inbox(String host) {
+    return inboxes.computeIfAbsent(host, _ -> new Inbox(loop));
   }
 
   private void forget(Connection<ToAgent> connection) {

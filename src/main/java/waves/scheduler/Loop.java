@@ -2,6 +2,7 @@ package waves.scheduler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -9,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
@@ -16,15 +18,18 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * The one thread on which decisions are made: events in the order of their arrival, and one timer.
- * An event that throws stops the loop, since the state behind it can no longer be trusted.
+ * The one thread on which decisions are made: events in the order of their arrival, one timer, and
+ * then what can wait. An event that throws stops the loop, since the state behind it can no longer
+ * be trusted.
  */
 final class Loop implements AutoCloseable {
   static final int MAX_QUEUED_EVENTS = 8192;
-  static final int MAX_QUEUED_OF_AGENTS = 2048;
 
   /** How many events are handled between two looks at the clock. */
   private static final int BATCH = 128;
+
+  /** However quick a turn is, it takes this many of the events that can wait. */
+  static final int LEAST_UNHURRIED = 16;
 
   /** A backlog gets as long as the last round took, up to this, so slow rounds cannot starve it. */
   private static final double LONGEST_CATCH_UP_S = 0.05;
@@ -34,7 +39,8 @@ final class Loop implements AutoCloseable {
 
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(MAX_QUEUED_EVENTS);
-  private final Semaphore agentsRoom = new Semaphore(MAX_QUEUED_OF_AGENTS);
+  private final Queue<Runnable> unhurried = new LinkedBlockingQueue<>();
+  private final AtomicBoolean nudged = new AtomicBoolean();
   private final DoubleSupplier clockS;
   private final LongConsumer busyNanos;
   private final Consumer<Throwable> failed;
@@ -54,28 +60,23 @@ final class Loop implements AutoCloseable {
 
   /** From another thread. Waits for room, which holds the caller's own source back. */
   void post(Runnable event) {
-    post(event, room);
-  }
-
-  /**
-   * The wait has no timeout. Thousands of threads that each woke to try again would take the
-   * queue's lock from the loop, which could then never catch up.
-   */
-  private void post(Runnable event, Semaphore share) {
-    share.acquireUninterruptibly();
+    room.acquireUninterruptibly();
     if (stopped) {
-      share.release();
+      room.release();
     } else {
       events.add(() -> {
-        share.release();
+        room.release();
         event.run();
       });
     }
   }
 
-  /** As {@link #post}. Agents have their own room, so the log never waits in line with them all. */
-  void postFromAgent(Runnable event) {
-    post(event, agentsRoom);
+  /** From another thread, which must bound what it posts. Other events may pass this one. */
+  void postUnhurried(Runnable event) {
+    unhurried.add(event);
+    if (!nudged.getAndSet(true)) {
+      events.add(() -> nudged.set(false));
+    }
   }
 
   /** From another thread. Runs the work after all that was posted before, and waits for it. */
@@ -103,7 +104,7 @@ final class Loop implements AutoCloseable {
   }
 
   int queued() {
-    return events.size();
+    return events.size() + unhurried.size();
   }
 
   @Override
@@ -111,7 +112,6 @@ final class Loop implements AutoCloseable {
     stopped = true;
     // Each thread that waits for room passes this on to the next.
     room.release();
-    agentsRoom.release();
   }
 
   private void run(DoubleConsumer wake) {
@@ -119,11 +119,15 @@ final class Loop implements AutoCloseable {
     double roundS = 0;
     try {
       while (!stopped) {
-        double waitS = Math.clamp(wakeAtS - clockS.getAsDouble(), 0, LONGEST_WAIT_S);
+        double waitS =
+            !unhurried.isEmpty()
+                ? 0
+                : Math.clamp(wakeAtS - clockS.getAsDouble(), 0, LONGEST_WAIT_S);
         Runnable first = events.poll((long) (waitS * 1e9), TimeUnit.NANOSECONDS);
         long began = System.nanoTime();
+        double beganAtS = clockS.getAsDouble();
         if (first != null) {
-          double untilS = clockS.getAsDouble() + Math.min(roundS, LONGEST_CATCH_UP_S);
+          double untilS = beganAtS + Math.min(roundS, LONGEST_CATCH_UP_S);
           batch.add(first);
           do {
             events.drainTo(batch, BATCH - batch.size());
@@ -138,7 +142,8 @@ final class Loop implements AutoCloseable {
           wake.accept(nowS);
           roundS = clockS.getAsDouble() - nowS;
         }
-        if (due || first != null) {
+        boolean caughtUp = catchUp(clockS.getAsDouble() - beganAtS);
+        if (due || first != null || caughtUp) {
           busyNanos.accept(System.nanoTime() - began);
         }
       }
@@ -146,5 +151,17 @@ final class Loop implements AutoCloseable {
       close();
       failed.accept(e);
     }
+  }
+
+  /** Gives what can wait at least a third of a turn, and returns whether there was any. */
+  private boolean catchUp(double busyS) {
+    double untilS = clockS.getAsDouble() + Math.max(Math.min(busyS, LONGEST_CATCH_UP_S), busyS / 2);
+    int waiting = unhurried.size();
+    for (int done = 0;
+        done < waiting && (done < LEAST_UNHURRIED || clockS.getAsDouble() < untilS);
+        done++) {
+      unhurried.remove().run();
+    }
+    return waiting > 0;
   }
 }

@@ -14,9 +14,14 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.Listing;
+import waves.control.proto.Report;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Welcome;
@@ -40,6 +45,8 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
 
   private final CompletableFuture<String> connected = new CompletableFuture<>();
   private final BlockingQueue<ToAgent> heard = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ToScheduler.BodyCase> said = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Connection<ToScheduler>> dialled = new CompletableFuture<>();
   private final Map<String, Long> revokedAtFirst = new HashMap<>();
 
   @Test
@@ -115,6 +122,44 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
         });
   }
 
+  @Test
+  void aMovingHostPassesIdleOnesThatWaitForTheLoop(@TempDir Path folder) throws Exception {
+    CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
+    withAgent(
+        folder,
+        (loop, _) -> {
+          var held = new Semaphore(0);
+          var holding = new CompletableFuture<Boolean>();
+          loop.post(() -> {
+            holding.complete(true);
+            held.acquireUninterruptibly();
+          });
+          holding.get();
+          var ahead = new AtomicInteger();
+          for (int i = 0; i < 5_000; i++) {
+            loop.postUnhurried(() -> ahead.addAndGet(said.size() < 2 ? 1 : 0));
+          }
+          int queued = loop.queued();
+
+          var report = Report.newBuilder().addAttempts(AttemptReport.getDefaultInstance());
+          dialled
+              .get()
+              .send(ToScheduler.newBuilder().setListing(Listing.getDefaultInstance()).build());
+          dialled.get().send(ToScheduler.newBuilder().setReport(report).build());
+          while (loop.queued() < queued + 2) {
+            Thread.sleep(1);
+          }
+          var through = new CompletableFuture<Boolean>();
+          loop.postUnhurried(() -> through.complete(true));
+          held.release();
+          through.get();
+
+          assertThat(said)
+              .containsExactly(ToScheduler.BodyCase.LISTING, ToScheduler.BodyCase.REPORT);
+          assertThat(ahead).hasValueLessThanOrEqualTo(Loop.LEAST_UNHURRIED);
+        });
+  }
+
   private interface Steps {
     void take(Loop loop, AgentLines lines) throws Exception;
   }
@@ -156,13 +201,17 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
   }
 
   @Override
-  public void received(String host, ToScheduler message) {}
+  public void received(String host, ToScheduler message) {
+    said.add(message.getBodyCase());
+  }
 
   @Override
   public void disconnected(String host) {}
 
   @Override
-  public void opened(Connection<ToScheduler> connection) {}
+  public void opened(Connection<ToScheduler> connection) {
+    dialled.complete(connection);
+  }
 
   @Override
   public void received(Connection<ToScheduler> connection, ToAgent message) {

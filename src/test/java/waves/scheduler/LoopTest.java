@@ -1,12 +1,10 @@
 package waves.scheduler;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,25 +12,17 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class LoopTest {
-  private static final int AGENTS = Loop.MAX_QUEUED_EVENTS + 1_000;
+  private static final int HOSTS = 18_000;
 
   private final AtomicInteger clockS = new AtomicInteger();
   private final Loop loop = new Loop(clockS::get, _ -> {}, _ -> {});
   private final AtomicInteger heard = new AtomicInteger();
-  private List<Thread> agents = List.of();
 
-  /** Each agent has either posted, or waits without ever waking to try again. */
+  /** No host waits for room that the others have taken. */
   @BeforeEach
-  void crowdTheLoop() throws InterruptedException {
-    agents =
-        Stream.generate(
-                () -> Thread.startVirtualThread(() -> loop.postFromAgent(heard::incrementAndGet)))
-            .limit(AGENTS)
-            .toList();
-    while (loop.queued() < Loop.MAX_QUEUED_OF_AGENTS
-        || agents.stream()
-            .anyMatch(one -> one.isAlive() && one.getState() != Thread.State.WAITING)) {
-      Thread.sleep(1);
+  void crowdTheLoop() {
+    for (int i = 0; i < HOSTS; i++) {
+      new Inbox(loop).post(100, false, heard::incrementAndGet);
     }
   }
 
@@ -42,17 +32,21 @@ final class LoopTest {
   }
 
   @Test
-  void theLogPassesAgentsThatWaitForRoomAndNoneOfThemIsLost() throws InterruptedException {
-    var heardBefore = new AtomicInteger();
-    loop.post(() -> heardBefore.set(heard.get()));
+  void theLogPassesIdleHostsAndNoneOfThemIsLost() {
+    var heardBefore = new CompletableFuture<Integer>();
+    var heardInAll = new CompletableFuture<Integer>();
+    loop.post(() -> heardBefore.complete(heard.get()));
+    loop.postUnhurried(() -> heardInAll.complete(heard.get()));
     loop.start(_ -> {});
-    joinAgents();
-    assertEquals(AGENTS, loop.call(heard::get));
-    assertEquals(Loop.MAX_QUEUED_OF_AGENTS, heardBefore.get());
+    assertEquals(0, heardBefore.join());
+    assertEquals(HOSTS, heardInAll.join());
   }
 
   @Test
   void aBacklogIsWorkedOffAfterASlowRound() {
+    for (int i = 0; i < 2_047; i++) {
+      loop.post(heard::incrementAndGet);
+    }
     var heardBySecondRound = new CompletableFuture<Integer>();
     loop.wakeAt(0);
     loop.start(nowS -> {
@@ -62,19 +56,43 @@ final class LoopTest {
         heardBySecondRound.complete(heard.get());
       }
     });
-    assertTrue(heardBySecondRound.join() >= Loop.MAX_QUEUED_OF_AGENTS);
+    assertEquals(HOSTS + 2_047, heardBySecondRound.join());
+  }
+
+  @Test
+  void aHostThatSaysTooMuchIsHeldBackUntilItIsHeard() throws InterruptedException {
+    var inbox = new Inbox(loop);
+    var posted = new AtomicInteger();
+    Thread host =
+        untilItWaits(
+            10,
+            () -> {
+              inbox.post(Inbox.ROOM_BYTES, false, () -> {});
+              posted.incrementAndGet();
+            });
+    assertEquals(1, posted.get());
+    loop.start(_ -> {});
+    host.join();
+    assertEquals(10, posted.get());
   }
 
   @Test
   void closingLetsAllThatWaitGo() throws InterruptedException {
+    Thread one = untilItWaits(Loop.MAX_QUEUED_EVENTS + 1, () -> loop.post(() -> {}));
+    Thread other = untilItWaits(2, () -> loop.post(() -> {}));
+    int queued = loop.queued();
     loop.close();
-    joinAgents();
-    assertEquals(Loop.MAX_QUEUED_OF_AGENTS, loop.queued());
+    one.join();
+    other.join();
+    assertEquals(queued, loop.queued());
   }
 
-  private void joinAgents() throws InterruptedException {
-    for (Thread agent : agents) {
-      agent.join();
+  private static Thread untilItWaits(int times, Runnable post) throws InterruptedException {
+    Thread thread =
+        Thread.startVirtualThread(() -> Collections.nCopies(times, post).forEach(Runnable::run));
+    while (thread.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
     }
+    return thread;
   }
 }
