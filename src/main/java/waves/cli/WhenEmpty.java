@@ -167,7 +167,7 @@ final class WhenEmpty implements AutoCloseable {
     if (ended && !busy) {
       Files.deleteIfExists(ownFile);
     }
-    return DrainCommand.frame(drain, (paused || ended) && !busy);
+    return DrainCommand.frame(drain, (drain.hasOwnPause() || ended) && !busy);
   }
 
   private UncheckedIOException lost() {

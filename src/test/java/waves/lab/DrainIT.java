@@ -178,6 +178,24 @@ class DrainIT {
   }
 
   @Test
+  void theCommandThatRunsTheProgramWaitsThroughAPauseOfAllMoves() throws Exception {
+    steer("evacuate", out().resolve("site"), "--start", "+1h");
+    Files.writeString(scratch.resolve("patched-b2"), "");
+    Process rolling =
+        command("drain", "--rack", "r2", "--at-once", 1, "--when-empty", patchProgram());
+    await().atMost(PATIENCE).until(() -> calls().equals(List.of("begin b1")));
+
+    steer("pause");
+    Files.writeString(scratch.resolve("patched-b1"), "");
+    await().atMost(PATIENCE).until(() -> client.drain("r2").hostsAt(Stage.BACK).contains("b1"));
+    assertThat(rolling.waitFor(Duration.ofSeconds(3))).isFalse();
+    steer("resume");
+
+    finish(rolling, 0);
+    assertThat(calls()).containsExactly("begin b1", "end b1", "begin b2", "end b2");
+  }
+
+  @Test
   void aLinkOfTheLabTakesNewsOnlyFromThoseWhoHoldItsKey() throws Exception {
     String setups;
     try (Stream<Path> files = Files.list(out().resolve("setup"))) {

@@ -46,6 +46,14 @@ public record DrainStatus(
     int atOnce,
     List<DrainedHost> hosts) {
 
+  /** The reason of a drain that only the whole cluster's pause holds. */
+  public static final String ALL_PAUSED = "all moves wait for `waves resume`";
+
+  /** Whether it is paused itself, and not only with all other moves. */
+  public boolean hasOwnPause() {
+    return state == State.PAUSED && !ALL_PAUSED.equals(reason);
+  }
+
   /** Where a drain stands. */
   public enum State {
     /** Its start is still to come. */

@@ -77,8 +77,7 @@ final class DrainRows {
       reason = givenUp(drain);
     } else if (!drain.getPaused().isEmpty() || (rows.controls().paused() && (rolls || left > 0))) {
       state = State.PAUSED;
-      reason =
-          drain.getPaused().isEmpty() ? "all moves wait for `waves resume`" : drain.getPaused();
+      reason = drain.getPaused().isEmpty() ? DrainStatus.ALL_PAUSED : drain.getPaused();
     } else if (left == 0 && !rolls && empty == out.size()) {
       state = State.DONE;
       reason = givenUp(drain);
