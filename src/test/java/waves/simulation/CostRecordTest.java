@@ -218,9 +218,11 @@ class CostRecordTest {
     check(drill.evacuate());
   }
 
-  @Test
-  void aStopThatOnlyALostLeaderAndALostSourceKnewIsNotTimed() {
-    var drill = new Drill(Drill.hall(1));
+  /** The small guest stops before the log has heard of its copy. */
+  @ParameterizedTest
+  @ValueSource(longs = {4096, 256})
+  void aStopThatOnlyALostLeaderAndALostSourceKnewIsNotTimed(long mebibytes) {
+    var drill = new Drill(Drill.hall(1, vm -> vm.withMemory(mebibytes << 20)));
     drill.at(
         Fault.Step.STOPPED,
         attempt ->

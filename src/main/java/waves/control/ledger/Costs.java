@@ -62,10 +62,7 @@ final class Costs {
   static void noteSourceLost(Fleet fleet, Attempt attempt) {
     boolean aborted = attempt.getOutcome() == Outcome.ABORTED;
     // The leader that stopped the guest may have lost its office before it could log that.
-    boolean stopped =
-        aborted
-            && (attempt.getStoppedEpochMs() != 0
-                || (attempt.getBytesSoFar() > 0 && !fleet.isFormat4()));
+    boolean stopped = aborted && (attempt.getStoppedEpochMs() != 0 || !fleet.isFormat4());
     noteGaps(fleet, attempt, stopped || attempt.getOutcome() == Outcome.REVERTED, aborted);
   }
 
