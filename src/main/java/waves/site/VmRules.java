@@ -1,5 +1,7 @@
 package waves.site;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,16 @@ public record VmRules(
             .min(Long::compare)
             .map(Moment::at)
             .orElse(null));
+  }
+
+  /** With the latest opening of all these, as they compare where seconds count from that time. */
+  public VmRules openingWith(Collection<VmRules> others, long epochMs) {
+    return withWindow(
+        Stream.concat(Stream.of(this), others.stream())
+            .flatMap(one -> Stream.ofNullable(one.notBefore))
+            .max(Comparator.comparingLong(opens -> opens.epochMs(epochMs)))
+            .orElse(null),
+        notAfter);
   }
 
   private static Stream<Long> epochsMs(@Nullable Moment one, @Nullable Moment other, long epochMs) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
@@ -24,6 +25,7 @@ import waves.site.Host;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -391,5 +393,25 @@ class WindowsTest {
 
   private static Assessment plan(World world) {
     return Assessment.of(Backlog.of(world.site(), Scene.EPOCH_MS), Map.of(), Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberKeepsTheWindowOfAMateThatIsBeingDrainedWithinItsHall(boolean byADrain) {
+    Site site = Drill.hall(2, Drill::inGroup).site();
+    Vm across =
+        site.vms().getFirst().on("b0").withRules(VmRules.NONE.withWindow(Moment.after(100), null));
+    site = site.withVms(List.of(across, site.vms().getLast()));
+    var drill = new Drill(World.asGuessed(site));
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("b0")));
+    drill.ask(
+        byADrain
+            ? Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a1").addToHalls("b"))
+            : drill.simulation.evacuation());
+
+    assertThat(drill.pass(95).runs("vm1")).containsExactly("a1");
+    assertThat(drill.pass(30).runs("vm1")).hasSize(2);
+    drill.finish();
   }
 }

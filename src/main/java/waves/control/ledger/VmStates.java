@@ -86,6 +86,16 @@ final class VmStates {
                     listed.affinityGroup().isEmpty() ? "" : request.getFullHall())
             : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
+    if (!claims.isEmpty() && isFoundSplit(group, fleet)) {
+      // A mate that is drained within its hall moves alone, so nothing else looks at its window.
+      long aboutMs = fleet.hostDrains().get(claims.getFirst().drain()).getWindowsFromEpochMs();
+      vm = vm.withRules(vm.rules().openingWith(group.timed(), aboutMs));
+      if (assignment.getWindowsFromEpochMs() != 0) {
+        vm = vm.withRules(vm.rules().onTheClock(assignment.getWindowsFromEpochMs()));
+      } else if (standing == Standing.UNASKED) {
+        vm = vm.withRules(vm.rules().onTheClock(aboutMs));
+      }
+    }
     boolean fetched = assignment.getFromAnyHall() && standing != Standing.UNASKED;
     boolean inEitherHall = Splits.counts(host.hall(), files, group.split()) || fetched;
     var state =
@@ -207,6 +217,10 @@ final class VmStates {
     return night != null && !fleet.drains().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;
   }
 
+  private static boolean isFoundSplit(GroupState group, Fleet fleet) {
+    return group.isSplit() && !group.mustGoOn() && !fleet.isFormat4();
+  }
+
   private static @Nullable HostDrain mostUrgent(List<Claim> claims, Fleet fleet) {
     return claims.stream()
         .filter(Claim::active)
@@ -234,8 +248,8 @@ final class VmStates {
         rules = rules.withWindow(Moment.after(0), listed.notAfter());
       }
       rules = rules.onTheClock(fromMs);
-      if (halls.contains(vm.host().hall())) {
-        // It moves alone, so no mate's window is looked at later.
+      if (halls.contains(vm.host().hall()) || isFoundSplit(group, fleet)) {
+        // It may move alone, so no mate's window is looked at later.
         for (VmRules mate : group.timed()) {
           rules = rules.within(mate, fromMs);
         }
