@@ -369,6 +369,47 @@ final class SeedingTest {
     assertThat(transfers(drill).all()).isEmpty();
   }
 
+  @Test
+  void aGuestThatIsBootedFromItsMovedDiskIsFoundThoughItsDestinationStaysOff() {
+    Drill drill = bootedOnAThirdHost(onStores(hall(1), 0, "new")).pass(30);
+
+    assertThat(drill.status().getFirst().host()).isEqualTo(drill.runs("vm0").getLast());
+    assertThat(images(drill, Event.ImageState.SET_ASIDE))
+        .extracting(Event.Image::store)
+        .containsExactly("old");
+  }
+
+  @Test
+  void oneWhoseNewestDiskIsOnThatHostIsFoundOnTheOperatorsWord() {
+    Drill drill = bootedOnAThirdHost(hall(1)).pass(30);
+    assertThat(drill.status().getFirst().host()).isEqualTo(drill.runs("vm0").get(1));
+
+    drill.ask(Command.newBuilder().setResolveVm("vm0"));
+
+    assertThat(drill.pass(30).status().getFirst().host()).isEqualTo(drill.runs("vm0").getLast());
+  }
+
+  /** Its destination loses power after the resume, and the operator ends the source's copy. */
+  private static Drill bootedOnAThirdHost(World world) {
+    Drill drill = new Drill(world);
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 6));
+    drill.evacuate().until(() -> drill.runs("vm0").size() == 2).pass(5);
+    String destination = drill.runs("vm0").getLast();
+    drill.simulation.injector.cutPower(destination);
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff(destination));
+    drill.simulation.injector.cutPower("a0").run();
+    drill
+        .pass(10)
+        .simulation
+        .halls
+        .host(destination.equals("b0") ? "b1" : "b0")
+        .hypervisor
+        .boot(world.site().vms().getFirst());
+    return drill;
+  }
+
   /** Wiped schedulers have given the number of an earlier VM's attempt out again. */
   @Test
   void aDeletionSparesAnotherVmsImageOfTheSameNumber() {

@@ -1,5 +1,7 @@
 package waves.control.leader;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Notices;
 import waves.control.SchedulerEffects;
@@ -19,6 +22,7 @@ import waves.control.proto.Abort;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cost;
+import waves.control.proto.DiskCopy;
 import waves.control.proto.Entry;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
@@ -28,6 +32,7 @@ import waves.control.proto.Ruling;
 import waves.control.proto.Settle;
 import waves.control.proto.Step;
 import waves.planner.Move.Stage;
+import waves.site.Host;
 
 /** Keeps a {@link Flight} for each unsettled attempt, current with the log and the reports. */
 final class Flights {
@@ -314,7 +319,7 @@ final class Flights {
     // Only the operator can give up the newer disks on a host that is off.
     if (part.getCopy() == GuestState.ABSENT
         && isLostAtDestination(flight)
-        && !(flight.movesStoredData() && isOff(flight.receiver))) {
+        && (!(flight.movesStoredData() && isOff(flight.receiver)) || runsFromItsCopies(flight))) {
       revert(flight, revertOf(flight).setReason("both of its copies were lost in the switchover"));
     }
     if (flight.undecided() && (handsOn || isNews(flight, before) || (flight.near() && !wasNear))) {
@@ -399,6 +404,24 @@ final class Flights {
         && (isOff(flight.receiver) || flight.reports.destination().getCopy() == GuestState.ABSENT);
   }
 
+  /** Whether a third host runs the guest from a store to which the move has copied a disk. */
+  private boolean runsFromItsCopies(Flight flight) {
+    Map<String, String> stores =
+        flight.attempt.getDisks().getDisksList().stream()
+            .filter(copy -> !copy.getStore().isEmpty())
+            .collect(toMap(DiskCopy::getName, DiskCopy::getStore, (first, _) -> first));
+    return !stores.isEmpty()
+        && ledger.fleet().site().hosts().stream()
+            .map(Host::name)
+            .filter(host -> !host.equals(flight.sender.host) && !host.equals(flight.receiver.host))
+            .flatMap(host -> Stream.ofNullable(registry.currentListing(host)))
+            .flatMap(listing -> listing.getGuestsList().stream())
+            .filter(guest ->
+                guest.getVm().equals(flight.vm.name()) && guest.getState() == GuestState.RUNNING)
+            .flatMap(guest -> guest.getDisksList().stream())
+            .anyMatch(disk -> disk.getStore().equals(stores.get(disk.getName())));
+  }
+
   private boolean isOff(Session session) {
     return ledger.agent(session.host).getOff();
   }
@@ -407,7 +430,8 @@ final class Flights {
   Revert.Builder revertOf(Flight flight) {
     boolean noCopy = isOff(flight.sender) || flight.reports.source().getCopy() == GuestState.ABSENT;
     boolean gone = noCopy && isInDoubt(flight);
-    boolean onlySourceIsLeft = isOff(flight.receiver) && !isOff(flight.sender);
+    boolean onlySourceIsLeft =
+        isOff(flight.receiver) && !isOff(flight.sender) && !runsFromItsCopies(flight);
     return Revert.newBuilder()
         .setGone(gone)
         .setAtDestination(gone && flight.movesStoredData() && !onlySourceIsLeft)

@@ -128,6 +128,11 @@ final class Resolutions {
       return "%s does not answer, so it is not known to hold its copy of %s; start its agent, or if that host is off, resolve the host first"
           .formatted(source, vm);
     }
+    if (flight.reports.source().getCopy() == GuestState.ABSENT
+        && !flight.attempt.getDoubted()
+        && ledger.agent(flight.receiver.host).getOff()) {
+      return null; // No copy is left that could run beside another.
+    }
     // The source's own report says what it holds, and its listing may be from before the stop.
     return ledger.fleet().site().hosts().stream()
         .map(Host::name)
