@@ -51,11 +51,11 @@ final class Bitmaps {
   }
 
   /** Drops whatever tracking the guest has, and begins anew. */
-  static Bitmaps begin(QemuCommands qmp, List<Drive> drives) throws IOException {
-    removeAllBut(qmp, Set.of());
-    var bitmaps = new Bitmaps(qmp, drives);
+  static Bitmaps begin(Exports exports, List<Drive> drives) throws IOException {
+    removeAllBut(exports.qmp(), Set.of());
+    var bitmaps = new Bitmaps(exports.qmp(), drives);
     for (Drive drive : drives) {
-      markLastBlock(qmp, drive, mark(drives, drive));
+      markLastBlock(exports, drive, mark(drives, drive));
     }
     bitmaps.add(name(bitmaps.next), null, false);
     return bitmaps;
@@ -86,7 +86,8 @@ final class Bitmaps {
   }
 
   /** Only a write sets a bit, so that is made to an empty node of the same size. */
-  private static void markLastBlock(QemuCommands qmp, Drive drive, String mark) throws IOException {
+  private static void markLastBlock(Exports exports, Drive drive, String mark) throws IOException {
+    QemuCommands qmp = exports.qmp();
     String empty = DiskLatches.BITMAP_HOLDER + "end";
     qmp.call(
         "blockdev-add", Map.of("driver", "null-co", "node-name", empty, "size", drive.sizeBytes()));
@@ -95,7 +96,7 @@ final class Bitmaps {
         qmp,
         "add",
         Map.of("node", empty, "name", mark, "granularity", granularityBytes(drive) / 2));
-    qmp.human("qemu-io " + empty + " \"write -q " + (drive.sizeBytes() - 1) + " 1\"");
+    exports.writeLastByte(empty, drive);
     copy(qmp, mark, drive, empty, drive.node());
     qmp.call("blockdev-del", Map.of("node-name", empty));
   }

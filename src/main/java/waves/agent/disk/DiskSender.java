@@ -182,7 +182,7 @@ final class DiskSender implements Outflow {
       bitmaps =
           from.isPresent()
               ? Bitmaps.resume(disks.qmp, drives, from.get())
-              : Bitmaps.begin(disks.qmp, drives);
+              : Bitmaps.begin(exports, drives);
       long dataBytes = drives.stream().mapToLong(drive -> drive.disk().getDataBytes()).sum();
       flushed = from.orElse(new Checkpoint(transfer, 0, Checkpoint.ALL, 0, dataBytes));
       announced = flushed;

@@ -1,5 +1,8 @@
 package waves.agent.disk;
 
+import static waves.agent.qemu.DiskLayout.sizeBytesOf;
+import static waves.agent.qemu.DiskLayout.underFilters;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -9,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.BlockGraph;
-import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
 import waves.control.proto.DiskCopy;
@@ -61,7 +63,7 @@ record Drive(
           && leaf.path("drv").asText().equals("file")
           && folders.storeOf(leaf.path("file").asText()).orElse(null) instanceof String store) {
         String format = node.equals(file) ? "raw" : image.path("drv").asText();
-        long sizeBytes = device.at("/inserted/image/virtual-size").asLong();
+        long sizeBytes = sizeBytesOf(device.path("inserted"));
         GuestDisk.Builder disk =
             GuestDisk.newBuilder()
                 .setName(name(device))
@@ -142,7 +144,7 @@ record Drive(
 
   /** Whether a device's node and this image's, as QEMU now describes them, are still this disk. */
   boolean isStill(JsonNode device, JsonNode image) {
-    return device.at("/image/virtual-size").asLong() == sizeBytes()
+    return sizeBytesOf(device) == sizeBytes()
         && underFilters(device.path("image")).path("filename").equals(image.at("/image/filename"))
         && leftBehind(image).isEmpty();
   }
@@ -227,12 +229,6 @@ record Drive(
   private static boolean isUnderFilters(JsonNode top, JsonNode image) {
     return underFilters(top).path("format").equals(image.path("format"))
         && underFilters(top).path("virtual-size").equals(image.path("virtual-size"));
-  }
-
-  private static JsonNode underFilters(JsonNode top) {
-    return DiskLayout.FILTERS.contains(top.path("format").asText())
-        ? underFilters(top.path("backing-image"))
-        : top;
   }
 
   private static boolean isShared(QemuCommands qmp, JsonNode device) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import waves.agent.qemu.QemuCommands;
  */
 record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   private static final String PREFIX = "waves-disk-";
+  private static final String ALLOW_INACTIVE = "allow-inactive";
 
   /**
    * An unused object that marks the server as the agent's, even if its socket's file is deleted.
@@ -219,12 +221,42 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     }
   }
 
+  /**
+   * Writes to an empty node of a disk's size. A dump or a save may make every node inactive at any
+   * moment. A QEMU that can serve such a node aborts if its monitor writes to one, but its server
+   * refuses. An earlier QEMU's monitor refuses, and there a writable export would fail the dump.
+   */
+  void writeLastByte(String empty, Drive drive) throws IOException {
+    String name = PREFIX + "end";
+    long last = drive.sizeBytes() - 1;
+    Map<String, Object> options = options(name, empty);
+    options.putAll(Map.of("writable", true, ALLOW_INACTIVE, true));
+    try {
+      qmp.call("block-export-add", options);
+    } catch (QemuCommands.Refusal refusal) {
+      if (!refusal.reason().contains(ALLOW_INACTIVE)) {
+        throw refusal;
+      }
+      qmp.human("qemu-io " + empty + " \"write -q " + last + " 1\"");
+      return;
+    }
+    var writer = new Nbd(socket, name, Nbd.ALLOCATION, drive.disk().getPath());
+    try (Closeable _ = writer::disconnect) {
+      writer.write(last, ByteBuffer.allocate(1));
+      writer.awaitWrites();
+    }
+    remove(qmp, name);
+  }
+
+  private static Map<String, Object> options(String name, String node) {
+    return new HashMap<>(Map.of("type", "nbd", "id", name, "name", name, "node-name", node));
+  }
+
   private Nbd connect(String name, String node, Drive drive, long round) throws IOException {
-    Map<String, Object> options =
-        new HashMap<>(Map.of("type", "nbd", "id", name, "name", name, "node-name", node));
+    Map<String, Object> options = options(name, node);
     options.put("allocation-depth", drive.mayCopyOnRead());
     if (readsInactive) {
-      options.put("allow-inactive", true);
+      options.put(ALLOW_INACTIVE, true);
     }
     String context = Nbd.ALLOCATION;
     if (round != Checkpoint.ALL) {

@@ -76,6 +76,7 @@ final class Nbd implements Closeable {
   private static final int CHUNK_ERROR = 1 << 15;
   private static final int STATE_MARKED = 1;
   private static final int STATE_ZERO = 2;
+  private static final int EPERM = 1;
   private static final int ENOSPC = 28;
 
   /** A range of a disk. */
@@ -310,7 +311,9 @@ final class Nbd implements Closeable {
         int type = fields & 0xffff;
         int length = in.readInt();
         if ((type & CHUNK_ERROR) != 0) {
-          throw failure(in.readInt());
+          int errno = in.readInt();
+          String said = new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
+          throw errno == EPERM && said.contains("inactive") ? inactive() : failure(errno);
         }
         in.skipNBytes(length - chunks.take(cookie, type, length));
         if ((fields >>> Short.SIZE & 1) != 0) {
@@ -335,7 +338,12 @@ final class Nbd implements Closeable {
     return new IOException(label + " is no longer served");
   }
 
-  /** Whether the server has answered a request with an error. Any thread may ask. */
+  private IOException inactive() {
+    return new IOException(
+        "a dump, save or snapshot of its guest's memory interrupted the copy of " + label);
+  }
+
+  /** Whether the server has answered a request with an error of the disk. Any thread may ask. */
   boolean hasFailed() {
     return failed;
   }

@@ -76,6 +76,17 @@ public record DiskLayout(Map<String, String> devices, Map<String, Layer> layers)
     return new DiskLayout(devices, layers);
   }
 
+  /** A filter keeps its old size when libvirt resizes the image beneath it. */
+  public static long sizeBytesOf(JsonNode top) {
+    return underFilters(top.path("image")).path("virtual-size").asLong();
+  }
+
+  public static JsonNode underFilters(JsonNode top) {
+    return FILTERS.contains(top.path("format").asText())
+        ? underFilters(top.path("backing-image"))
+        : top;
+  }
+
   private static Map<String, Long> bitmaps(JsonNode node) {
     Map<String, Long> bitmaps = new HashMap<>();
     for (JsonNode bitmap : node.path("dirty-bitmaps")) {

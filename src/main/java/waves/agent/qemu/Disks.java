@@ -91,7 +91,7 @@ public final class Disks {
   public static Map<String, Long> sizes(JsonNode drives) {
     Map<String, Long> sizes = new HashMap<>();
     drives.forEach(drive ->
-        sizes.put(drive.path("qdev").asText(), drive.at("/inserted/image/virtual-size").asLong()));
+        sizes.put(drive.path("qdev").asText(), DiskLayout.sizeBytesOf(drive.path("inserted"))));
     return sizes;
   }
 

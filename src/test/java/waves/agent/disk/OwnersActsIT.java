@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +45,7 @@ final class OwnersActsIT {
     List<Drive> drives = Drive.of(pair.transfer, qmp, pair.source.folders);
     Exports exports = Exports.open(qmp, folder.resolve("nbd"));
     try (var _ =
-        exports.serve(0, drives.getFirst(), Bitmaps.begin(qmp, drives).rotate(), () -> {})) {
+        exports.serve(0, drives.getFirst(), Bitmaps.begin(exports, drives).rotate(), () -> {})) {
       qmp.call(
           "drive-mirror",
           Map.of("job-id", "j", "device", "node0", "target", folder + "/mirror", "sync", "full"));
@@ -52,6 +55,46 @@ final class OwnersActsIT {
       qmp.call("blockdev-del", Map.of("node-name", "node0"));
     }
     assertThat(qmp.call("query-block").findValuesAsText("file")).contains(folder + "/mirror");
+  }
+
+  @Test
+  void aDumpThatEndsAtAnyStepOfASeedsStartHarmsNoGuestAndIsNamed() throws IOException {
+    List<Drive> drives = Drive.of(pair.transfer, pair.qmp(), pair.source.folders).subList(0, 1);
+    List<String> failures = new ArrayList<>();
+    var callsLeft = new AtomicInteger();
+    for (int step = 1; callsLeft.get() <= 0; step++) {
+      callsLeft.set(step);
+      QemuCommands qmp = dumpedAfter(callsLeft);
+      Exports exports = Exports.open(qmp, folder.resolve("nbd"));
+      try {
+        var _ = Bitmaps.begin(exports, drives).dirtyBytes();
+        exports.requireSoundTables(drives.getFirst(), 0, DiskPair.DISK_BYTES);
+      } catch (IOException e) {
+        failures.add(String.valueOf(e.getMessage()));
+      }
+      Exports.close(pair.qmp(), exports.socket());
+      pair.qmp().call("blockdev-set-active", Map.of("active", true));
+    }
+    assertThat(failures).isNotEmpty().allMatch(failure -> failure.startsWith("a dump"));
+    pair.copy(2);
+    pair.assertWhole("b");
+  }
+
+  /** Leaves every node inactive after so many calls, as the end of a dump does. */
+  private QemuCommands dumpedAfter(AtomicInteger calls) {
+    return new QemuCommands() {
+      @Override
+      public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+        JsonNode result = pair.qmp().call(command, arguments);
+        if (calls.decrementAndGet() == 0) {
+          pair.qmp().call("blockdev-set-active", Map.of("active", false));
+        }
+        return result;
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Test

@@ -88,6 +88,23 @@ final class SeedHazardsIT {
   }
 
   @Test
+  void anImageThatWasResizedBeneathAFilterMovesWhole() throws IOException {
+    Path overlay = overlay();
+    pair.kill();
+    pair.boot(
+        "-blockdev qcow2,node-name=image,file.driver=file,file.filename=" + overlay,
+        "-blockdev copy-on-read,node-name=filter,file=image",
+        "-device virtio-blk-pci,id=filtered,drive=filter");
+    pair.qmp().call("block_resize", Map.of("node-name", "image", "size", 1 << 30));
+    pair.transfer =
+        pair.transfer.toBuilder().addDisks(DiskCopy.newBuilder().setName("filtered")).build();
+    pair.copy(2);
+    Path copy = folder.resolve("b/overlay");
+    DiskPair.run("qemu-img compare -U", overlay, copy);
+    assertThat(DiskPair.run("qemu-img info -U", copy)).contains("virtual size: 1 GiB");
+  }
+
+  @Test
   void anExportThatABackupAddsToTheAgentsServerOutlivesTheStream() throws IOException {
     pair.stream(
         2,
@@ -247,7 +264,9 @@ final class SeedHazardsIT {
   void aCheckpointDoesNotWaitForTheRequestsOfAnotherDisk() throws IOException {
     bootWithDiskThatStalls();
     Bitmaps bitmaps =
-        Bitmaps.begin(pair.qmp(), Drive.of(pair.transfer, pair.qmp(), pair.source.folders));
+        Bitmaps.begin(
+            Exports.open(pair.qmp(), folder.resolve("nbd")),
+            Drive.of(pair.transfer, pair.qmp(), pair.source.folders));
     pair.qmp().human("qemu-io stalled \"aio_read 0 512\"");
     var point = new Checkpoint(1, 1, bitmaps.rotate(), 0, 0);
     bitmaps.add(point);
