@@ -83,15 +83,21 @@ final class Operator {
     var once =
         new Consumer<@Nullable Reply>() {
           boolean done;
+          boolean givenUp;
 
           @Override
           public void accept(@Nullable Reply reply) {
             if (!done) {
               done = true;
-              for (Asks.Ask ask : Asks.of(command, () -> asKnown)) {
-                scene.record(ask.at(sentS, scene.nowS(), outcome(reply), Scene.EPOCH_MS / 1e3));
-              }
+              givenUp = reply == null;
+              record(reply);
               then.accept(reply);
+            }
+          }
+
+          void record(@Nullable Reply reply) {
+            for (Asks.Ask ask : Asks.of(command, () -> asKnown)) {
+              scene.record(ask.at(sentS, scene.nowS(), outcome(reply), Scene.EPOCH_MS / 1e3));
             }
           }
         };
@@ -103,7 +109,11 @@ final class Operator {
                 command,
                 Veto.NONE,
                 reply -> {
-                  if (reply.getResult() == Reply.Result.NOT_IN_FORCE) {
+                  if (once.givenUp && reply.getResult() == Reply.Result.ACCEPTED) {
+                    // The audit has an unanswered command take effect by the time of its record.
+                    once.givenUp = false;
+                    once.record(null);
+                  } else if (reply.getResult() == Reply.Result.NOT_IN_FORCE) {
                     notInForce.add(command.getId());
                   } else if (reply.getResult() != Reply.Result.NOT_LEADER) {
                     carry(replica.node, node, () -> once.accept(reply));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Standing;
@@ -326,7 +325,6 @@ class DrainsAuditTest {
   }
 
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "had lost the acknowledged request")
   void anUnansweredCancelMayComeAfterFilesThatGiveItsVmMates() {
     History night =
         new History()
@@ -334,7 +332,10 @@ class DrainsAuditTest {
             .ask(6, Action.HALLS, 0, "a", "b")
             .ask(6, Action.REGROUP, 0, "shop", "solo")
             .read(8, "web", "a1", Standing.UNREQUESTED);
-    assertThat(night.judge().findings()).doesNotContainKey("durable");
+    breaks("durable", "had lost the acknowledged request", night);
+    night.add(
+        new Event.Request(4.99, 6.1, Action.CANCEL, List.of("solo"), 0, Event.Outcome.UNANSWERED));
+    assertThat(night.judge().findings().toString()).doesNotContain("had lost");
   }
 
   @Test

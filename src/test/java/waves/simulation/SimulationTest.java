@@ -141,4 +141,17 @@ class SimulationTest {
     assertThat(summary.peakMoves()).isEqualTo(4);
     assertThat(summary.throttleS()).isPositive();
   }
+
+  @Test
+  void theEvidenceCoversACommandThatIsCommittedAfterItsClientGaveUp() {
+    Drill drill = new Drill(Drill.hall(1)).evacuate();
+    drill.simulation.operator.ask(Command.newBuilder().setSetPaused(true), 0.002, _ -> {});
+    double committedS =
+        drill.until(() -> drill.ledger().controls().paused()).simulation.scene.nowS();
+
+    Event.Request last = drill.pass(1).events(Event.Request.class).getLast();
+
+    assertThat(last.outcome()).isEqualTo(Event.Outcome.UNANSWERED);
+    assertThat(last.atS()).isBetween(committedS - 0.001, committedS);
+  }
 }
