@@ -3,11 +3,14 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
@@ -55,6 +58,30 @@ class IntakeTest {
       assertThat(Snapshots.take(edited)).isEqualTo(Snapshots.take(whole));
       assertThat(edit.getSerializedSize() < 1_000).isEqualTo(round > 0);
     }
+  }
+
+  @Test
+  @KnownBug(value = "first-survey-stalls-a-region", failsWith = "the deciding thread's work")
+  void aFirstSurveyCostsTheDecidingThreadLittleMoreForALargerSite() {
+    Site small = SITE.withVms(SITE.vms().subList(0, 12)).withTraffic(List.of());
+    allocatedByFirstSurvey(SITE);
+    allocatedByFirstSurvey(small);
+
+    assertThat(allocatedByFirstSurvey(SITE))
+        .as("the deciding thread's work, in bytes allocated")
+        .isLessThan(2 * allocatedByFirstSurvey(small));
+  }
+
+  private static long allocatedByFirstSurvey(Site site) {
+    var ledger = new Ledger();
+    Command command = survey("first", site);
+    Entry entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(command).build();
+    Intake intake = requireNonNull(Intake.of(command));
+    intake.compareWith(ledger.fleet().files());
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    ledger.apply(entry, intake);
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test
