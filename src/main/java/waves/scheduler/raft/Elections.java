@@ -2,6 +2,7 @@ package waves.scheduler.raft;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.scheduler.raft.wire.Report;
@@ -10,12 +11,16 @@ import waves.scheduler.raft.wire.Report;
 final class Elections {
   private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
 
+  /** A winner leads only once it has applied its log, so one with more to replay stands last. */
+  static final int MOST_UNAPPLIED = 1_000;
+
   private final String self;
   private final LocalRaft raft;
   private final Guard guard;
   private final PeerHealth peerHealth;
   private final Tenure tenure;
   private final Intake intake;
+  private final LongSupplier appliedIndex;
   private final Succession succession;
   private long termAtStart = -1;
 
@@ -25,7 +30,9 @@ final class Elections {
       Guard guard,
       PeerHealth peerHealth,
       Tenure tenure,
-      Intake intake) {
+      Intake intake,
+      LongSupplier appliedIndex) {
+    this.appliedIndex = appliedIndex;
     this.intake = intake;
     this.tenure = tenure;
     this.self = self;
@@ -46,6 +53,7 @@ final class Elections {
                 .setEager(
                     mayStand(report)
                         && !tenure.distrustsDisk()
+                        && raft.committedIndex() - appliedIndex.getAsLong() <= MOST_UNAPPLIED
                         && raft.syncedIndex() >= report.getLogEnd().getIndex())
                 .build());
   }

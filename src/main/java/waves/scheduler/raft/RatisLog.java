@@ -89,7 +89,15 @@ public final class RatisLog implements ReplicatedLog {
     machine = new Machine(raft, guard, delivery, snapshots, snapshotEveryEntries, this::fail);
     var newcomers = new Newcomers(raft);
     var intake = new Intake(raft, snapshots, newcomers, machine::installing);
-    elections = new Elections(id, raft, guard, peerHealth, tenure, intake);
+    elections =
+        new Elections(
+            id,
+            raft,
+            guard,
+            peerHealth,
+            tenure,
+            intake,
+            () -> machine.getLastAppliedTermIndex().getIndex());
     peers = new Peers(config, guard, elections, peerHealth, lineageCheck, revocations);
 
     RaftProperties properties =

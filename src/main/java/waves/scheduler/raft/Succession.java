@@ -93,7 +93,7 @@ final class Succession {
       return false;
     }
     long backOffMs = attempts == 0 ? 0 : RETRY_MS << (attempts - 1);
-    // One whose disk lags would commit nothing, however long its log, so it goes last.
+    // One whose disk or replay lags would do nothing, however long its log, so it goes last.
     backOffMs += now.own().getEager() ? 0 : 2 * patienceMs;
     if (dueForMs < betters(now, reports) * patienceMs / 2 + backOffMs) {
       dueForMs += stepMs;
@@ -130,7 +130,8 @@ final class Succession {
         .filter(peer ->
             peer.getValue().getLeadsOrStands()
                 ? peer.getValue().getTerm() >= now.own().getTerm()
-                : peer.getValue().getEager() && merit.compare(peer, Map.entry(self, now.own())) > 0)
+                : (peer.getValue().getEager() || !now.own().getEager())
+                    && merit.compare(peer, Map.entry(self, now.own())) > 0)
         .count();
   }
 

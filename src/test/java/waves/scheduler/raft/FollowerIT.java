@@ -9,6 +9,7 @@ import static waves.scheduler.raft.Positions.EMPTY;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -61,6 +62,22 @@ class FollowerIT {
     disk.resume();
 
     assertThat(answer(acknowledged)).isNotEqualTo(answer(voted));
+  }
+
+  @Test
+  void aReplicaWithMuchToReplayLetsOthersStandFirst() throws IOException {
+    disk.resume();
+    int count = Elections.MOST_UNAPPLIED + 10;
+    String[] entries = Collections.nCopies(count, "a").toArray(String[]::new);
+    assertThat(answer(others.append("s1", 1, EMPTY, -1, entries))).isTrue();
+    Cluster.await().ignoreExceptions().until(() -> others.poll("s1").getEager());
+
+    synchronized (cluster.journal("s0")) {
+      assertThat(answer(others.append("s1", 1, at(1, count - 1), count - 1))).isTrue();
+      Cluster.await().ignoreExceptions().until(() -> !others.poll("s1").getEager());
+    }
+
+    Cluster.await().ignoreExceptions().until(() -> others.poll("s1").getEager());
   }
 
   @Test

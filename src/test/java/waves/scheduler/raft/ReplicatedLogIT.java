@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
@@ -78,6 +80,27 @@ class ReplicatedLogIT {
 
       assertThat(next.events()).last().isEqualTo("leads after " + next.entries().size());
       cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "region-is-slow-after-a-frozen-leader", failsWith = "leads meanwhile")
+  void aLongReplayOfTheLongestLogDoesNotLeaveTheClusterWithoutALeader() throws Exception {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      String leader = cluster.leader();
+      String replaying = cluster.followers().getFirst();
+      String ready = cluster.followers().getLast();
+      cluster.stop(ready);
+      synchronized (cluster.journal(replaying)) {
+        cluster.write(1);
+        cluster.stop(leader);
+        cluster.start(ready);
+        Thread.sleep(Duration.ofSeconds(3));
+
+        assertThat(cluster.journal(ready).leadingTerm())
+            .as("the other leads meanwhile")
+            .isPositive();
+      }
     }
   }
 
