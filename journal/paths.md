@@ -79,3 +79,8 @@ In a simulated night of 760 VMs into two halls, four drains each sent their firs
 In a lab of the same site, on four cores of a machine with a load of 55, two urgent drains took 0.5 and 0.8 s, and a rolling one of priority 0 took 1.9 s.
 That night's ratio was 1.30, which says little: under such load a small night of two halls had 1.45 before this change, and 1.51 and 1.69 after it.
 Those runs need repeating on a quiet machine.
+
+## 256 shared paths
+
+A night of 48 VMs over 256 shared paths, forecast at 30 s, had hardly begun after 80 s in labs on three and four cores, which its 40 relays filled. On eight cores,
+at a13b9110, it took 36 s in one run. In the simulator the linear programs had 45 of its 188 samples, about a second in all. Nothing was changed.

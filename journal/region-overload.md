@@ -95,3 +95,26 @@ One run had 100,000 VMs, 1,800 agents and a hall of 18,000, with the flight reco
 So the long turns and the stalls of reads show at this size. The idle links after a freeze and the long pauses do not. Of the loop's 9,577 samples, 33% were in steering, 23% in comparing
 listings with the ledger, and 18% in applying entries. A quarter of the steering was `Backlogs.near`, which reads every VM of a side plan's hosts. The planning threads took as much again as the loop.
 No one step is large enough that mending it would end the stalls.
+
+## A host has its own inbox
+
+D is a13b9110, and E adds [the inboxes](bugs/returning-agents-swamp-the-leader.md). Each is one run of the whole region on 24 cores that other tests
+shared, at loads of 60 to 160, with the flight recorder on. So only large differences mean anything.
+
+| | D | E |
+| --- | --- | --- |
+| first survey: acknowledged; then checked, s | 30; 102 | 28; 60 |
+| `evacuate`: then until the links are full, s | 16.5 | 16.6 |
+| `status` at the start: median; p99, ms | 1,041; 1,814 | **2,536; 4,587** |
+| `status` in the night | 154; 733 | 51; 126 |
+| 5,000 agents come back | **not in 600 s**, which ended the run | 22 s; links idle for about 20 |
+| longest pause as they return and followers restart, ms | | 130 |
+| link time lost: leader frozen for 5 s; killed | | **32 s**, by [a replay](bugs/region-is-slow-after-a-frozen-leader.md); 4.5 s |
+| an empty disk, until it has all agents | | 143 s |
+| the leader's GiB | 9.3 | 9.3 |
+| commands lost | | 0 of 195 |
+
+The first design was a second, smaller room for idle hosts. It was written and never timed: D's profile showed that the agents' threads, waking one by one for
+a shared room, could not keep the loop fed, and a smaller room would not mend that. An inbox costs up to 16 KiB of messages and one more for each host.
+
+The idle links as the agents returned, and the slow reads at the start, were not traced. The agents' handshakes share six processes and the schedulers' cores.

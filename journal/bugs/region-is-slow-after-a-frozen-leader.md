@@ -1,6 +1,18 @@
 # A region loses too much link time when its leader is frozen
 
-**Open. Found by** `bench/ten-times --region` at 3ebaa26e: 80 s after a freeze of 5 s, the links had not reached 90% of their budgets.
+**Partly open. Found by** `bench/ten-times --region`. On [separate machines](../region-across-machines.md) a freeze of 5 s cost 23 s in one run, and over 43 in another.
+On one machine it cost 32 s. No command was lost.
 
-After [several changes](../region-overload.md) it cost 7.1 s in one run on one machine, against an aim of 3. On [separate machines](../region-across-machines.md)
-it cost 23 s in one run. In another the links stood idle for 45 s, until the new leader was killed too. The cause is not known. No command was lost.
+**Cause.** In that last run a follower was elected within a second, and led only 20 s later. It had restarted half a minute before, and was still replaying its log.
+The benchmark always restarts the followers just before the freeze, which fits the earlier runs too. Their logs are gone.
+
+**Wrong guesses.** That the agents' handshakes with the woken leader starved the new one, or that its machine was short of time. A killed leader cost little
+only because that fault comes later, when the replay is over.
+
+**Fix.** A replica with over 1,000 committed entries to apply stands after the others, as one with a slow disk does. If all are replaying, the election
+waits for two more spans of patience, during which they replay.
+
+**Test.** `FollowerIT.aReplicaWithMuchToReplayLetsOthersStandFirst`.
+
+**What is left.** If the replaying replica's log is the longer, Raft lets nobody else win, and the cluster waits for the replay. It would have to hand the lead on once the
+other has its entries, which was not tried. `ReplicatedLogIT.aLongReplayOfTheLongestLogDoesNotLeaveTheClusterWithoutALeader` is expected to fail.

@@ -5,6 +5,15 @@ Each run is of the commit that it names, or of the code of its day. [The manual]
 The `kestrel` site in the lab: 9,000 VMs, 990 agents that are each a process, 5 schedulers, four links,
 and TLS everywhere. Each figure is one run.
 
+## With faults of every kind, at a13b9110
+
+`waves lab run SITE --shrink 16 --schedulers 5 --seed 4711 --fault-every 60`, on 24 cores of a machine whose others ran small labs. Builds shared
+the 24 at times.
+
+**It ended late,** after 1,540 s against a deadline of 1,350, and so exited with 3. The ratio was 1.430, with 1,309 aborted attempts, of which the schedulers
+logged 27 as their own. All 9,000 VMs moved through 29 faults, and all nine promises held. Pauses were 34 ms at the median and 246 at most, with none past its limit. The fullest
+second had 99.5% of its budget. The lab took 211 s to start, and the machine had over 29,000 of its 32,768 threads in use.
+
 ## On one machine
 
 ```sh
