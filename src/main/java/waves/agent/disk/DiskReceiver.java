@@ -89,7 +89,8 @@ final class DiskReceiver implements Inflow {
     Workers.start(
         "disk-flusher",
         () -> {
-          try (Closeable _ = () -> closeCopies(seed, file)) {
+          try (var _ = new Pulse(seed.lentTo() == 0 ? List.of() : seed.pulses());
+              Closeable _ = () -> closeCopies(seed, file)) {
             openCopies(seed, labels);
 
             started.complete(true);

@@ -240,13 +240,23 @@ public final class QemuDiskMoves implements DiskMoves {
       }
       offered.add(disk.build());
     }
+    Path socket = qemus.diskSocket(vm);
+    var indexer = new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus);
+    var pulse =
+        new Pulse(
+            attempt == NO_ATTEMPT
+                ? Set.of()
+                : shelf.notes(vm, attempt, storesOf(transfer)).keySet());
     return new DiskSender.Opened(
         qmp,
-        qemus.diskSocket(vm),
+        socket,
         drives,
         offered,
-        new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus),
-        () -> release(vm, qmp));
+        indexer,
+        () -> {
+          pulse.close();
+          release(vm, qmp);
+        });
   }
 
   private void release(String vm, QemuCommands qmp) throws IOException {
@@ -340,6 +350,7 @@ public final class QemuDiskMoves implements DiskMoves {
       String store = transfer.getDisks(moved.size()).getStore();
       Path place = folders.place(store, disk.getPathInFolder());
       folders.requireMounted(store, disk, hadCopies);
+      LentCopy.freeName(transfer.getVm(), store, place, folders);
       requireFree(place);
       if (moved.stream().anyMatch(earlierDisk -> earlierDisk.to().equals(place))) {
         throw new IOException("two of its disks would both become %s: rename one".formatted(place));
@@ -431,7 +442,8 @@ public final class QemuDiskMoves implements DiskMoves {
       if (Seed.read(file).orElse(null) instanceof Seed seed
           && seed.lentTo() != 0
           && !arriving.containsKey(seed.lentTo())
-          && !isOpenIn(vm, seed)) {
+          && !isOpenIn(vm, seed)
+          && !seed.hasAny(copy -> ImageLocks.isOpen(copy.image()))) {
         seed.unlink();
         setAside(vm, seed.lentTo(), seed, file);
       }
@@ -491,7 +503,8 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /**
    * Somebody may have booted a guest from the copies while they had its names. Their times show
-   * that, unless the agent has been restarted since. The copies are then checked by hashes.
+   * that. An agent that has been restarted since goes by their {@link Pulse}, and has them checked
+   * by hashes.
    */
   private void takeBack(Attempt attempt, boolean mayHaveRun) throws IOException {
     String vm = attempt.getVm();
@@ -506,21 +519,44 @@ public final class QemuDiskMoves implements DiskMoves {
       return;
     }
     Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
-    if (isOpenIn(vm, seed)) {
-      LOG.warn(
-          "left the copies to the guest that has them open vm={} images={}", vm, seed.places());
-      deleteSeed(transfer);
+    boolean missing = seed.hasAny(copy -> !Folders.exists(copy.image()));
+    boolean written =
+        writtenAt.isPresent() && !missing
+            ? !writtenAt.get().equals(seed.writtenAt())
+            : seed.hasAny(LentCopy::wasWrittenByOthers);
+    if (isOpenIn(vm, seed)
+        || (written && !mayHaveRun && seed.hasAny(LentCopy::wasWrittenByOthers))) {
+      leaveToOthers(vm, seed, file);
+    } else if (seed.hasAny(copy -> ImageLocks.staysOpen(copy.image()))) {
+      if (!written) { // It may only be read, as by a backup.
+        throw new IOException("another program has the copies %s open".formatted(seed.places()));
+      }
+      leaveToOthers(vm, seed, file);
     } else {
+      boolean spare =
+          !mayHaveRun
+              && !missing
+              && !written
+              && (writtenAt.isPresent() || !seed.hasAny(copy -> !copy.isUntouched()));
       seed.unlink();
-      if (!mayHaveRun
-          && seed.images().stream().noneMatch(image -> Files.notExists(image.path()))
-          && writtenAt.orElse(seed.writtenAt()).equals(seed.writtenAt())) {
+      if (spare) {
         seed.returned(writtenAt.isPresent()).saved(file);
       } else {
         setAside(vm, seed.lentTo(), seed, file);
       }
     }
     receivers.remove(vm);
+  }
+
+  /** The copies that have names are now some guest's disks. Any other is set aside. */
+  private void leaveToOthers(String vm, Seed seed, Path file) throws IOException {
+    LOG.warn("left the copies to whoever has used them vm={} images={}", vm, seed.places());
+    for (Seed.Image image : seed.images()) {
+      if (image.lent().hasOtherName()) {
+        Files.delete(image.path());
+      }
+    }
+    setAside(vm, seed.lentTo(), seed, file);
   }
 
   private void setAside(String vm, long attempt, Seed seed, Path file) throws IOException {
@@ -540,6 +576,9 @@ public final class QemuDiskMoves implements DiskMoves {
         attempt,
         seed.images().stream().map(Seed.Image::store).collect(toSet()),
         OtherGuests.NONE);
+    for (Path pulse : seed.pulses()) {
+      Files.deleteIfExists(pulse);
+    }
     Files.delete(file);
   }
 

@@ -47,6 +47,10 @@ record Seed(
       return Path.of(file);
     }
 
+    LentCopy lent() {
+      return new LentCopy(path());
+    }
+
     boolean couldBe(Image other) {
       return equals(
           new Image(other.vm, transfer, file, other.store, other.format, other.sizeBytes));
@@ -206,8 +210,29 @@ record Seed(
         : new Seed(images, checkpoint, filledTo, lentTo, wanted).saved(file);
   }
 
+  List<Path> pulses() {
+    return images.stream().map(image -> image.lent().pulse()).toList();
+  }
+
+  /** A question about one copy. */
+  interface Test {
+    boolean holdsFor(LentCopy copy) throws IOException;
+  }
+
+  boolean hasAny(Test test) throws IOException {
+    for (Image image : images) {
+      if (test.holdsFor(image.lent())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Puts the copies where an attempt's guest will open them. */
   Seed lend(Path file, long attempt, Folders folders) throws IOException {
+    for (Path pulse : pulses()) {
+      Folders.save(pulse, Map.of());
+    }
     Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {
       Path place = Path.of(places.get(i));

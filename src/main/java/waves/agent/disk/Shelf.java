@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -124,7 +125,15 @@ record Shelf(Folders folders) {
       throws IOException {
     Path to = placeFor(vm, attempt, index, store, image);
     save(
-        new Entry(vm, attempt, store, image.toString(), inode(image), to.toString(), mostBytes, 0));
+        new Entry(
+            vm,
+            attempt,
+            store,
+            image.toString(),
+            inode(image),
+            to.toString(),
+            mostBytes,
+            Files.getLastModifiedTime(image).to(TimeUnit.NANOSECONDS)));
     if (Files.isSymbolicLink(image)) {
       Path folder = folders.of(store);
       Path target = folder.resolve(folder.toRealPath().relativize(image.toRealPath()));
@@ -143,7 +152,10 @@ record Shelf(Folders folders) {
     Folders.save(folders.hidden(entry.store).resolve(name + NOTE), entry);
   }
 
-  /** Sets aside what was expected of an attempt in these stores, unless another guest names it. */
+  /**
+   * Sets aside what was expected of an attempt in these stores, unless another guest names or uses
+   * it.
+   */
   void take(String vm, long attempt, Collection<String> stores, OtherGuests others)
       throws IOException {
     List<Map.Entry<Path, Entry>> notes = new ArrayList<>(notes(vm, attempt, stores).entrySet());
@@ -161,6 +173,9 @@ record Shelf(Folders folders) {
               other,
               from);
           continue;
+        } else if (isInUseAgain(entry, note.getKey())) {
+          LOG.warn("left an image that is open or has been written since vm={} image={}", vm, from);
+          continue;
         }
         Folders.save(note.getKey(), entry.writtenAt(lastWrite(from)));
         Files.move(from, to, ATOMIC_MOVE);
@@ -174,6 +189,18 @@ record Shelf(Folders folders) {
       Folders.syncParent(from);
     }
     forgetExpected(vm, attempt, stores);
+  }
+
+  /** The move may be days old. Its {@link Pulse} has touched the note. */
+  private boolean isInUseAgain(Entry entry, Path note) throws IOException {
+    Path image = Path.of(entry.from);
+    if (image.startsWith(folders.hidden(entry.store))) {
+      return false;
+    }
+    FileTime written = Files.getLastModifiedTime(image);
+    return (written.to(TimeUnit.NANOSECONDS) != entry.writtenEpochNs
+            && Pulse.hadEndedBy(written, note))
+        || ImageLocks.staysOpen(image);
   }
 
   void forgetExpected(String vm, long attempt, Collection<String> stores) throws IOException {
@@ -203,7 +230,8 @@ record Shelf(Folders folders) {
           continue;
         }
         ordered = true;
-        if (isNamed.test(image)) {
+        Files.deleteIfExists(new LentCopy(image).pulse());
+        if (isNamed.test(image) || ImageLocks.isLockedInItsStore(image)) {
           LOG.warn("kept an image that a guest names, as no longer set aside image={}", image);
         } else {
           Files.delete(image);

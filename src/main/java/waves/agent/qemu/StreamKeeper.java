@@ -4,13 +4,11 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.util.stream.Collectors.joining;
+import static waves.agent.qemu.Libc.call;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.SocketChannel;
@@ -55,11 +53,11 @@ public final class StreamKeeper {
   private static final int AF_UNIX = 1;
   private static final int ADDRESS_BYTES = 128;
   private static final MethodHandle GETSOCKNAME =
-      libc("getsockname", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
-  private static final MethodHandle POPEN = libc("popen", ADDRESS, ADDRESS, ADDRESS);
-  private static final MethodHandle FPUTC = libc("fputc", JAVA_INT, JAVA_INT, ADDRESS);
-  private static final MethodHandle FFLUSH = libc("fflush", JAVA_INT, ADDRESS);
-  private static final MethodHandle PCLOSE = libc("pclose", JAVA_INT, ADDRESS);
+      Libc.function("getsockname", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle POPEN = Libc.function("popen", ADDRESS, ADDRESS, ADDRESS);
+  private static final MethodHandle FPUTC = Libc.function("fputc", JAVA_INT, JAVA_INT, ADDRESS);
+  private static final MethodHandle FFLUSH = Libc.function("fflush", JAVA_INT, ADDRESS);
+  private static final MethodHandle PCLOSE = Libc.function("pclose", JAVA_INT, ADDRESS);
 
   private final MemorySegment input;
   private final CountDownLatch told = new CountDownLatch(1);
@@ -134,20 +132,5 @@ public final class StreamKeeper {
       }
     }
     throw new IOException("the stream at " + socket + " is closed");
-  }
-
-  private static Object call(MethodHandle function, Object... arguments) throws IOException {
-    try {
-      return function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IOException("cannot call the C library", e);
-    }
-  }
-
-  @SuppressWarnings("restricted") // Servers are started with native access.
-  private static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
   }
 }

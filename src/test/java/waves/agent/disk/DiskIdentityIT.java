@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.hypervisor.Ending;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
@@ -145,6 +148,73 @@ final class DiskIdentityIT {
     pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
     pair.destination.end(pair.transfer.toBuilder().setMayHaveRun(true).build());
     pair.assertWhole(setAside(pair.destination));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDestinationLeavesTheCopiesThatSomebodyHasWrittenSince(boolean restarted)
+      throws IOException {
+    pair.copy(2);
+    if (restarted) {
+      pair.restartAgents();
+    }
+    writeLater(pair.image("b", 0));
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    pair.destination.end(pair.transfer);
+    pair.assertWhole("b");
+    assertThat(pair.destination.folders.hidden("")).isEmptyDirectory();
+  }
+
+  @Test
+  void aDestinationTakesNoNameFromACopyThatIsOpen() throws IOException {
+    pair.copy(2);
+    pair.restartAgents();
+    try (FileChannel _ = locked(pair.image("b", 0))) {
+      assertThatIOException()
+          .isThrownBy(
+              () -> pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false));
+    }
+    pair.assertWhole("b");
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    assertThat(pair.image("b", 0)).doesNotExist();
+  }
+
+  @Test
+  void aSourceLeavesTheImagesThatAreInUseAgain() throws IOException {
+    pair.copy(2);
+    pair.kill();
+    pair.restartAgents();
+    writeLater(pair.image("a", 0));
+    try (FileChannel _ = locked(pair.image("a", 1))) {
+      pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
+    }
+    pair.assertWhole("a");
+    assertThat(pair.source.folders.hidden("")).isEmptyDirectory();
+  }
+
+  @Test
+  void aStoreTellsOfLocksWithoutTheKernelsTable() throws IOException {
+    assertThat(ImageLocks.isLockedInItsStore(pair.image("a", 0))).isTrue();
+    pair.kill();
+    assertThat(ImageLocks.isLockedInItsStore(pair.image("a", 0))).isFalse();
+  }
+
+  @Test
+  void anotherHostOfTheStoreFreesTheNameOfACopyThatNobodyHasUsed() throws IOException {
+    pair.copy(2);
+    var other = new Folders(Map.of("nfs", folder.resolve("b")), "c");
+    LentCopy.freeName(DiskPair.VM, "nfs", pair.image("b", 0), other);
+    assertThat(pair.image("b", 0)).doesNotExist();
+
+    writeLater(pair.image("b", 1));
+    assertThatIOException()
+        .isThrownBy(() -> LentCopy.freeName(DiskPair.VM, "nfs", pair.image("b", 1), other))
+        .withMessageContaining("an earlier move left");
+    assertThat(pair.image("b", 1)).exists();
+  }
+
+  private static void writeLater(Path image) throws IOException {
+    Files.setLastModifiedTime(image, FileTime.from(Instant.now().plusSeconds(600)));
   }
 
   @Test
