@@ -260,6 +260,14 @@ class DoubtTest {
   }
 
   @Test
+  @KnownBug(value = "guest-resumed-in-its-switchover-runs-twice", failsWith = "beside the landed")
+  void aGuestThatSomebodyResumesAfterItsCommitRunsOnlyOnce() {
+    drill.at(Fault.Step.RESUME, _ -> hypervisor("a0").resume(VM));
+    drill.evacuate().until(() -> drill.runs(VM).size() == 3);
+    assertThat(hypervisor("a0").running()).as("beside the landed guest").isEmpty();
+  }
+
+  @Test
   void aRefusedGuestGoesBackOnceItsSourcesAgentHasRestarted() {
     drill.at(
         Fault.Step.RESUME,

@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.StorageProbe;
 
@@ -122,6 +125,46 @@ final class OwnersActsIT {
         storage.signal("CONT");
       }
       await().ignoreExceptions().until(() -> wary.call("query-block").size() == 2);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "seed-makes-loadvm-revert-only-some-disks", failsWith = "the answer to loadvm")
+  void aSnapshotCanBeLoadedBeforeTheAgentHasSeenIt() throws IOException {
+    pair.seed();
+    assertThat(pair.qmp().human("savevm good")).isBlank();
+    assertThat(pair.qmp().human("loadvm good")).as("the answer to loadvm").isBlank();
+  }
+
+  @Test
+  @EnabledIf(value = "waves.agent.disk.FaultyStorage#available", disabledReason = "needs FUSE")
+  @KnownBug(
+      value = "agent-freezes-guest-whose-idle-cd-is-on-a-hung-store",
+      failsWith = "QEMU's answer")
+  void aStoreThatHangsJustAfterTheAgentsLookDoesNotHoldQemu() throws IOException {
+    try (var storage = new FaultyStorage(folder)) {
+      Path iso = Files.write(storage.folder.resolve("install.iso"), new byte[512]);
+      pair.qmp()
+          .call(
+              "blockdev-add",
+              Map.of("driver", "file", "node-name", "cd", "filename", iso.toString()));
+      var hung = new AtomicBoolean();
+      StorageProbe.Finder look =
+          _ -> {
+            storage.signal("STOP");
+            hung.set(true);
+            return List.of();
+          };
+      var wary = new StorageProbe(pair.qmp(), new StorageProbe.Images(look));
+      try {
+        assertThat(Workers.begin(() -> wary.call("query-named-block-nodes")))
+            .as("QEMU's answer")
+            .succeedsWithin(Duration.ofSeconds(2));
+      } finally {
+        await().until(hung::get);
+        storage.signal("CONT");
+        pair.kill();
+      }
     }
   }
 

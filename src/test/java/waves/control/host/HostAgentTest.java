@@ -8,6 +8,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Grant;
@@ -204,6 +205,15 @@ class HostAgentTest {
     agent.confirmed(ID, 1.125);
     assertThat(did.report.getAttempts(0).getStoppedForS()).isEqualTo(0.125);
     assertThat(did.report.getAttempts(0).getStopLagS()).isEqualTo(0.0625);
+  }
+
+  @Test
+  @KnownBug(value = "quiet-pair-needs-a-second-attempt", failsWith = "a pause within its time")
+  void theChecksBeforeAStopDoNotCountAgainstItsPause() {
+    stopped();
+    agent.turned(ID, 1.125);
+    agent.confirmed(ID, 1.3125);
+    assertThat(step()).as("a pause within its time").isEqualTo(Step.READY);
   }
 
   @Test

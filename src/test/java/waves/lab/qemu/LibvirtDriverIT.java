@@ -466,15 +466,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Test
   @Execution(CONCURRENT)
   void aFinishedCopyOutlivesItsDaemonAndItsSourceIsDroppedWithNoJob() throws Exception {
-    traps.arm(Traps.Step.RESUME);
-    copyWhole(source, destination);
-    Future<?> resume = beside(() -> destination.resume(VM, 1));
-    trapped.take();
-    traps.arm(Traps.Step.RESUME);
-    traps.release(VM);
-    trapped.take();
-    destination = restartLibvirt(DESTINATION);
-    assertFails(resume);
+    assertFails(loseDaemonInTheResume());
     assertThat(recovery(destination).neverResumed(VM, 1)).isFalse();
     source = restartLibvirt(SOURCE);
     assertThat(states(source)).containsExactly(Guest.State.STOPPED);
@@ -484,6 +476,30 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
     assertThat(definition(SOURCE)).isEqualTo("none");
+  }
+
+  /** The order never reaches the daemon here, and the agent would have to know that. */
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "long-pause-beside-a-killed-daemon", failsWith = "the end of the resume")
+  void aGuestDoesNotWaitForADaemonThatDiedInItsResume() throws Exception {
+    assertThat(loseDaemonInTheResume())
+        .failsWithin(LIMIT)
+        .withThrowableThat()
+        .as("the end of the resume")
+        .withCauseInstanceOf(ResumeRefusedException.class);
+  }
+
+  private Future<?> loseDaemonInTheResume() throws Exception {
+    traps.arm(Traps.Step.RESUME);
+    copyWhole(source, destination);
+    Future<?> resume = beside(() -> destination.resume(VM, 1));
+    trapped.take();
+    traps.arm(Traps.Step.RESUME);
+    traps.release(VM);
+    trapped.take();
+    destination = restartLibvirt(DESTINATION);
+    return resume;
   }
 
   @Test
@@ -1252,6 +1268,25 @@ final class LibvirtDriverIT extends HypervisorContract {
       writePort("b 0x505 1");
       await().atMost(LIMIT).until(() -> source.guest(VM).isEmpty());
     }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "long-drain-outlasts-crash-action", failsWith = "the panicked guest's log")
+  void aGuestThatPanicsInItsCopyNeverRunsAgain() throws IOException {
+    restartWith("</devices>", "<panic model='isa'/></devices>");
+    var _ = qemu("trace-event-set-state", Map.of("name", "runstate_set", "enable", true));
+    shakeHands(source, destination);
+    try (var _ = source.startSending(VM, 1)) {
+      writePort("b 0x505 1");
+      await().atMost(LIMIT).until(() -> source.guest(VM).isEmpty());
+    }
+    String log =
+        Files.readString(
+            hosts.daemon(SOURCE).home.resolve("cache/libvirt/qemu/log/" + VM + ".log"));
+    assertThat(log.substring(log.indexOf("(guest-panicked)")))
+        .as("the panicked guest's log")
+        .doesNotContain("(running)");
   }
 
   /** Only the source's daemon would know that the guest is to be restarted. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -278,6 +279,21 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   @Test
+  @KnownBug(value = "source-loses-disk-while-storage-is-away", failsWith = "a dropped disk")
+  void storageThatFailsJustAfterItsProbeCostsNoDisk() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    source.stopAndFinish(VM);
+    var _ = discard(out);
+    await().atMost(LIMIT).until(() -> runState("a").equals("postmigrate"));
+    Disks.requireUsable(commands());
+    flipDisk();
+    var _ = catchThrowable(() -> monitor("cont", Map.of()));
+    flipDisk();
+    assertThat(Disks.anyIsDropped(commands())).as("a dropped disk").isFalse();
+  }
+
+  @Test
   void aDroppedImageKeepsTheBitmapsOfItsBackupsAndItsDiscards() throws IOException {
     run("qemu-img", "create", "-fqcow2", root + "/disk", "1M");
     Files.writeString(
@@ -400,6 +416,19 @@ final class QemuHazardsIT extends OrdinaryQemus {
     assertThat(refusal).as("a block job after the stop").isInstanceOf(IOException.class);
   }
 
+  /** This QEMU is given an unknown name for the command that those before 10.0 lack. */
+  @Test
+  @KnownBug(value = "old-qemu-takes-a-job-in-the-pause", failsWith = "a block job after the stop")
+  void aBlockJobIsKeptOutOfThePauseOfAnOlderQemu() throws IOException {
+    boot(withDisk(), 64 * MIB);
+    QemuCommands older = commands(name -> name.replace("blockdev-set-active", "unknown"));
+    var latches = DiskLatches.close(older, root.resolve("latch"), true);
+    monitor("stop", Map.of());
+    latches.deactivateDisks();
+    Throwable refusal = catchThrowable(() -> monitor("block-stream", Map.of("device", "d")));
+    assertThat(refusal).as("a block job after the stop").isInstanceOf(IOException.class);
+  }
+
   /** Such a job skips its writes, and would then drop the image that has their data. */
   @Test
   void aJobOnALowerImageThatBeginsAtTheStopIsCancelled() throws IOException {
@@ -465,10 +494,14 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   private QemuCommands commands() {
+    return commands(name -> name);
+  }
+
+  private QemuCommands commands(UnaryOperator<String> renamed) {
     return new QemuCommands() {
       @Override
       public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
-        return monitor(command, arguments);
+        return monitor(renamed.apply(command), arguments);
       }
 
       @Override
