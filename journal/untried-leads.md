@@ -5,7 +5,7 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | part | lead |
 | --- | --- |
 | schedulers | A wrong clock could misorder cold starts. A false vouch beside one proved but stale disk records none, so an absent member's disk may fork the log. A wiped scheduler whose file names only replaced peers still waited after 30 s. `--replace typo --with MEMBER` says "Done" if that member runs. |
-| restores | A backup from before a `--replace` needs `--vouch` and a second `--replace`, which the runbook does not say. Guests can be sent to a host whose program's run the log has lost. |
+| restores | A backup from before a `--replace` needs `--vouch` and a second `--replace`, which the runbook does not say. Other drains, and the night, can send guests to a host whose program's run the log has lost. |
 | programs | `kill -9` of the command and its shell frees the lock of a program that closes its descriptors, as `exec ssh` does. |
 | the API | A resumed TLS session may outlive its certificate. |
 | groups | `FullHalls` ignores disk space, and a change of room may make it throw seeds away. `SplitCheck.ofFiles` does not look at stores, and `SplitWays` counts no disks. |

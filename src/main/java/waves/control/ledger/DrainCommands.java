@@ -64,7 +64,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       SplitCheck.requireStores(ledger, drain.build(), epochMs);
     }
     requireWayOut(drain.build(), hosts);
-    long nightMs = fleet.vmsLeft() > 0 ? ledger.clock().acknowledgedEpochMs() : 0;
+    long nightMs = isNightDue() ? ledger.clock().acknowledgedEpochMs() : 0;
     put(drain.setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs), "asked for");
     HostDrain opened = drain.build();
     Set<String> filled =
@@ -89,6 +89,31 @@ record DrainCommands(Ledger ledger, long epochMs) {
                       .formatted(vm.askedHall(), vm.name())));
     }
     return reply;
+  }
+
+  /** Whether an {@code evacuate} or a {@code return} has VMs left, and not only a {@code move}. */
+  private boolean isNightDue() {
+    Fleet fleet = ledger.fleet();
+    return fleet.vmsLeft() > 0
+        && (ledger.isFormat4()
+            || new Requests(ledger, fleet, epochMs).ofTheNight().anyMatch(VmState::due));
+  }
+
+  /** A restored log may lack the run of a program on a host whose turn, by it, has yet to come. */
+  void pauseRollingPrograms() {
+    for (HostDrain drain : drains().open()) {
+      if (!drain.getAsked().getRunner().isEmpty()
+          && drain.getWaitingCount() > 0
+          && drain.getPausesList().stream()
+              .noneMatch(pause -> pause.getOwner() == DrainPause.Owner.OPERATOR)) {
+        pause(
+            drain,
+            DrainPauses.by(
+                DrainPause.Owner.OPERATOR,
+                "most schedulers were rebooted or restored; resume it once its program works on no"
+                    + " host that is shown as waiting"));
+      }
+    }
   }
 
   private static boolean namesTheSame(AskDrain given, AskDrain open) {

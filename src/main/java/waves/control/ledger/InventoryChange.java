@@ -202,9 +202,18 @@ final class InventoryChange {
             && Census.isAtRest(ledger, row.name(), owner));
   }
 
-  /** A VM that a return has not yet taken home still belongs there, if the halls turn again. */
+  private boolean changesOnlyTargets() {
+    return !ledger.isFormat4()
+        && !change.keepsHalls()
+        && next.fromHall().equals(change.old().fromHall());
+  }
+
+  /** A VM that no return has yet taken home still belongs there, if the halls change again. */
   private Journey nextJourney(VmState known, String owner) {
-    String original = known.assignment().getOriginalHost();
+    String original =
+        changesOnlyTargets() && !known.assignment().hasOriginalHost()
+            ? known.home()
+            : known.assignment().getOriginalHost();
     boolean dropped =
         !original.isEmpty()
             && next.findHost(original) == null

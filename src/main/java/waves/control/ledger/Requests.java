@@ -208,20 +208,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     if (ledger.isFormat4()) {
       return cancel(Cancel.newBuilder().setEverything(true).build());
     }
-    Scope scope = ledger.emptying();
-    Set<String> hosts = Set.copyOf(scope.getHostsList());
-    List<VmState> own =
-        fleet.all().stream()
-            .filter(vm ->
-                vm.standing() != Standing.UNASKED && vm.askedHall().equals(fleet.evacuationHall()))
-            .filter(vm ->
-                vm.assignment().hasOriginalHost()
-                    || fleet.drains().get(vm.assignment().getDrain()).getEvacuates()
-                    || scope.getWholeHall()
-                    || hosts.contains(vm.host().name())
-                    || hosts.contains(vm.home()))
-            .toList();
-    List<VmState> named = fleet.withMates(own);
+    List<VmState> named = fleet.withMates(ofTheNight().toList());
     Reply.Builder reply =
         cancel(named.stream().filter(vm -> !vm.request().hasUndo()).toList(), true);
     for (VmState vm : named) {
@@ -231,6 +218,21 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
       }
     }
     return reply;
+  }
+
+  /** The VMs that the evacuation itself asks for. */
+  Stream<VmState> ofTheNight() {
+    Scope scope = ledger.emptying();
+    Set<String> hosts = Set.copyOf(scope.getHostsList());
+    return fleet.all().stream()
+        .filter(vm ->
+            vm.standing() != Standing.UNASKED && vm.askedHall().equals(fleet.evacuationHall()))
+        .filter(vm ->
+            vm.assignment().hasOriginalHost()
+                || fleet.drains().get(vm.assignment().getDrain()).getEvacuates()
+                || scope.getWholeHall()
+                || hosts.contains(vm.host().name())
+                || hosts.contains(vm.home()));
   }
 
   /** With {@code ends}, no host is to be empty any longer. */

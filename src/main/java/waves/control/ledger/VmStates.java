@@ -72,6 +72,13 @@ final class VmStates {
       // Its window had opened when the first member crossed, whatever the clock counts from now.
       vm = vm.withRules(vm.rules().withWindow(null, vm.rules().notAfter()));
     }
+    if (request.hasUndo() && !fleet.isFormat4()) {
+      vm =
+          vm.withOwnHosts(
+              observed.getJourney().getHome(),
+              assignment.getOriginalHost(),
+              request.getUndo().getToHost());
+    }
     if (askedBack) {
       vm = vm.withRules(vm.rules().withEmptiedHosts(drains.emptiedAfter(drain.getId(), files)));
     }

@@ -10,6 +10,7 @@ import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.with;
 import static waves.control.ledger.LedgerFixture.without;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,6 +253,52 @@ class RankedRequestsTest {
 
     assertThat(log.boundFor("db1")).containsExactly("a");
     assertThat(log.boundFor("db2")).isEmpty();
+  }
+
+  @Test
+  void aMoveBackGivesNoDrainTheClockOfAFinishedNight() {
+    log = surveyed(without(SITE, "db1", "db2", "spare"));
+    log.give("evacuate { hosts: 'a1' }");
+    log.cross("lone", "b1", false);
+    log.pass(60_000);
+    long askedMs = log.nowMs();
+    log.give("move { vms: 'lone' back: true }", "drain { hosts: 'b2' }");
+
+    assertThat(log.ledger.fleet().hostDrains().get(1).getWindowsFromEpochMs())
+        .isGreaterThanOrEqualTo(askedMs);
+  }
+
+  @Test
+  void aReturnFetchesWhatLeftBeforeFilesAddedATargetHall() {
+    log.give("move { vms: 'lone' }");
+    log.cross("lone", "b1", false);
+    assertAccepted(log.survey(HostDrainsTest.INTO_TWO));
+    log.give("evacuate { back: true }");
+
+    assertThat(requireNonNull(log.get("lone").goal()).home()).isEqualTo("a1");
+  }
+
+  @Test
+  void needsKeepNoVmOffTheHostThatADrainTookItFrom() {
+    Vm needy = row("lone").withRules(row("lone").rules().withPlacement(List.of("avx"), false, ""));
+    log =
+        surveyed(with(with(SITE, needy), log.ledger.fleet().host("a3").withLabels(List.of("avx"))));
+    drain("lone", "a3");
+    log.move("lone", true);
+    log.cross("lone", "a1", false);
+  }
+
+  @Test
+  void aNewEraPausesADrainWhoseProgramMayHaveComeToALaterHost() {
+    log.give(
+        "drain { name: 'patch' hosts: ['a1', 'a3'] at_once: 1 runner: 'me' }",
+        "drain { name: 'plain' hosts: ['b1', 'b2'] at_once: 1 }");
+    log.apply(Entry.newBuilder().setDisks(Disks.newBuilder().setBeginsEra(true)));
+    assertThat(log.boundFor("lone")).isEmpty();
+    assertThat(log.ledger.fleet().hostDrains().get(2).getPaused()).isEmpty();
+
+    log.give("steer_drain { name: 'patch' resume: true }");
+    assertThat(log.boundFor("lone")).containsExactly("a");
   }
 
   @Test

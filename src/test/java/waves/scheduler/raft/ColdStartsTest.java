@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.scheduler.raft.wire.ColdStart;
 import waves.scheduler.raft.wire.Lineage;
 
@@ -47,6 +48,19 @@ class ColdStartsTest {
     boot(30);
 
     assertThat(isLeftBehind(boot(40))).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "backup-from-before-a-restore-forks-the-log", failsWith = "left behind")
+  void soIsOneWhoseOwnColdStartHadAClockThatWasAhead() throws IOException {
+    DiskIdentity disk = boot(90);
+    disk.takesPart();
+    disk.record(
+        ColdStart.newBuilder()
+            .setNumber(90)
+            .setLogEnd(Positions.toWire(TermIndex.valueOf(1, 7)))
+            .build());
+    assertThat(isLeftBehind(boot(100))).as("left behind").isTrue();
   }
 
   private DiskIdentity boot(long generation) throws IOException {

@@ -23,6 +23,17 @@ class RestartRuleTest {
     assertThat(rule.coldStart(own)).isEmpty();
   }
 
+  /** With c it had committed up to entry 9, and was then restored to entry 5. */
+  @Test
+  @KnownBug(value = "false-vouch-loses-commands", failsWith = "a vote for a log that lacks them")
+  void aRestoredDiskThatIsVouchedForLosesNoCommand() {
+    rule.heard("b", report("abc", 1, at(1, 5), true));
+    rule.unreachable("c");
+    rule.vouch();
+    rule.advance(report("abc", 1, at(1, 5), false));
+    assertThat(rule.admitsLog(at(1, 5))).as("a vote for a log that lacks them").isFalse();
+  }
+
   @Test
   void oneOfThreeNeedsBothOthers() {
     Report own = report("abc", 1, at(1, 5), false);
