@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;

@@ -282,7 +282,7 @@ public final class WaveDispatcher implements Dispatcher {
         abortIfAbandoned(group, directives);
       }
       launcher.bookings().drainInto(directives);
-      Supplier<Map<String, ?>> blocked = Suppliers.memoize(() -> explainer.blocked(bandwidth));
+      var blocked = Suppliers.memoize(() -> explainer.blocked(bandwidth));
       splits.steer(directives, vm -> blocked.get().containsKey(vm), nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && !cluster.isSeeding()
