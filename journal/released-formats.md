@@ -39,3 +39,9 @@ since an old scheduler may still win the next term. Its snapshots are of format 
 The conversion reads nothing but the old snapshot. So a replica that replayed the entries and one that restored a snapshot
 get the same tables. Format 1 had no events, and they begin only at the last conversion: a follower that began them sooner
 would have numbered events that the others never had.
+
+## Schedulers of two releases
+
+`tools/upgrade-check --first` was run once each way from de4e641b, in a paused night with open moves, a rolling drain, seeds and set-aside images. None of 179 acknowledged commands
+was lost or doubled, and every read showed the same night. With the followers first, the cluster answered at each step. With the leader first, a failover elected the upgraded
+scheduler. Both others then stopped, as they must, which left no majority until a second was upgraded.

@@ -1,6 +1,7 @@
 package waves.scheduler.raft;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import waves.scheduler.raft.wire.ColdStart;
 import waves.scheduler.raft.wire.Lineage;
@@ -56,8 +57,11 @@ final class ColdStarts {
     if (compared == Lineages.generation(own, self) || compared <= own.getTookPart()) {
       return false;
     }
+    // An earlier release keeps no record of those in which its disk was compared.
+    Stream<ColdStart> tookPartIn =
+        all.stream().filter(start -> start.getGenerationsOrDefault(self, -1) == own.getTookPart());
     long wentOnFrom =
-        own.getColdStartsList().stream()
+        Stream.concat(own.getColdStartsList().stream(), tookPartIn)
             .filter(start -> passes(logEnd, start))
             .mapToLong(ColdStart::getNumber)
             .max()

@@ -43,6 +43,24 @@ class ColdStartsTest {
   }
 
   @Test
+  void andABackupOfThatDiskAfterAFurtherColdStartUnlessItPassesThat() throws IOException {
+    Lineage released = Lineage.newBuilder().addFounders(1).putGenerations("a", 20).build();
+    Files.write(folder.resolve("identity"), released.toByteArray());
+    Lineage own = boot(50).get();
+    Lineage heard =
+        HEARD.toBuilder()
+            .addColdStarts(
+                ColdStart.newBuilder()
+                    .setNumber(45)
+                    .putGenerations("a", 40)
+                    .setLogEnd(Positions.toWire(TermIndex.valueOf(2, 12))))
+            .build();
+
+    assertThat(ColdStarts.leftBehind("a", own, TermIndex.valueOf(2, 9), heard)).isFalse();
+    assertThat(ColdStarts.leftBehind("a", own, TermIndex.valueOf(2, 13), heard)).isTrue();
+  }
+
+  @Test
   void anEarlierDiskIsLeftBehindHoweverOftenItIsStarted() throws IOException {
     boot(10).takesPart();
     boot(30);
