@@ -34,6 +34,9 @@ These come from model-run readings of the agent. A name in the second column is 
 | One copied disk turns off libvirt's check of the others. | Fixed: `unsafe-flag-lets-an-abort-lock-a-guest-out`. |
 | A lost guest's NVRAM is still the template. | Fixed: `lost-guest-is-left-where-its-nvram-never-came`. |
 | The sync of an NVRAM fails after the resume. | Not run. The state is now stored before the confirmation, so nothing rests on that sync alone. |
+| libvirt's `auto_shutdown_restore` boots a source's copy. | Showed, and fixed: `libvirt-restores-a-guest-that-has-left`. |
+| `libvirt-guests` boots a guest whose LUN or RBD disk has no lock. | No such disk was run. The drop-in goes by the label alone, and its test has a guest with no lock at all. |
+| The helper that takes shared files ignores a guest's own DAC label. | Fixed: `dead-transient-copy-takes-the-shared-disk`. |
 | A new VM inherits an NVRAM. | Fixed: `new-vm-inherits-a-departed-vms-nvram`. |
 | A copy overwrites or empties shared main memory. | Fixed: `noCopyIsMadeIntoTheFileInWhichTheGuestRuns`. |
 | A deputy gives up or is cut off. A restarted agent passes a silent guest. No resume program runs after a revert. Hooks get real-time priority. | Each showed in a test, and is fixed. |

@@ -12,6 +12,6 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | racks | `waves racks` does not ask a paused guest afresh, and has no line for a store's own rack. A disk at a host's link-local address may stay unplaced. The packaged agent cannot see into another user's local server. |
 | plans | Simulated groups with busy disks took 1,002 s for a plan of 590. "Fits" prints a drain's blocked VM. A drain's chatter may refuse an unrelated night. A seed whose source is silent stays seeded. |
 | slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. |
-| libvirt | An NVDIMM's whole file is synced in the pause. `Ownership` ignores a guest's own DAC or sVirt label, and was not run on NFS. `shared_filesystems` is demanded even where no owner changes. `libvirt-guests` with a LUN or RBD disk, and `auto_shutdown_restore`, are untried. |
+| libvirt | `Ownership` ignores a guest's own sVirt label. Neither it nor `ImageLocks` was run on NFS. An NVDIMM's whole file is synced in the pause, which can cost attempts. `shared_filesystems` is demanded even where `dynamic_ownership` is off. |
 | OpenStack | A destination may die for good between a landing and its record. A late `post_live_migration_at_destination` now boots a guest, perhaps one that was evacuated meanwhile. `Source._cancel_unprepared` drops no NUMA claim. |
 | the outside check | `checks/promises --scenario disks --seed 207171` failed `recovers` twice on three crowded cores. |

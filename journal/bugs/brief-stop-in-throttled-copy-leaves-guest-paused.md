@@ -18,5 +18,14 @@ that as soon as a stopped guest has nothing left to send, whatever the hold and 
 A bitmap that never drains would keep something left, but from 9.0 to 11.0 it also ends the looks for dirty pages. And QEMU tells
 no other monitor of a refused command, so the agent cannot repeat it.
 
+**Tried** on QEMU 10.0.2 through its monitor, in a held copy of an idle guest.
+
+| option | from `stop` until `cont` is refused |
+| --- | --- |
+| as it is | 6 ms |
+| a `downtime-limit` of 0 | 4 ms |
+| a stream that is read at only 20 kB/s | 28 ms |
+| a bitmap on an empty node of 1 PiB | Not within 8 s, and `cont` worked. But QEMU refused to remove the bitmap, so the agent's own stop would wait as long. |
+
 **Test.** `QemuHazardsIT.aBriefStopInACopyThatMayBeThrottledIsUndone`.
 `aContIsObeyedBeforeTheAgentHasHeardOfTheStop` is expected to fail. It shows the refusal in a copy that cannot be throttled too.

@@ -12,4 +12,6 @@ The helper that takes the files also ignored the guest's own `seclabel`. It gave
 
 **Test.** `LibvirtDriverIT.aTransientSourceThatDiesAfterTheLandingGivesItsImageBack`, `OwnershipTest`.
 
+Under system libvirt, the image of a transient guest with a user of its own went to root at the kill, and back to that user.
+
 **Cost.** One more call to libvirt before each copy.

@@ -28,5 +28,9 @@ has. What is left needs a second witness of what belongs to a VM, and there is n
 | the image's owner or lock | All guests run as one user, and the source's host can take any lock. |
 | an image's header, read before the start | Whoever can write it can change it before libvirt reads it, or before the next boot. |
 
-A stolen disk and a rightly attached one so give the same description. `LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused` and
+So no fix exists without a new input that says whose each disk and name is. Take a run in which a hostile agent names a shut-off tenant's disk, or a new file of its choice. Take a second, in which an administrator has rightly
+given the guest that disk, or one of that name and content, and the agent is honest. Every other process gets the same messages and finds the same files in both. The second move must be made, so the first is too.
+To let the destination name each copy would stop only the choice of names. It would break Nova and every start program, which expect the source's path.
+
+ `LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused` and
 `SeedHazardsIT.aSourceCannotMakeAFileUnderAnotherGuestsName` are expected to fail.

@@ -31,4 +31,8 @@ Two more ways were weighed, and not built.
 | begin a second job the moment that the first ends | The waiting call may win that race. And a daemon that finds such a job cancelled resumes the guest, as it would for the first. |
 | send by monitor commands, with no job at all | Nothing would be held back. But Perform also hands over the lock manager's leases and the TPM, and makes the cookie for Finish. And a call that is given in the pause itself would still run there. |
 
+**Why no fix exists under this libvirt.** Take two runs that differ only in a call which arrives after the agent's last look before the stop. The agent stops the guest in both.
+The job must end before the commit, or a restarted daemon runs the guest twice. Once it ends, libvirt runs the call, and no client can end another's. The agent can then wait, which passes the limit.
+It can commit unchecked, which loses the call's effect, or runs the guest twice if that was a `resume`. Or it can abort, and its own resume waits behind the same call.
+
 **Test.** `LibvirtDriverIT.aCallThatLibvirtHoldsBackInTheCopyDoesNotRunInThePause`, expected to fail.

@@ -31,6 +31,7 @@ breaks any other. libvirt goes on with a Perform whose client has gone, and leav
 | --- | --- |
 | relay every copy through a watchdog, as a throttled one is | It costs a JVM for each copy, and another copy of each byte. |
 | give the socket to a child of the JDK's | That closes all other files in a child, and a socket cannot be opened again by its path. |
+| Built: also give QEMU the agent's end of the socket, by `getfd`, so that no death breaks the stream | With the agent and its shell killed, the next agent could not settle the move in a minute. Nobody can read that socket any more, and to abort the job resumes the guest. |
 
 **What is assumed.** A suspend can still fall between the last look at the guest and the break of its copy, some milliseconds.
 And the shell must outlive the agent, as the packaged unit has it.

@@ -22,6 +22,10 @@ Only a death within that one call still waits for the next daemon.
 
 **Test.** `LibvirtDriverIT.aCopyThatItsDaemonDropsAfterTheCommitIsProvedNeverToHaveRun`.
 
+**Open,** for a death within that call. `LibvirtDriverIT.aGuestDoesNotWaitForADaemonThatDiedInItsResume` is expected to fail. A daemon that dies just before it gives QEMU the `cont`, and one that dies just after,
+both leave the agent a closed connection. In the second case the guest runs, so the source may resume in neither. Only QEMU can tell them apart.
+That was tried under system libvirt with the daemon killed: the monitor's socket is root's, with the mode 0775, and refuses the agent's user.
+
 **Wrong guess.** The restarted daemon does not probe QEMU again. The agent was attached within a second of its start.
 
 The pause of 1.4 s was not seen again. Pauses with no fault reached 0.5 s on these cores, so a daemon's start on them may be all there is to it.

@@ -924,9 +924,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   void libvirtGuestsStartsNeitherCopyOfASwitchover() throws IOException {
     copyWhole(source, destination);
     leftovers(destination).dropUnconfirmed();
-    String step =
-        Files.readString(Path.of("packaging/libvirt/waves-libvirt-guests.conf"))
-            .replaceFirst("(?s).* -c \"(.*)\".*", "$1");
+    String step = stepOf("waves-libvirt-guests.conf");
     for (String host : List.of(SOURCE, DESTINATION)) {
       Path list = root.resolve("libvirt-guests");
       administer(host, (_, domain) -> Files.writeString(list, "default other " + domain.uuid()));
@@ -937,6 +935,27 @@ final class LibvirtDriverIT extends HypervisorContract {
               .replace("/var/lib/libvirt", root.toString()));
       assertThat(list).hasContent("default other ");
     }
+  }
+
+  /** The test makes the link that libvirt makes as its host shuts down. */
+  @Test
+  @Execution(CONCURRENT)
+  void libvirtItselfRestoresNoSourceOfASwitchover() throws IOException {
+    copyWhole(source, destination);
+    virsh("autostart --once");
+    Path home = hosts.daemon(SOURCE).home;
+    OrdinaryQemus.run(
+        "sh",
+        "-c",
+        stepOf("waves-autostart.conf")
+            .replace("/run/", root + "/")
+            .replace("/etc/", home + "/etc/"));
+    assertThat(home.resolve("etc/libvirt/qemu/autostart")).isEmptyDirectory();
+  }
+
+  private static String stepOf(String dropIn) throws IOException {
+    return Files.readString(Path.of("packaging/libvirt", dropIn))
+        .replaceFirst("(?s).* -c \"(.*)\".*", "$1");
   }
 
   @Test
