@@ -1,6 +1,5 @@
 package waves.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
@@ -10,8 +9,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +16,6 @@ import org.jspecify.annotations.Nullable;
  * from before the cluster hears of it, so a later command can tell whether it has ended.
  */
 record LocalRun(String id, Process process) {
-  /** The number and start time in the kernel's line about a process that has not ended. */
-  private static final Pattern PROCESS =
-      Pattern.compile("(?s)(\\d+) \\(.*\\) [^ZX](?: \\S+){18} (\\d+) .*");
-
   /**
    * Takes the locks, or gives null if another run has the host's. The program runs only once it is
    * told to {@link #go}.
@@ -38,7 +31,7 @@ record LocalRun(String id, Process process) {
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     int word = process.getInputStream().read();
-    if (word == 'B' || namesLiveProcess(ofHost)) {
+    if (word == 'B' || Survivors.areNamedBy(ofHost)) {
       process.getOutputStream().close();
       Files.delete(lock(locks, id));
       return null;
@@ -68,21 +61,7 @@ record LocalRun(String id, Process process) {
 
   private static boolean isFree(Path lock) throws IOException {
     var probe = new ProcessBuilder("flock", "--shared", "--nonblock", lock.toString(), "true");
-    return probe.start().onExit().join().exitValue() == 0 && !namesLiveProcess(lock);
-  }
-
-  private static boolean namesLiveProcess(Path lock) {
-    try {
-      Matcher then = PROCESS.matcher(Files.readString(lock, ISO_8859_1));
-      if (!then.matches()) {
-        return false;
-      }
-      Matcher now =
-          PROCESS.matcher(Files.readString(Path.of("/proc", then.group(1), "stat"), ISO_8859_1));
-      return now.matches() && now.group(2).equals(then.group(2));
-    } catch (IOException ended) {
-      return false;
-    }
+    return probe.start().onExit().join().exitValue() == 0 && !Survivors.areNamedBy(lock);
   }
 
   private static Path ended(Path locks) {

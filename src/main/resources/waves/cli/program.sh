@@ -11,13 +11,15 @@ read -r _ || exit 0
 signalled=
 trap 'signalled=1' HUP INT QUIT TERM
 (
-  # A program may close the descriptors of the locks, as ssh does, so their files name its process.
+  # Python, ssh and sudo close the descriptors of the locks, so their files describe the run (Survivors.java).
+  export WAVES_RUN="${3##*/}"
+  read -r boot 2>/dev/null </proc/sys/kernel/random/boot_id
   read -r process 2>/dev/null </proc/self/stat
-  printf %s "$process" >"$3" && printf %s "$process" >"$4" || exit
+  printf '%s\n' "$boot" "WAVES_RUN=$WAVES_RUN" "$process" | tee "$3" >"$4" || exit
   # Standard output is kept for the command's own words or JSON.
   exec "$1" "$2" >&2 </dev/null
 )
 status=$?
 # What the program started has the locks too. It keeps them only if the program may have been cut short.
-[ -n "$signalled" ] || [ "$status" -gt 128 ] || { flock --unlock 8; flock --unlock 9; }
+[ -n "$signalled" ] || [ "$status" -gt 128 ] || { true >/dev/fd/8 >/dev/fd/9; flock --unlock 8; flock --unlock 9; }
 exit "$status"

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class LocalRunTest {
@@ -91,13 +93,15 @@ class LocalRunTest {
     until(() -> LocalRun.hasEnded(locks(), run.id()));
   }
 
-  @Test
-  void aProgramThatClosesItsDescriptorsKeepsItsHostThoughItsShellIsKilled() throws Exception {
-    LocalRun run = prepare("exec 8>&- 9>&-; " + WORK);
+  @ParameterizedTest
+  @ValueSource(strings = {"env -i", "setsid -w"})
+  void aChildThatLacksTheLocksKeepsItsHostThoughItsProgramIsKilled(String tool) throws Exception {
+    LocalRun run = prepare(tool + " /bin/sh -c '" + WORK + "' 8>&- 9>&-; true");
     run.go();
     until(() -> Files.exists(folder.resolve("working")));
 
-    run.process().destroyForcibly().waitFor();
+    run.process().children().forEach(ProcessHandle::destroyForcibly);
+    run.process().waitFor();
 
     assertThat(LocalRun.hasEnded(locks(), run.id())).isFalse();
     assertThat(again()).isNull();
