@@ -62,10 +62,15 @@ public record Identity(Role role, String name) {
   /** The verified identity at the other end of a connection. */
   public static Identity of(SSLSession session) throws SSLPeerUnverifiedException {
     try {
+      // A session that is resumed can outlast the chain that its first handshake verified.
+      for (var each : session.getPeerCertificates()) {
+        ((X509Certificate) each).checkValidity();
+      }
       return of((X509Certificate) session.getPeerCertificates()[0]);
     } catch (CertificateException e) {
       throw (SSLPeerUnverifiedException)
-          new SSLPeerUnverifiedException("the peer has no identity").initCause(e);
+          new SSLPeerUnverifiedException("the peer has no valid identity: " + e.getMessage())
+              .initCause(e);
     }
   }
 

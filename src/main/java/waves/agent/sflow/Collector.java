@@ -2,6 +2,7 @@ package waves.agent.sflow;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.flows.FlowSamples;
@@ -50,6 +52,7 @@ public final class Collector implements Closeable {
   private final DatagramChannel channel = DatagramChannel.open();
   private final Selector selector = Selector.open();
   private final DoubleSupplier clockS;
+  private final Predicate<InetSocketAddress> isSwitch;
   private List<FlowSamples> waiting = new ArrayList<>();
   private double spanS;
   private long badDatagrams;
@@ -60,6 +63,12 @@ public final class Collector implements Closeable {
   private boolean warned;
 
   public Collector(Address address, DoubleSupplier clockS) throws IOException {
+    this(address, clockS, Senders.to(address.resolve()));
+  }
+
+  Collector(Address address, DoubleSupplier clockS, Predicate<InetSocketAddress> isSwitch)
+      throws IOException {
+    this.isSwitch = isSwitch;
     this.clockS = clockS;
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BYTES).bind(address.resolve());
@@ -97,8 +106,12 @@ public final class Collector implements Closeable {
       while (true) {
         selector.select(_ -> {});
         int lately = 0;
-        for (; channel.receive(buffer.clear()) != null; lately++) {
+        for (; channel.receive(buffer.clear()) instanceof InetSocketAddress sender; lately++) {
           try {
+            if (!isSwitch.test(sender)) {
+              throw new ProtocolException(
+                  sender + " is no socket of root, the switch or the agent's user");
+            }
             keep(Datagram.read(buffer.flip()));
           } catch (ProtocolException e) {
             drop(e);

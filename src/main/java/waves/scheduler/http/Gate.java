@@ -63,6 +63,7 @@ final class Gate {
     Identity caller;
     try {
       X509Certificate certificate = verified != null && certified ? verified[0] : bearer(context);
+      certificate.checkValidity(); // A session can outlast it.
       caller = Identity.of(certificate);
       context.attribute(CALLER, new Caller(caller, Revocations.issuedEpochMs(certificate)));
     } catch (GeneralSecurityException e) {

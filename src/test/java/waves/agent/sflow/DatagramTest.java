@@ -8,8 +8,11 @@ import static waves.site.Addresses.key;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -17,7 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
+import org.junit.jupiter.api.io.TempDir;
 import waves.control.flows.FlowKey;
 import waves.control.flows.FlowSamples;
 import waves.net.Address;
@@ -125,20 +128,41 @@ class DatagramTest {
   }
 
   @Test
-  @KnownBug(value = "flow-samples-have-no-sender", failsWith = "a stranger's samples")
+  void aSenderIsKnownByTheOwnerOfItsSocket(@TempDir Path root) throws IOException {
+    Files.writeString(
+        Files.createDirectories(root.resolve("proc/self")).resolve("status"),
+        "Name:\tjava\nUid:\t990\t990\n");
+    Files.writeString(
+        Files.createDirectories(root.resolve("proc/net")).resolve("udp"),
+        """
+        sl local_address rem_address st tx_queue rx_queue tr tm->when retrnsmt uid
+        1: 0100007F:0001 0100007F:18C7 01 0:0 00:0 0 0
+        2: 00000000:0002 00000000:0000 07 0:0 00:0 0 990
+        3: 0100007F:0003 0100007F:18C7 01 0:0 00:0 0 1000
+        4: 0200007F:0001 0100007F:18C7 01 0:0 00:0 0 1000
+        """);
+    var senders = new Senders(root);
+
+    assertThat(List.of(1, 2, 3, 4))
+        .filteredOn(port -> senders.test(new InetSocketAddress("127.0.0.1", port)))
+        .containsExactly(1, 2);
+    assertThat(senders.test(new InetSocketAddress("127.0.0.2", 1))).isFalse();
+  }
+
+  @Test
   void samplesFromAProcessThatIsNotTheSwitchAreNotBelieved() throws IOException {
     var heard = new AtomicInteger();
-    try (var collector = new Collector(new Address("127.0.0.1", 0), heard::getAndIncrement);
+    try (var collector =
+            new Collector(new Address("127.0.0.1", 0), heard::getAndIncrement, _ -> false);
         var stranger = new DatagramSocket()) {
       byte[] bytes = HexFormat.of().parseHex(datagram(compact(2, header(1, FRAME))));
       var packet =
           new DatagramPacket(
               bytes, bytes.length, new Address("127.0.0.1", collector.port()).resolve());
       stranger.send(packet);
-      stranger.send(packet);
-      await().until(() -> heard.get() == 2);
+      await().until(() -> collector.take().badDatagrams() == 1);
 
-      assertThat(collector.take().samples()).as("a stranger's samples").isEmpty();
+      assertThat(heard).as("a stranger's datagrams that counted").hasValue(0);
     }
   }
 

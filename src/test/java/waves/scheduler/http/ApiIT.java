@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -35,7 +36,9 @@ import waves.control.ledger.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.SetBudget;
+import waves.net.Credentials;
 import waves.net.Identity;
+import waves.net.OldCertificates;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.Ack;
@@ -100,6 +103,29 @@ class ApiIT {
     }
     assertThatThrownBy(() -> send(Identity.agent("a-1"), leader("/v1/status")))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aSessionEndsWithItsCertificate() throws Exception {
+    var brief = Identity.viewer("brief");
+    var request = leader("/v1/replica").build();
+    Instant end = Instant.now().plusSeconds(3);
+    OldCertificates.issue(cluster.file.credentials(), brief, end);
+    try (var http =
+        HttpClient.newBuilder()
+            .sslContext(Credentials.load(cluster.file.credentials(), brief).context(_ -> true))
+            .build()) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> {
+            try {
+              return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 401;
+            } catch (IOException tooLateForAHandshake) {
+              return true;
+            }
+          });
+    }
+    assertThat(Instant.now()).isAfter(end.minusSeconds(1));
   }
 
   @Test
