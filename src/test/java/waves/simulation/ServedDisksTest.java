@@ -464,17 +464,48 @@ class ServedDisksTest {
   }
 
   @Test
-  void aRackIsReservedWhileADrainMaySendDisksToItsStore() {
+  void aRackIsReservedWhileOnlyAnotherRacksRequestKeepsDisksOffItsStore() {
+    Drill drill =
+        surveyed(
+            new Store("old", "b", List.of("r0"), 0, "new"),
+            new Store("new", "a", List.of(), 0, ""));
+    drill.ask(
+        Command.newBuilder()
+            .setEvacuate(
+                Evacuate.newBuilder()
+                    .setInventory(Inventories.encode(drill.simulation.scene.world.site()))
+                    .addRacks("r0")));
+    drill
+        .pass(120)
+        .ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0")));
+
+    assertSafe(drill.pass(10), "r0");
+  }
+
+  @Test
+  void andWhileTheEvacuationOfAnotherRackWouldSendItDisks() {
+    Drill drill =
+        surveyed(
+            new Store("old", "a", List.of("r0"), 0, "new"),
+            new Store("new", "a", List.of("r1"), 0, ""));
+
+    assertThat(drill.lookAtRacks().racks().get(1).state()).isEqualTo(HostStatus.State.RESERVED);
+  }
+
+  private static Drill surveyed(Store... stores) {
     World world = Drill.hall(1);
-    Site site =
-        world
-            .site()
-            .withStores(
-                List.of(
-                    new Store("old", "b", List.of("r0"), 0, "new"),
-                    new Store("new", "a", List.of("r1"), 0, "")));
+    Site site = world.site().withStores(List.of(stores));
     var drill = new Drill(world.withSite(site));
     drill.survey(site);
+    return drill;
+  }
+
+  @Test
+  void aRackIsReservedWhileADrainMaySendDisksToItsStore() {
+    Drill drill =
+        surveyed(
+            new Store("old", "b", List.of("r0"), 0, "new"),
+            new Store("new", "a", List.of("r1"), 0, ""));
     assertThat(drill.lookAtRacks().racks().get(1).state()).isEqualTo(HostStatus.State.EMPTY);
 
     drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0")));

@@ -158,6 +158,15 @@ final class Witnesses {
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }
     }
+    if (inVacantRack
+        && ledger.diskRules().exposedRacks().get(host.rack()) instanceof String store) {
+      ofRack =
+          ofRack.and(
+              new Finding(
+                  Finding.Kind.RESERVED,
+                  "store %s is the moves_to of another, and may yet get disks; evacuate this rack too, or change that in site.yaml"
+                      .formatted(store)));
+    }
     if (outByRack.contains(name)) {
       ofDrain =
           ofDrain.and(

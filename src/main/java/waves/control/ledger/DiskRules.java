@@ -38,6 +38,8 @@ import waves.site.VmDisks;
  * @param down by store, the name of a request that takes it down. No disk goes to such a store
  * @param keptIdle by store, a host beside it that is kept empty. Nor does any go to these
  * @param filled by any other store, the name of a request that may send it disks, now or later
+ * @param exposedRacks by rack of the hall that is being emptied, a store of it that gets no disks
+ *     only until a command about some other rack
  */
 public record DiskRules(
     Evacuation evacuation,
@@ -48,6 +50,7 @@ public record DiskRules(
     Map<String, String> down,
     Map<String, String> keptIdle,
     Map<String, String> filled,
+    Map<String, String> exposedRacks,
     boolean isFormat4) {
 
   static DiskRules of(Ledger ledger) {
@@ -91,6 +94,10 @@ public record DiskRules(
           .filter(drain -> willTakeDown(drain, store, fleet.files()))
           .forEach(drain -> filled.put(store.movesTo(), drain.getAsked().getName()));
     }
+    Set<String> wanted = new HashSet<>(filled.keySet());
+    fleet.site().stores().stream()
+        .filter(store -> store.hall().equals(fleet.files().fromHall()))
+        .forEach(store -> wanted.add(store.movesTo()));
     filled
         .keySet()
         .removeIf(
@@ -99,6 +106,17 @@ public record DiskRules(
       fleet.site().stores().stream()
           .filter(store -> isHeldByProgram(drain, store, fleet))
           .forEach(store -> down.putIfAbsent(store.name(), drain.getAsked().getName()));
+    }
+    Map<String, String> exposedRacks = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      if (wanted.contains(store.name())
+          && !filled.containsKey(store.name())
+          && !ledger.isFormat4()) {
+        fleet.racksToEmpty().keySet().stream()
+            .filter(rack -> store.standsIn(fleet.files().fromHall(), rack))
+            .filter(rack -> !keepsDisksOut(rack, store, ledger))
+            .forEach(rack -> exposedRacks.put(rack, store.name()));
+      }
     }
     return new DiskRules(
         fleet.site().evacuation(),
@@ -109,7 +127,24 @@ public record DiskRules(
         down,
         keptIdle,
         filled,
+        exposedRacks,
         ledger.isFormat4());
+  }
+
+  /** Whether the store stays barred until a command opens a host of this very rack. */
+  private static boolean keepsDisksOut(String rack, Store store, Ledger ledger) {
+    Fleet fleet = ledger.fleet();
+    Scope scope = ledger.emptying();
+    List<String> hosts = fleet.racksToEmpty().get(rack).stream().map(Host::name).toList();
+    boolean isEvacuated =
+        (scope.getWholeHall() && store.hall().equals(scope.getHall()))
+            || !Collections.disjoint(scope.getHostsList(), hosts);
+    return (isEvacuated && !fleet.drains().isOpenUntilStart())
+        || !Collections.disjoint(fleet.drains().keptEmpty(), hosts)
+        || fleet.hostDrains().open().stream()
+            .anyMatch(drain ->
+                takesDown(drain, store, fleet.files())
+                    && !Collections.disjoint(drain.getOutList(), hosts));
   }
 
   /** A program that outlasts its host's turn may still cut the power of that host's rack. */
@@ -128,12 +163,14 @@ public record DiskRules(
 
   /** The racks of the hall that is being emptied in which a store may get disks. */
   Set<String> filledRacks(SiteIndex files) {
-    return filled.keySet().stream()
-        .map(stores::get)
-        .filter(Objects::nonNull)
-        .flatMap(store ->
-            files.racksToEmpty().keySet().stream()
-                .filter(rack -> store.standsIn(files.fromHall(), rack)))
+    return Stream.concat(
+            exposedRacks.keySet().stream(),
+            filled.keySet().stream()
+                .map(stores::get)
+                .filter(Objects::nonNull)
+                .flatMap(store ->
+                    files.racksToEmpty().keySet().stream()
+                        .filter(rack -> store.standsIn(files.fromHall(), rack))))
         .collect(toSet());
   }
 
