@@ -8,12 +8,15 @@ from oslo_concurrency import lockutils
 from oslo_log import log
 
 from .hooks import around
-from .records import later_migrations
+from .ports import bind_anew
+from .records import FAILED, later_migrations, migrations_of
 
 LOG = log.getLogger(__name__)
 # The reason that the leader gives a disabled service before it calls the host empty.
 EMPTIED = 'Emptied by waves, which enables it again afterwards'
-# The leader may call a disabled host empty, unless this is its reason.
+# What it adds to somebody else's reason instead.
+ALSO_EMPTIED = ' (and emptied by waves)'
+# Its own reason until then.
 DRAINED = 'Drained by waves, which enables it again afterwards'
 # The trait in Placement that tells the leader that this host then refuses arrivals.
 GUARD = 'CUSTOM_WAVES_GUARD'
@@ -25,6 +28,8 @@ class Destination:
         self._manager = manager
         around(manager, 'pre_live_migration', self._prepare)
         around(manager, 'rollback_live_migration_at_destination', self._roll_back)
+        around(manager, 'post_live_migration_at_destination', self._record)
+        around(manager.network_api, 'setup_instance_network_on_host', bind_anew)
         around(manager.driver, 'check_can_live_migrate_destination', self._check)
         for claim in ('instance_claim', 'rebuild_claim', 'resize_claim'):
             around(manager.rt, claim, functools.partial(self._claim, claim == 'rebuild_claim'))
@@ -43,10 +48,11 @@ class Destination:
         return check(context, *args, **kwargs)
 
     def _is_closed(self, context: Any, may_be_forced: bool) -> bool:
-        """Administrators may force a live migration or an evacuation onto a host that they have disabled."""
+        """Administrators may force a live migration or an evacuation onto a host that only they have disabled."""
         service = objects.Service.get_by_compute_host(context.elevated(), self._manager.host)
-        reason = service.disabled_reason
-        return bool(service.disabled and (reason == EMPTIED if may_be_forced else reason != DRAINED))
+        reason = service.disabled_reason or ''
+        emptied = reason == EMPTIED or reason.endswith(ALSO_EMPTIED)
+        return bool(service.disabled and (emptied if may_be_forced else reason != DRAINED))
 
     def _prepare(self, prepare: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
         with _turn(instance):
@@ -60,6 +66,19 @@ class Destination:
                             instance=instance)
             else:
                 roll_back(context, instance, destroy_disks, migrate_data)
+
+    def _record(self, record: Any, context: Any, instance: Any, block_migration: Any) -> Any:
+        """It binds the ports here and may boot the guest, which Nova may have evacuated while this host was down."""
+        here = self._manager.host
+        with _turn(instance):
+            moves = [move for move in migrations_of(context, instance.uuid)
+                     if move.status not in FAILED or move.is_live_migration and move.dest_compute == here]
+            last, host = max(moves, key=lambda move: move.id, default=None), _host_of(context, instance.uuid)
+            if last is None or last.is_live_migration and host in (instance.host, here):
+                return record(context, instance, block_migration)
+            if here != host and (last.is_live_migration or here not in (last.source_compute, last.dest_compute)):
+                self._manager.driver.forget_if_shut_off(instance)
+        raise exception.MigrationError(reason='the server has been moved since its guest landed here')
 
     def _has_come_since(self, context: Any, migration: Any) -> bool:
         """Whether the server is on this host, or a later move may have brought some of it."""

@@ -94,6 +94,14 @@ class WavesDriver(driver.LibvirtDriver):
                 self._manager._resume_guests_state(context, instance, instance.get_network_info())
         utils.spawn(plug_until_active, self._manager, instance)
 
+    def forget_if_shut_off(self, instance: Any) -> None:
+        """It leaves the guest's files, which another host may be using."""
+        with contextlib.suppress(exception.InstanceNotFound):
+            guest = self._host.get_guest(instance)
+            if not guest.is_active():
+                guest._domain.undefineFlags(driver.libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM)
+                self.unplug_vifs(instance, instance.get_network_info())
+
     def _ended_with_host(self, instance: Any) -> bool:
         """libvirt gives a reason for each end that it has seen, such as a guest's own shutdown."""
         with contextlib.suppress(exception.NovaException, driver.libvirt.libvirtError):

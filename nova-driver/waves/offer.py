@@ -38,10 +38,13 @@ class Offer:
     def is_booked(self) -> bool:
         return self._path('booking').exists()
 
+    def is_named_by(self, context: Any) -> bool:
+        """Whether the booking is the one whose number ends that request's id."""
+        return self._read('booking').get('id') == int(context.global_id.removeprefix(REQUEST_MARK).replace('-', ''), 16)
+
     def awaits(self, context: Any) -> bool:
-        """Whether the booking stands, has had no offer, and is the one whose number ends that request's id."""
-        number = int(context.global_id.removeprefix(REQUEST_MARK).replace('-', ''), 16)
-        return self._read('booking').get('id') == number and not (
+        """Whether that request's booking stands, and has had no offer."""
+        return self.is_named_by(context) and not (
             self.is_unwanted() or self.is_under_way() or self._path('closed').exists())
 
     def draft(self, xml: str, migration: dict[str, Any]) -> None:

@@ -3,15 +3,28 @@
 Neutron's Open vSwitch agent deletes the ports of a guest that has left its host. One that has been held up, as by an
 outage of the message queue, does so even if the guest has come back meanwhile.
 """
+import contextlib
 import time
 from typing import Any
 
 import nova.context
+from neutronclient.common.exceptions import NeutronClientException
+from nova.network import neutron
 from oslo_log import log
 
 LOG = log.getLogger(__name__)
 EVERY_S = 10
 TRIES = 90
+
+
+def bind_anew(bind: Any, context: Any, instance: Any, host: str, *args: Any, **kwargs: Any) -> None:
+    """An evacuation cannot bind a port to a host on which a dead source's migration has left an inactive binding."""
+    client = neutron.get_client(context, admin=True)
+    for vif in instance.get_network_info():
+        with contextlib.suppress(NeutronClientException):
+            if client.show_port_binding(vif['id'], host)['binding']['status'] == 'INACTIVE':
+                client.delete_port_binding(vif['id'], host)
+    bind(context, instance, host, *args, **kwargs)
 
 
 def plug_until_active(manager: Any, instance: Any) -> None:

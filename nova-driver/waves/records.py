@@ -13,6 +13,7 @@ from oslo_log import log
 LOG = log.getLogger(__name__)
 RETRY_S = 2
 PING_S = 10
+FAILED = ('error', 'failed', 'cancelled')
 
 
 def save(instance: Any, dest: str, migrate_data: Any, volumes: Any) -> dict[str, Any]:
@@ -23,10 +24,13 @@ def save(instance: Any, dest: str, migrate_data: Any, volumes: Any) -> dict[str,
             'volumes': volumes.obj_to_primitive(), 'server': server.obj_to_primitive()}
 
 
+def migrations_of(context: Any, uuid: str) -> Any:
+    return objects.MigrationList.get_by_filters(context, {'instance_uuid': uuid})
+
+
 def later_migrations(context: Any, migration: Any) -> list[Any]:
     """The server's moves of any kind that were begun after that one."""
-    every = objects.MigrationList.get_by_filters(context, {'instance_uuid': migration.instance_uuid})
-    return [other for other in every if other.id > migration.id]
+    return [other for other in migrations_of(context, migration.instance_uuid) if other.id > migration.id]
 
 
 def set_migrating(instance: Any) -> None:

@@ -15,11 +15,10 @@ from oslo_messaging import MessagingTimeout
 
 from .hooks import around
 from .offer import Offer, is_from_waves
-from .records import later_migrations, repeat, set_migrating
+from .records import FAILED, later_migrations, repeat, set_migrating
 
 LOG = log.getLogger(__name__)
 POLL_S = 0.2
-FAILED = ('error', 'failed', 'cancelled')
 
 
 class Source:
@@ -29,7 +28,9 @@ class Source:
         around(manager, 'live_migration', self._enqueue)
         around(manager, '_do_live_migration', self._prepare)
         around(manager, '_rollback_live_migration', self._roll_back)
+        around(manager, '_rollback_volume_bdms', _roll_back_volumes)
         around(manager, '_reset_live_migration', self._reset)
+        around(manager, 'live_migration_abort', _abort)
 
     def booked_destination(self) -> str | None:
         """That of the migration which this thread prepares, if waves has asked for it."""
@@ -56,14 +57,14 @@ class Source:
             raise
         _, future = self._manager._waiting_live_migrations.get(instance.uuid, (None, None))
         if future and is_from_waves(context):
-            utils.spawn(self._watch_queue, context, instance, migration, future)
+            utils.spawn(self._watch_queue, context, instance, migration, migrate_data, future)
 
-    def _watch_queue(self, context: Any, instance: Any, migration: Any, future: Any) -> None:
+    def _watch_queue(self, context: Any, instance: Any, migration: Any, migrate_data: Any, future: Any) -> None:
         """Takes the request out of Nova's queue if its booking ends first."""
         while not (future.running() or future.done()):
             if not Offer(instance.name).awaits(context) and future.cancel():
                 try:
-                    self._cancel_unprepared(context, instance, migration)
+                    self._cancel_unprepared(context, instance, migration, migrate_data)
                 finally:
                     self._end_record(context, instance, migration)
             time.sleep(POLL_S)
@@ -75,12 +76,12 @@ class Source:
             if self.may_go_on(context, instance, migration):
                 prepare(context, dest, instance, block_migration, migration, migrate_data)
             else:
-                self._cancel_unprepared(context, instance, migration)
+                self._cancel_unprepared(context, instance, migration, migrate_data)
         except Exception:
             self._end_record(context, instance, migration)
             raise
 
-    def _cancel_unprepared(self, context: Any, instance: Any, migration: Any) -> None:
+    def _cancel_unprepared(self, context: Any, instance: Any, migration: Any, migrate_data: Any) -> None:
         """Undoes the conductor's work. Nova's rollback would also take away volumes that it never attached anew."""
         manager = self._manager
         if manager._waiting_live_migrations.get(instance.uuid, (None,))[0] is migration:
@@ -90,6 +91,8 @@ class Source:
         LOG.info('waves: migration %s is no longer wanted', migration.uuid, instance=instance)
         manager._revert_allocation(context, instance, migration)
         manager.network_api.setup_networks_on_host(context, instance, host=migration.dest_compute, teardown=True)
+        self._drop_claim(context, instance, migration.dest_compute, migrate_data)
+        instance.drop_migration_context()
         with contextlib.suppress(exception.UnexpectedTaskStateError):
             instance.task_state = None
             instance.save(expected_task_state=[task_states.MIGRATING])
@@ -154,3 +157,22 @@ class Source:
             for migration in objects.MigrationList.get_by_filters(context, wanted):
                 self._manager._set_migration_status(migration, 'error')
         reset(context, instance)
+
+
+def _abort(abort: Any, context: Any, instance: Any, migration_id: Any) -> None:
+    """A new leader can only guess which migration is its own, so its abort ends just the booking that it names."""
+    if not is_from_waves(context):
+        abort(context, instance, migration_id)
+    elif Offer(instance.name).is_named_by(context):
+        Offer(instance.name).ask_back()
+
+
+def _roll_back_volumes(roll_back: Any, context: Any, volumes: Any, originals: Any, instance: Any) -> None:
+    """If Cinder refuses, as it does a repeat with no token, Nova would keep the destination's connection for a boot."""
+    roll_back(context, volumes, originals, instance)
+    at_source = {original.volume_id: original for original in originals if original.is_volume}
+    for volume in volumes:
+        original = at_source[volume.volume_id]
+        if original.attachment_id and volume.attachment_id != original.attachment_id:
+            volume.attachment_id, volume.connection_info = original.attachment_id, original.connection_info
+            volume.save()

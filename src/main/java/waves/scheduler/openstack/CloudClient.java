@@ -130,18 +130,26 @@ public final class CloudClient {
 
   /** Null if there is no such thing. */
   @Nullable JsonNode find(Service service, String path) throws IOException {
-    return unlessMissing(service, "GET", path);
+    return unlessMissing(service, "GET", path, anyRequestId());
   }
 
   /** It is no error if the thing is gone already. */
   void delete(Service service, String path) throws IOException {
-    unlessMissing(service, "DELETE", path);
+    delete(service, path, anyRequestId());
   }
 
-  private @Nullable JsonNode unlessMissing(Service service, String method, String path)
-      throws IOException {
+  void delete(Service service, String path, String requestId) throws IOException {
+    unlessMissing(service, "DELETE", path, requestId);
+  }
+
+  private static String anyRequestId() {
+    return "req-" + UUID.randomUUID();
+  }
+
+  private @Nullable JsonNode unlessMissing(
+      Service service, String method, String path, String requestId) throws IOException {
     try {
-      return call(service, method, path, null);
+      return call(service, method, path, null, TIMEOUT, requestId);
     } catch (Rejection e) {
       if (e.status == 404) {
         return null;
@@ -186,7 +194,7 @@ public final class CloudClient {
 
   JsonNode call(Service service, String method, String path, @Nullable Object body, Duration within)
       throws IOException {
-    return call(service, method, path, body, within, "req-" + UUID.randomUUID());
+    return call(service, method, path, body, within, anyRequestId());
   }
 
   /** Nothing is sent once the time is up. A token that has expired or been revoked is replaced. */

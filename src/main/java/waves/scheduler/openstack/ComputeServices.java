@@ -22,6 +22,11 @@ final class ComputeServices {
   /** Takes its place before a host is called empty. The driver there then refuses any arrival. */
   static final String EMPTIED = "Emptied by waves, which enables it again afterwards";
 
+  /** Has the same effect at the end of somebody else's reason. */
+  static final String ALSO_EMPTIED = " (and emptied by waves)";
+
+  private static final int LONGEST_REASON = 255;
+
   private static final Duration KEPT = Duration.ofSeconds(4);
 
   /**
@@ -43,6 +48,11 @@ final class ComputeServices {
 
     boolean isBeingDrained() {
       return !enabled && reason.equals(DRAINED);
+    }
+
+    /** Whether its driver refuses every arrival, even a forced one. */
+    boolean isMarked() {
+      return !enabled && (reason.equals(EMPTIED) || reason.endsWith(ALSO_EMPTIED));
     }
 
     /** Why Nova sends no guest there, unless it is only drained. Otherwise empty. */
@@ -86,14 +96,14 @@ final class ComputeServices {
     return byHost;
   }
 
-  /** A host that somebody else has disabled is left as it is, both now and afterwards. */
+  /** A host that somebody else has disabled stays so afterwards, with their reason. */
   Standing close(Set<String> hosts) throws IOException {
     Stopwatch spent = Stopwatch.createStarted();
     Standing standing = Standing.DONE;
     last.invalidateAll();
     for (Compute compute : recent().values()) {
       boolean wanted = hosts.contains(compute.host());
-      if (wanted ? !compute.enabled() : !compute.isDrained()) {
+      if (wanted ? !compute.enabled() : !(compute.isDrained() || compute.isMarked())) {
         continue;
       }
       try {
@@ -101,7 +111,7 @@ final class ComputeServices {
             NOVA,
             "PUT",
             "/os-services/" + compute.id(),
-            wanted ? disabledAs(DRAINED) : Map.of("status", "enabled"),
+            wanted ? disabledAs(DRAINED) : givenBack(compute),
             CloudClient.TIMEOUT.minus(spent.elapsed()));
       } catch (IOException e) {
         standing =
@@ -115,8 +125,21 @@ final class ComputeServices {
   }
 
   void markEmptied(Compute compute) throws IOException {
-    cloud.call(NOVA, "PUT", "/os-services/" + compute.id(), disabledAs(EMPTIED));
+    String reason = compute.isDrained() ? EMPTIED : compute.reason() + ALSO_EMPTIED;
+    if (reason.length() > LONGEST_REASON) {
+      throw new IOException(
+          "the reason for which it is disabled leaves no room for a mark; shorten it");
+    }
+    cloud.call(NOVA, "PUT", "/os-services/" + compute.id(), disabledAs(reason));
     last.invalidateAll();
+  }
+
+  private static Map<String, String> givenBack(Compute compute) {
+    if (compute.isDrained()) {
+      return Map.of("status", "enabled");
+    }
+    String theirs = compute.reason().replace(ALSO_EMPTIED, "");
+    return theirs.isEmpty() ? Map.of("status", "disabled") : disabledAs(theirs);
   }
 
   private static Map<String, String> disabledAs(String reason) {

@@ -304,8 +304,8 @@ public final class Nova implements Cloud {
     }
 
     /**
-     * The driver hears of a withdrawal only while its agent runs. A record from before the booking
-     * may be that of somebody who shares this user, and is left to the driver.
+     * The driver hears of a withdrawal only while its agent runs. It takes this abort only for the
+     * booking that it names, since the record may be that of somebody who shares this user.
      */
     Standing withdraw(Server server) throws IOException {
       boolean sinceBooked = newest.created().getEpochSecond() >= booking.getBookedEpochMs() / 1000;
@@ -314,7 +314,8 @@ public final class Nova implements Cloud {
           && newest.isAtSource()
           && (isAnswer() || (isOwn(newest) && sinceBooked))
           && seen.takeTurnToAbort()) {
-        cloud.delete(NOVA, path + "/migrations/" + newest.id());
+        cloud.delete(
+            NOVA, path + "/migrations/" + newest.id(), CloudClient.requestId(booking.getId()));
       }
       return settle(server);
     }
@@ -399,9 +400,12 @@ public final class Nova implements Cloud {
         return Standing.pending("Nova may still be preparing to move the deleted server");
       }
       seen.migrations.add(booking.getUuid());
-      reconciler.noteOutlivingPorts(seen.ports);
+      Standing room = reconciler.leftovers().apply();
+      for (String port : seen.ports) {
+        reconciler.unbindOrphan(port);
+      }
       seen.ports = List.of();
-      return reconciler.leftovers().apply();
+      return room;
     }
 
     private boolean isDown(String host) throws IOException {

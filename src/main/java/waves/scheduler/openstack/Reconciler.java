@@ -30,6 +30,7 @@ import waves.site.Json;
  * @param migrations the UUIDs of the booking's migrations, each of which may hold room in Placement
  */
 record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
+  private static final String BORROWER = "compute:waves";
 
   private interface Step {
     void take() throws IOException;
@@ -112,22 +113,48 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
     return repairs;
   }
 
-  /** Neutron neither shows nor deletes the bindings of a port that has lost its server. */
-  void noteOutlivingPorts(List<String> ports) throws IOException {
-    for (String port : ports) {
-      if (cloud.find(NEUTRON, "/v2.0/ports/" + port) != null) {
-        EventLog.warn(
-            "cloud_binding_may_be_left",
-            "vm",
-            booking.getVm(),
-            "port",
-            port,
-            "host",
-            booking.getDestination(),
-            "advice",
-            "Neutron can delete it only once another server has the port");
+  /**
+   * Neutron neither shows nor deletes the bindings of a port that has lost its server, so the port
+   * is given an owner for a moment.
+   */
+  void unbindOrphan(String port) throws IOException {
+    try {
+      if (changeOwner(port, BORROWER)) {
+        try {
+          for (String host : List.of(booking.getSource(), booking.getDestination())) {
+            if (!bindings(port).getOrDefault(host, true)) {
+              cloud.delete(NEUTRON, bindingsPath(port) + "/" + CloudClient.escape(host));
+            }
+          }
+        } finally {
+          var _ = changeOwner(port, "");
+        }
       }
+    } catch (CloudClient.Rejection e) {
+      if (e.status >= 500) {
+        throw e;
+      }
+      EventLog.warn(
+          "cloud_binding_may_be_left",
+          "vm",
+          booking.getVm(),
+          "port",
+          port,
+          "cause",
+          String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns false if the port is gone, or is somebody's. */
+  private boolean changeOwner(String port, String owner) throws IOException {
+    String path = "/v2.0/ports/" + port;
+    if (!(cloud.find(NEUTRON, path) instanceof JsonNode shown)
+        || !shown.at("/port/device_id").asText().isEmpty()
+        || !Set.of("", BORROWER).contains(shown.at("/port/device_owner").asText())) {
+      return false;
+    }
+    cloud.call(NEUTRON, "PUT", path, Map.of("port", Map.of("device_owner", owner)));
+    return true;
   }
 
   /** For a server that is on no host. */

@@ -22,8 +22,8 @@ import waves.scheduler.openstack.ComputeServices.Compute;
  * Proves that Nova puts no guest on a host.
  *
  * <p>Every arrival first claims room in Placement, and then passes the host's driver, which refuses
- * it once the service is marked as emptied, or somebody else has disabled it. So Placement, when
- * read after that, shows all that can still arrive.
+ * it once the service is marked as emptied. So Placement, when read after that, shows all that can
+ * still arrive.
  */
 final class Vacancies {
   /** The hosts that one call does not reach in this time come first in the next. */
@@ -68,13 +68,14 @@ final class Vacancies {
         hosts.stream().sorted(Comparator.comparingLong(one -> last(one).number())).toList()) {
       if (!(computes.get(host) instanceof Compute compute)) {
         found.put(host, ofStranger(host, computes.keySet()));
-      } else if (compute.enabled() || (compute.isDrained() && !closed.contains(host))) {
+      } else if (compute.enabled()
+          || (!closed.contains(host) && (compute.isDrained() || !isOff(compute)))) {
         found.put(
             host,
             Standing.pending(
                 closed.contains(host)
                     ? host + " is not yet disabled in Nova"
-                    : "Nova may put servers on %s; drain it, or disable it there".formatted(host)));
+                    : "Nova may put servers on %s; drain it".formatted(host)));
       } else if (inventory.providerOf(host) instanceof String provider
           && generations.get(provider) instanceof Long generation) {
         if (isStillEmpty(compute, generation)) {
@@ -96,7 +97,7 @@ final class Vacancies {
     Look last = last(compute.host());
     return last.standing().equals(Standing.DONE)
         && last.generation() == generation
-        && !compute.isBeingDrained()
+        && !needsMark(compute)
         && (!last.hasServers() || inventory.isCurrent());
   }
 
@@ -119,7 +120,7 @@ final class Vacancies {
   private Look lookAndMark(Compute compute, String provider, long generation) {
     try {
       Look look = look(compute, provider, generation);
-      if (look.standing().equals(Standing.DONE) && compute.isBeingDrained()) {
+      if (look.standing().equals(Standing.DONE) && needsMark(compute)) {
         services.markEmptied(compute);
         return look(compute, provider, generation);
       }
@@ -148,6 +149,10 @@ final class Vacancies {
                   .formatted(compute.host()));
     }
     return new Look(++count, generation, !consumers.isEmpty(), standing);
+  }
+
+  private boolean needsMark(Compute compute) {
+    return compute.isBeingDrained() || !(compute.isMarked() || isOff(compute));
   }
 
   private boolean isOff(Compute compute) {

@@ -59,6 +59,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
 
   final List<String> requests = new CopyOnWriteArrayList<>();
   volatile @Nullable String lastRequestId;
+  final List<String> abortIds = new CopyOnWriteArrayList<>();
   final List<JsonNode> logins = new CopyOnWriteArrayList<>();
 
   /** The servers of a cell that is down. */
@@ -70,6 +71,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   volatile String token = "token-1";
   volatile String lastAction = "live-migration";
   volatile String portStatus = "ACTIVE";
+  volatile String portOwner = "";
   volatile boolean losesAnswers;
   volatile Runnable beforeServiceChanges = () -> {};
   private final AtomicLong seconds = new AtomicLong();
@@ -226,7 +228,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
       case "GET " -> json("{'version':{'version':'2.100'}}");
       case "GET servers/*" -> id.equals("detail") ? page(query) : show(id);
       case "POST servers/*/action" -> act(id, body);
-      case "DELETE servers/*/migrations/*" -> Map.of();
+      case "DELETE servers/*/migrations/*" -> abortIds.add(String.valueOf(lastRequestId));
       case "GET servers/*/os-instance-actions" ->
           json("{'instanceActions':[{'action':'%s','request_id':'r','user_id':'u'}]}", lastAction);
       case "GET servers/*/os-instance-actions/*" ->
@@ -293,9 +295,12 @@ final class MockCloud extends Ticker implements AutoCloseable {
       }
       case "GET ports" -> json("{'ports':[{'id':'port'}]}");
       case "GET ports/*" ->
-          json("{'port':{'device_id':'s','admin_state_up':true,'status':'%s'}}", portStatus);
+          json(
+              "{'port':{'device_id':'%s','device_owner':'%s','admin_state_up':true,'status':'%s'}}",
+              servers.isEmpty() ? "" : "s", portOwner, portStatus);
+      case "PUT ports/*" -> portOwner = body.at("/port/device_owner").asText();
       case "GET ports/*/bindings" ->
-          servers.isEmpty()
+          servers.isEmpty() && portOwner.isEmpty()
               ? (Object) 400
               : Map.of(
                   "bindings",

@@ -307,26 +307,51 @@ class NovaTest {
   }
 
   @Test
-  @KnownBug(value = "deleted-server-leaves-a-port-binding", failsWith = "the bindings")
   void aPortThatOutlivesItsServerKeepsNoBinding() throws IOException {
+    assertNoBindingOutlivesADeletion(false);
+  }
+
+  @Test
+  @KnownBug(value = "deleted-server-leaves-a-port-binding", failsWith = "the bindings")
+  void norUnderANewLeader() throws IOException {
+    assertNoBindingOutlivesADeletion(true);
+  }
+
+  private void assertNoBindingOutlivesADeletion(boolean failsOver) throws IOException {
     askAndConduct("queued", /* newLeader= */ false);
     nova.ask(booking, inherited);
     mock.servers.clear();
     mock.migrations.clear();
     mock.bindings.remove("a");
+    if (failsOver) {
+      failOver();
+    }
 
-    assertThat(during(10, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(during(100, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
     assertThat(mock.bindings).as("the bindings").isEmpty();
+    assertThat(mock.portOwner).isEmpty();
   }
 
   @Test
-  @KnownBug(value = "shared-user-has-its-migration-aborted", failsWith = "DELETE")
-  void aNewLeaderAbortsNoMigrationOfSomebodyWhoSharesItsUser() throws IOException {
+  void anAbortNamesItsBookingSoThatTheDriverSparesSomebodyWhoSharesItsUser() throws IOException {
     failOver();
     conduct("running", "b");
     nova.withdraw(booking, inherited);
 
-    assertThat(mock.writes()).isEmpty();
+    assertThat(mock.abortIds).containsExactly(CloudClient.requestId(booking.getId()));
+    assertThat(mock.writes()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(value = "shared-user-has-its-migration-aborted", failsWith = "the server's task")
+  void aNewLeaderResetsNoStalledRequestOfSomebodyWhoSharesItsUser() throws IOException {
+    failOver();
+    conduct("accepted", "b");
+    var _ = during(100, plane -> plane.withdraw(booking, inherited));
+
+    assertThat(mock.change("s").path("OS-EXT-STS:task_state").asText())
+        .as("the server's task")
+        .isEqualTo("migrating");
   }
 
   @Test

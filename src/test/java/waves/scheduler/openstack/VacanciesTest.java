@@ -39,6 +39,7 @@ class VacanciesTest {
         .contains(
             "DRAINED = '%s'".formatted(admitting),
             "EMPTIED = '%s'".formatted(ComputeServices.EMPTIED),
+            "ALSO_EMPTIED = '%s'".formatted(ComputeServices.ALSO_EMPTIED),
             "GUARD = '%s'".formatted(Hypervisors.GUARD));
     assertThat(of("a")).isEqualTo(Standing.DONE);
     assertThat(mock.service("a").get("status").asText()).isEqualTo("disabled");
@@ -84,12 +85,25 @@ class VacanciesTest {
   }
 
   @Test
-  void aHostThatNoDrainClosesIsEmptyOnlyOnceSomebodyDisablesIt() throws IOException {
+  void aHostThatNoDrainClosesIsNotEmptyThoughSomebodyDisablesIt() throws IOException {
     assertThat(of("c").why()).contains("Nova may put servers on c");
     mock.service("c").put("status", "disabled").put("disabled_reason", "bad fan");
 
-    assertThat(of("c")).isEqualTo(Standing.DONE);
+    assertThat(of("c").why()).contains("Nova may put servers on c");
     assertThat(mock.service("c").get("disabled_reason").asText()).isEqualTo("bad fan");
+  }
+
+  @Test
+  void anothersReasonHasTheMarkOnlyWhileItsHostIsCalledEmpty() throws IOException {
+    mock.service("a").put("status", "disabled").put("disabled_reason", "bad fan");
+
+    assertThat(of("a")).isEqualTo(Standing.DONE);
+    assertThat(mock.service("a").get("disabled_reason").asText())
+        .isEqualTo("bad fan" + ComputeServices.ALSO_EMPTIED);
+
+    assertThat(nova.closeHosts(Set.of())).isEqualTo(Standing.DONE);
+    assertThat(mock.service("a").get("status").asText()).isEqualTo("disabled");
+    assertThat(mock.service("a").get("disabled_reason").asText()).isEqualTo("bad fan");
   }
 
   @Test
