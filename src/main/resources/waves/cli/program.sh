@@ -21,5 +21,5 @@ trap 'signalled=1' HUP INT QUIT TERM
 )
 status=$?
 # What the program started has the locks too. It keeps them only if the program may have been cut short.
-[ -n "$signalled" ] || [ "$status" -gt 128 ] || { true >/dev/fd/8 >/dev/fd/9; flock --unlock 8; flock --unlock 9; }
+[ -n "$signalled" ] || [ "$status" -gt 128 ] || { true >/dev/fd/8; true >/dev/fd/9; flock --unlock 8; flock --unlock 9; }
 exit "$status"

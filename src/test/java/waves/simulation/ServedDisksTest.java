@@ -469,14 +469,14 @@ class ServedDisksTest {
         surveyed(
             new Store("old", "b", List.of("r0"), 0, "new"),
             new Store("new", "a", List.of(), 0, ""));
-    drill.ask(
+    drill.simulation.begin(
         Command.newBuilder()
             .setEvacuate(
                 Evacuate.newBuilder()
                     .setInventory(Inventories.encode(drill.simulation.scene.world.site()))
                     .addRacks("r0")));
     drill
-        .pass(120)
+        .pass(60)
         .ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0")));
 
     assertSafe(drill.pass(10), "r0");
