@@ -1,34 +1,44 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Exclude;
 import waves.control.proto.GuestState;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetSchedule;
+import waves.control.proto.SteerDrain;
 import waves.planner.Assessment;
 import waves.planner.Goal;
 import waves.report.VmRow;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusReader;
 import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
+import waves.site.Units;
 import waves.site.Vm;
 import waves.site.VmRules;
 import waves.world.Fault;
@@ -358,5 +368,65 @@ class TrueStatusTest {
 
   private static VmRow row(Drill drill) {
     return drill.look(StatusReader::snapshot).report().vms().getFirst();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aLateNightStaysLateThoughItsLastVmEndsOrIsExcluded(boolean ends, boolean late) {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm1") ? vm.withLimits(0.005, 0) : vm);
+    Drill drill = new Drill(world).evacuate().pass(30);
+    long deadlineEpochMs = status(drill).epochMs() + (late ? 1_000 : 100_000);
+    drill.ask(
+        Command.newBuilder()
+            .setSetSchedule(SetSchedule.newBuilder().setDeadlineEpochMs(deadlineEpochMs)));
+    if (ends) {
+      drill
+          .fault(Fault.Action.KILL, "a1", 600)
+          .pass(40)
+          .ask(Command.newBuilder().setResolveHostOff("a1").setAnyway(true));
+    } else {
+      drill
+          .pass(5)
+          .ask(
+              Command.newBuilder()
+                  .setExclude(Exclude.newBuilder().addVms("vm1").setExcluded(true)));
+    }
+
+    Status after = status(drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(120));
+
+    assertThat(after.late()).isEqualTo(late);
+    assertThat(requireNonNull(after.finishEpochMs()) > deadlineEpochMs).isEqualTo(late);
+  }
+
+  @Test
+  void aReturnIsGivenUpThoughItsCancelledVmIsInAFurtherHall() {
+    Site two = Drill.hall(2).site();
+    var site =
+        new Site(
+            List.of(two.links().getFirst(), new Link("east", "a", "c", 40 * Units.GBPS, 0)),
+            two.limits(),
+            two.evacuation(),
+            Stream.concat(
+                    two.hosts().stream(),
+                    Stream.of(new Host("c0", "c", "r0", 64L << 30, 16, 25 * Units.GBPS)))
+                .toList(),
+            two.vms(),
+            List.of());
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.simulation.begin(
+        Command.newBuilder()
+            .setDrain(AskDrain.newBuilder().setName("d").addHosts("a0").addToHalls("c")));
+    drill
+        .pass(30)
+        .ask(Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("d").setEnd(true)));
+    drill.ask(drill.simulation.evacuation());
+    drill.pass(30).ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("vm0")));
+
+    Verdict verdict = status(drill.pass(60)).verdict();
+
+    assertThat(drill.runs("vm0").getLast()).isEqualTo("c0");
+    assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.MISSED);
   }
 }

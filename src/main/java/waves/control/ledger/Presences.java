@@ -79,6 +79,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
 
   /** A crossing group counts the VM where it last ran for the rest of {@code max_split_s}, too. */
   void lose(VmState vm, Presence presence, boolean mayReboot) {
+    Dropouts.note(ledger, vm, epochMs);
     long untilEpochMs = mayReboot ? epochMs + REBOOT_MS : 0;
     Splits groups = ledger.fleet().groups();
     GroupState group = groups.of(vm.group());

@@ -326,6 +326,9 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
                 .formatted(vm.name(), vm.group()));
       }
     }
+    if (request.getExcluded()) {
+      named.forEach(vm -> Dropouts.note(ledger, vm, epochMs));
+    }
     named.forEach(vm -> fleet.request(vm.name(), row -> row.setExcluded(request.getExcluded())));
     if (!request.getExcluded()) {
       Newcomers.takeIn(fleet, named.stream().map(VmState::name).toList());

@@ -54,10 +54,9 @@ final class Caveats {
             : Set.copyOf(emptying.getHostsList())::contains;
   }
 
-  /** {@code givenUp} of the VMs that stay were cancelled. */
   List<Caveat> list(
-      int givenUp, List<Status.Split> splits, List<DrainStatus> drains, DiskStatus disks) {
-    ofVms(givenUp, splits);
+      Errand errand, List<Status.Split> splits, List<DrainStatus> drains, DiskStatus disks) {
+    ofVms(errand, splits);
     if (disks.preparingSinceEpochMs() != null
         && (state == State.IDLE || state == State.SCHEDULED)) {
       int failed = disks.indexes() instanceof DiskStatus.Indexes indexes ? indexes.failed() : 0;
@@ -82,11 +81,17 @@ final class Caveats {
     return List.copyOf(found);
   }
 
-  private void ofVms(int givenUp, List<Status.Split> splits) {
-    add(Kind.CANCELLED, givenUp, "VM", "cancelled", false, List.of());
+  private void ofVms(Errand errand, List<Status.Split> splits) {
+    add(Kind.CANCELLED, errand.givenUp(), "VM", "cancelled", false, List.of());
     if (state != State.IDLE && !facts.returnsUnswapped()) {
       String where = state == State.DONE ? "still in the hall" : "to stay in the hall";
-      add(Kind.STAYING, vms.staying() - givenUp, "VM", where, false, List.of());
+      add(
+          Kind.STAYING,
+          vms.staying() - errand.givenUp() + errand.stranded(),
+          "VM",
+          where,
+          false,
+          List.of());
     }
     add(Kind.RETURNING, vms.returning(), "VM", "moving back", false, List.of());
     List<String> overdue =

@@ -16,7 +16,8 @@ import waves.scheduler.api.VmStatus.State;
  *
  * @param left how many have yet to run in the other hall
  * @param lastSwitchEpochMs of those that do, or 0
- * @param givenUp how many a cancel has left in the hall
+ * @param givenUp how many a cancel has left behind, and {@code stranded} how many of them in a
+ *     further hall
  * @param coldMoves how many cannot move live, once the start has come
  * @param blocked whether any of them is, and {@code unheard} whether any waits for a silent agent
  */
@@ -24,6 +25,7 @@ record Errand(
     int left,
     long lastSwitchEpochMs,
     int givenUp,
+    int stranded,
     int coldMoves,
     boolean blocked,
     boolean unheard) {
@@ -51,11 +53,13 @@ record Errand(
                 || vms.get().stream()
                     .filter(own)
                     .anyMatch(vm -> rows.state(vm).underWay() && rows.unheard(vm) != null));
+    int stranded = asked ? tally.strandedVms : 0;
     if (hosts.isEmpty()) {
       return new Errand(
           counts.due() - counts.moved() - counts.returning(),
           tally.lastLeftEpochMs,
-          asked ? tally.cancelledVms : 0,
+          asked ? tally.cancelledVms + stranded : 0,
+          stranded,
           cold,
           blocked,
           unheard);
@@ -74,7 +78,8 @@ record Errand(
         }
       }
     }
-    return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
+    return new Errand(
+        left, lastSwitchEpochMs, givenUp + stranded, stranded, cold, blocked, unheard);
   }
 
   /** Of a return from several halls, which does not swap them. */
@@ -98,7 +103,7 @@ record Errand(
       }
       givenUp += state == State.CANCELLED && !home ? 1 : 0;
     }
-    return new Errand(left, lastSwitchEpochMs, givenUp, cold, blocked, unheard);
+    return new Errand(left, lastSwitchEpochMs, givenUp, 0, cold, blocked, unheard);
   }
 
   /** The VM's last switchover that did the evacuation's work, even for a drain, or 0. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.IndexFacts;
 import waves.control.leader.SeedFacts;
@@ -97,9 +98,13 @@ final class SeedRows {
       state = SeedState.CLEARING;
     } else if (obstacle != null) {
       state = SeedState.BLOCKED;
-    } else if (silent.get().contains(seed.getDestination())) {
+    } else if (Stream.of(seed.getDestination(), seed.getSource())
+            .filter(silent.get()::contains)
+            .findFirst()
+            .orElse(null)
+        instanceof String host) {
       state = SeedState.WAITING;
-      reason = "the agent of %s does not answer".formatted(seed.getDestination());
+      reason = "the agent of %s does not answer".formatted(host);
     } else if (figures.seeded()) {
       state = SeedState.SEEDED;
     } else {

@@ -304,7 +304,7 @@ public final class StatusSnapshot {
                             && (flight.stalled() || flight.hindrance().orderUnanswered()))),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
             new Caveats(facts, index, hosts.get(), state, counts)
-                .list(errand.givenUp(), splits, drains, disks),
+                .list(errand, splits, drains, disks),
             drains.stream()
                 .anyMatch(drain ->
                     drain.state() != DrainStatus.State.DONE
@@ -397,7 +397,11 @@ public final class StatusSnapshot {
     Status.Counts counts = tally.counts();
     if (state == State.DONE) {
       return orNull(
-          errand.lastSwitchEpochMs() != 0 ? errand.lastSwitchEpochMs() : tally.lastSwitchEpochMs);
+          Math.max(
+              lateDropEpochMs(),
+              errand.lastSwitchEpochMs() != 0
+                  ? errand.lastSwitchEpochMs()
+                  : tally.lastSwitchEpochMs));
     } else if (counts.moving() + counts.waiting() == counts.unheard()
         || outlook.wave() == 0
         || !Double.isFinite(outlook.remainingS())) {
@@ -421,6 +425,7 @@ public final class StatusSnapshot {
       return false;
     } else if (errand.left() == 0) {
       return errand.lastSwitchEpochMs() > deadline
+          || lateDropEpochMs() != 0
           || (errand.givenUp() > 0 && cancelledAfter(deadline));
     } else if (finishEpochMs != null && finishEpochMs > deadline) {
       return true;
@@ -431,6 +436,13 @@ public final class StatusSnapshot {
     boolean unheard = errand.unheard() && outlook.wave() > 0;
     boolean stuck = errand.blocked() || unheard || choked;
     return stuck || facts.rows().epochMs() > deadline;
+  }
+
+  /** When a VM that had missed the deadline last ended or was excluded, or 0. */
+  private long lateDropEpochMs() {
+    long deadline = facts.settings().getDeadlineEpochMs();
+    long dropped = facts.settings().getDroppedEpochMs();
+    return deadline != 0 && dropped > deadline ? dropped : 0;
   }
 
   /** To give up after the deadline does not undo that it was missed. */

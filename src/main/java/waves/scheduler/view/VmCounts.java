@@ -40,6 +40,9 @@ final class VmCounts {
   /** In the hall. */
   int cancelledVms;
 
+  /** Those that a cancel has left in a further hall. */
+  int strandedVms;
+
   final List<VmState> cold = new ArrayList<>();
 
   private final VmRows rows;
@@ -174,6 +177,13 @@ final class VmCounts {
     noteLeft(hall, switchedEpochMs);
   }
 
+  /** A move back that is cancelled gives up nothing of the evacuation. */
+  static boolean isStranded(VmState vm, VmStatus.State state, String fromHall) {
+    return state == VmStatus.State.CANCELLED
+        && !vm.host().hall().equals(fromHall)
+        && !vm.askedHall().equals(fromHall);
+  }
+
   private void noteLeft(String hall, long switchedEpochMs) {
     lastLeftEpochMs = Math.max(lastLeftEpochMs, hall.equals(rows.fromHall()) ? 0 : switchedEpochMs);
   }
@@ -211,8 +221,10 @@ final class VmCounts {
         unknownVms++;
         list(unknown, vm);
       }
-      case STAYING, EXCLUDED, CANCELLED, MOVED ->
-          countSettled(state, vm.host().hall(), bytes, Errand.switchedEpochMs(vm));
+      case STAYING, EXCLUDED, CANCELLED, MOVED -> {
+        strandedVms += isStranded(vm, state, rows.fromHall()) ? 1 : 0;
+        countSettled(state, vm.host().hall(), bytes, Errand.switchedEpochMs(vm));
+      }
       case WAITING -> enqueue(queue(rows.waiting(vm), vm), bytes);
       case BLOCKED -> {
         blockedVms++;

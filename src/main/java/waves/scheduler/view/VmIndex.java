@@ -247,7 +247,11 @@ final class VmIndex {
         || vm.journey().getAttempts() > 0
         || vm.journey().getDrainedOutEpochMs() != 0
         || (state != State.STAYING && !vm.deleted())) {
-      boolean plain = vm.present() && vm.heldBy() == null && (inHall || state != State.WAITING);
+      boolean plain =
+          vm.present()
+              && vm.heldBy() == null
+              && (inHall || state != State.WAITING)
+              && !VmCounts.isStranded(vm, state, fromHall);
       var row =
           new Row(
               vm,
