@@ -8,6 +8,6 @@
 
 **Fix.** The hall's free room is reckoned once for each review, and only the 16 roomiest hosts that suit a member are judged in full.
 
-**Test.** None. The case passed on real processes after the fix.
+**Test.** `FullHallsTest`, which counts what a command allocates. The case passed on real processes after the fix.
 
 **Cost.** That limit brought in [another bug](sixteen-roomier-hosts-hide-the-one-that-fits-a-group.md), whose fix leaves some full halls unnoticed.

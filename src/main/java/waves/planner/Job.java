@@ -132,6 +132,9 @@ final class Job {
   /** Its {@link #obstacle} is its window. */
   boolean late;
 
+  /** That by which its {@link #obstacle} was judged. */
+  double roundTripS;
+
   /** If so, it could keep that window, but for other jobs. */
   boolean crowdedOut;
 
@@ -397,7 +400,7 @@ final class Job {
     if (late) {
       return Blocked.Cause.WINDOW;
     }
-    return moves.stream().allMatch(move -> PauseBudget.canKeep(move.vm.maxDowntimeS()))
+    return moves.stream().allMatch(move -> PauseBudget.canKeep(move.vm.maxDowntimeS(), roundTripS))
         ? Blocked.Cause.WRITES_TOO_FAST
         : Blocked.Cause.PAUSE_TOO_SHORT;
   }

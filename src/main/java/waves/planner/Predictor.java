@@ -268,6 +268,7 @@ final class Predictor {
   private void judge(Job job) {
     Feasibility feasibility = under(job, 0);
     job.late = false;
+    job.roundTripS = costs.roundTripS();
     job.staged = feasibility.staged();
     job.throttled = feasibility.throttled();
     job.obstacle = feasibility.obstacle();

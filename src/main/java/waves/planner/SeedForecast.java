@@ -60,10 +60,14 @@ public record SeedForecast(
     Map<Job, Double> portsS = new HashMap<>();
     for (Job job : order) {
       double wireBytesBefore = tally.wireBytes;
+      double togetherS = job.obstacle != null ? 0 : tally.togetherS(job);
       double longestS =
           job.obstacle != null
               ? 0
-              : job.moves.stream().mapToDouble(move -> tally.add(job, move)).max().orElse(0);
+              : job.moves.stream()
+                  .mapToDouble(move -> tally.add(job, move, togetherS))
+                  .max()
+                  .orElse(0);
       portsS.put(job, job.obstacle != null ? 0 : tally.addMemory(job));
       if (longestS > 0) {
         boundS.put(job, longestS);
@@ -201,8 +205,32 @@ public record SeedForecast(
       payloadShare = backlog.site().payloadShare();
     }
 
+    /**
+     * For how long a group's disks are mirrored: until its last member is ready, on what all their
+     * writes leave of the path. 0 for a VM that waits for no other.
+     */
+    double togetherS(Job job) {
+      if (job.moves.size() == 1 || job.staged || job.pair().isLocal()) {
+        return 0;
+      }
+      double onceBytes = 0;
+      double freeBytesPerS = usable.between(job.pair());
+      for (Job.PlannedMove move : job.moves) {
+        onceBytes += move.leftShare * move.bytes;
+        if (backlog.disks().get(move.vm.name()) instanceof DiskMove disks) {
+          onceBytes += disks.leftBytes() * disks.packed() / payloadShare;
+          freeBytesPerS -= writeBytesPerS(move) * disks.packed() / payloadShare;
+        }
+      }
+      return freeBytesPerS > 0 ? onceBytes / freeBytesPerS : 0;
+    }
+
+    private static double writeBytesPerS(Job.PlannedMove move) {
+      return requireNonNullElse(move.vm.disks().writeBytesPerS(), 0.0);
+    }
+
     /** Returns how long the busiest thing that the move's disks need has to work so far. */
-    double add(Job job, Job.PlannedMove move) {
+    double add(Job job, Job.PlannedMove move, double togetherS) {
       if (!(backlog.disks().get(move.vm.name()) instanceof DiskMove disks)) {
         return 0;
       }
@@ -210,9 +238,9 @@ public record SeedForecast(
       double rewrittenS = job.endS + disks.leftBytes() / site.limits().streamBytesPerS();
       double ownBytes =
           disks.leftBytes()
-              + Math.min(
-                  (double) disks.bytes(),
-                  requireNonNullElse(move.vm.disks().writeBytesPerS(), 0.0) * rewrittenS);
+              + Math.max(
+                  Math.min((double) disks.bytes(), writeBytesPerS(move) * rewrittenS),
+                  writeBytesPerS(move) * togetherS);
       var halls = new HallPair(move.from.hall(), job.hall);
       double onWire = halls.isLocal() ? ownBytes : ownBytes * disks.packed() / payloadShare;
       bytes += ownBytes;

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Site;
@@ -828,5 +829,22 @@ class ImportCommandTest {
         .setOut(new PrintWriter(said))
         .setErr(new PrintWriter(said))
         .execute(args);
+  }
+
+  @Test
+  @KnownBug(value = "comma-names-share-a-group", failsWith = "the spread groups")
+  void rulesWhoseNamesShareAPartStayApartUnasked() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
+        a|poweredOn|2|8192|Anti Affinity|web, east|P|esx-1
+        b|poweredOn|2|8192|Anti Affinity|db, east|P|esx-1
+        """,
+        TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(site().vms())
+        .extracting(Vm::spreadGroup)
+        .as("the spread groups")
+        .doesNotHaveDuplicates();
   }
 }

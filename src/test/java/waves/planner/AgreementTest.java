@@ -27,7 +27,7 @@ class AgreementTest {
   @Test
   @KnownBug("night-starves-a-window-that-the-plan-kept")
   void theNightKeepsThePlansWordInHallsWithTightWindows() {
-    for (long seed : List.of(830, 808, 230, 534, 285, 31, 820)) {
+    for (long seed : List.of(830, 285)) {
       assertThat(Trial.of(seed).disagreements()).isEmpty();
     }
   }
@@ -102,5 +102,13 @@ class AgreementTest {
   @ValueSource(longs = {421, 1064})
   void bothSplitAStagedGroupByItsSmallestMember(long seed) {
     assertThat(Trial.of(seed).disagreements()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("crowded-window-leaves-other-vms")
+  void planAndNightLeaveTheSameVmsOfAHallThatDoesNotFit() {
+    for (long seed : List.of(808, 230, 534, 31, 820)) {
+      assertThat(Trial.of(seed).disagreements()).isEmpty();
+    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.proto.Command;
 import waves.control.proto.SetVmLimits;
 import waves.site.Site;
@@ -27,7 +28,11 @@ class NamesakesTest {
   }
 
   private Drill replace(Drill drill) {
-    uuid = SECOND;
+    return replace(drill, SECOND);
+  }
+
+  private Drill replace(Drill drill, String otherUuid) {
+    uuid = otherUuid;
     return drill
         .fault(Fault.Action.KILL, "a0", 5)
         .fault(Fault.Action.KILL, Fault.Kind.LEADER, 5)
@@ -61,5 +66,19 @@ class NamesakesTest {
     assertThat(drill.runs("vm0")).hasSize(2);
     assertThat(drill.ledger().fleet().get("vm0").vm().maxDowntimeS()).isEqualTo(0.3);
     assertThat(drill.ledger().fleet().get("vm0").vm().maxThrottle()).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "uuid-is-not-read", failsWith = "its pause limit")
+  void aGuestWithNoUuidDoesNotTakeItsNamesakesLimits() {
+    uuid = "";
+    Drill drill = surveyed(Drill.hall(1));
+    drill.ask(
+        Command.newBuilder()
+            .setSetVmLimits(SetVmLimits.newBuilder().setVm("vm0").setMaxDowntimeS(9)));
+
+    assertThat(replace(drill, "").ledger().fleet().get("vm0").vm().maxDowntimeS())
+        .as("its pause limit")
+        .isEqualTo(0.3);
   }
 }

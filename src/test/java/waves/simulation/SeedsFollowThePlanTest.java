@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
@@ -28,6 +30,7 @@ import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.planner.Assessment;
 import waves.planner.Blocked;
+import waves.scheduler.view.StatusReader;
 import waves.site.Evacuation;
 import waves.site.Flow;
 import waves.site.Host;
@@ -493,5 +496,97 @@ final class SeedsFollowThePlanTest {
         .as("%s are left, and %s blocked", left, plan.blocked())
         .isEqualTo(plan.fits());
     return left;
+  }
+
+  @Test
+  @KnownBug(value = "disk-writer-fits-and-never-moves", failsWith = "it fits")
+  void aSurveyFindsDiskWritesThatTheFilesLeaveOut() {
+    Site stated = writingToDisk(150, 0);
+    Site silent =
+        stated.withVms(List.of(stated.vms().getFirst().withDisks(new VmDisks("", 1L << 30, null))));
+
+    assertThat(new Drill(World.asGuessed(stated)).survey(silent).fits()).as("it fits").isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "survey-misses-refused-definition", failsWith = "it fits")
+  void aHallDoesNotFitIfItsOnlyDestinationWillNotStartAGuest() {
+    Site site = site(1, vm -> vm, host("b0", 64, 25));
+    var refusal = new Defects(Map.of(new Defects.Defect(Defects.Kind.NO_START, "b0"), 1e9));
+
+    assertThat(new Drill(World.asGuessed(site).withDefects(refusal)).survey(site).fits())
+        .as("it fits")
+        .isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "seeds-were-planned-from-other-facts", failsWith = "talkers that are parted")
+  void talkersEndInOneHallThoughTheirSeedsBeganBeforeAnySample() {
+    Site site = twoHalls(1);
+    List<Flow> pairs =
+        IntStream.range(0, 4)
+            .mapToObj(i -> new Flow("vm" + 2 * i, "vm" + (2 * i + 1), Units.GBPS))
+            .toList();
+    var sampled = new AtomicBoolean();
+    Drill drill =
+        saying(
+            new World(site, Map.of(), Map.of(), pairs, List.of()),
+            (_, message) -> {
+              if (!sampled.get()) {
+                message.clearFlows();
+              }
+            });
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertThat(seeds(drill.pass(60))).isNotEmpty();
+    sampled.set(true);
+    drill.pass(60).evacuate().pass(60);
+
+    assertThat(pairs)
+        .filteredOn(
+            pair -> !drill.runs(pair.from()).getLast().equals(drill.runs(pair.to()).getLast()))
+        .as("talkers that are parted")
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 350})
+  void aPlanCountsWhatAGroupsDisksWriteUntilTheLastIsSeeded(int megabytesPerS) {
+    Site site = groupWritingToDisk(megabytesPerS);
+    var drill = new Drill(World.asGuessed(site));
+    assertEndsAsPlanned(drill, drill.survey(site));
+  }
+
+  @Test
+  @KnownBug(value = "group-with-busy-disks-ends-late", failsWith = "VMs that are left")
+  void aPreparedGroupWhoseDisksFillMostOfItsPathEndsAsPlanned() {
+    Site site = groupWritingToDisk(350);
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertEndsAsPlanned(drill, drill.pass(600).whatIf().ofHall(site));
+  }
+
+  private static Site groupWritingToDisk(int megabytesPerS) {
+    var disks = new VmDisks("", 20L << 30, megabytesPerS * Units.MB);
+    return Drill.hall(8, vm -> Drill.inGroup(vm).withDisks(disks)).site();
+  }
+
+  private static void assertEndsAsPlanned(Drill drill, Assessment plan) {
+    drill.evacuate().pass(requireNonNull(plan.timeS()) + plan.doubtS());
+    assertThat(drill.ledger().fleet().vmsLeft()).as("VMs that are left").isZero();
+  }
+
+  @Test
+  void aSeedWhoseSourceIsSilentIsNotCalledSeeded() {
+    Site site = site(1, vm -> withDisk(vm, 1), host("b0", 64, 25));
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    assertThat(drill.pass(30).look(StatusReader::snapshot).status().disks().seeded()).isOne();
+
+    drill.fault(Fault.Action.KILL, "a0", 60).pass(30);
+
+    assertThat(drill.look(StatusReader::snapshot).status().disks().seeded()).isZero();
   }
 }

@@ -96,6 +96,7 @@ class TrueFitTest {
       drill.view(view -> view, core -> core::read).probedPaths(Map.of("link", roundTripS));
       Assessment plan = drill.whatIf().ofHall(world.site());
       assertThat(plan.fits()).isEqualTo(roundTripS < 0.01);
+      assertThat(plan.binds()).noneMatch(what -> what.contains("writes"));
       assertThat(plan.unchecked()).noneMatch(what -> what.contains("round trip"));
     }
   }

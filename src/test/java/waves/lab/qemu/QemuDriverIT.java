@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.hypervisor.Capable.monitoring;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
@@ -197,5 +199,17 @@ final class QemuDriverIT extends HypervisorContract {
 
   private <T extends Event> List<T> of(Class<T> kind) {
     return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  @Test
+  @KnownBug(value = "pause-restarts-a-throttled-copy", failsWith = "the held copy")
+  void aCopyThatMayBeThrottledCanBeHeld() throws IOException {
+    source.expectThrottle(VM);
+    try (ReadableByteChannel out = source.startSending(VM, 1)) {
+      for (int tenths = 0; tenths < 300 && out.isOpen(); tenths++) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      }
+      assertThat(out.isOpen()).as("the held copy").isTrue();
+    }
   }
 }

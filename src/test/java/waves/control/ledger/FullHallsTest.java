@@ -1,0 +1,62 @@
+package waves.control.ledger;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.HostDrainsTest.SITE;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import waves.site.Host;
+import waves.site.Units;
+import waves.site.Vm;
+
+class FullHallsTest {
+  private static final int HOSTS = 1_000;
+
+  @Test
+  void aCommandDoesNotJudgeEachDrainedMemberAgainstEachFullHost() {
+    assertThat(workOfACommand(50)).isLessThan(10 * workOfACommand(1));
+  }
+
+  /** In bytes allocated, which no load on the machine changes. */
+  private static long workOfACommand(int drainedHosts) {
+    List<Host> hosts =
+        new ArrayList<>(
+            List.of(
+                new Host("b1", "b", "r", 1L << 40, 512, Units.GBPS),
+                new Host("c1", "c", "r", 1L << 40, 512, Units.GBPS)));
+    List<Vm> vms = new ArrayList<>();
+    for (int i = 0; i < HOSTS; i++) {
+      hosts.add(new Host("a" + i, "a", "r", 5L << 30, 16, Units.GBPS));
+      vms.add(
+          new Vm(
+              "vm" + i,
+              "a" + i,
+              4L << 30,
+              1,
+              "",
+              "pair" + i / 2,
+              "",
+              0.3,
+              0,
+              null,
+              null,
+              List.of()));
+    }
+    LedgerFixture log = HostDrainsTest.surveyed(SITE.withHosts(hosts).withVms(vms));
+    String out =
+        IntStream.range(0, drainedHosts).mapToObj("hosts: 'a%d' "::formatted).collect(joining());
+    log.give("drain { name: 'd' %s to_halls: 'a' to_halls: 'b' }".formatted(out));
+    assertThat(log.boundFor("vm0")).containsExactly("b");
+
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    log.give("cordon { host: 'a998' cordoned: true }");
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+    log.give("cordon { host: 'a999' cordoned: true }");
+    return threads.getCurrentThreadAllocatedBytes() - beforeBytes;
+  }
+}
