@@ -14,7 +14,7 @@ of silence for an order's death, two hosts for a migration's identity, and its l
 | What stops a later claim? | A second reason on the disabled service, which the driver obeys. Placement is read after it is set | Refusing from the drain's start, which fails a server that was pinned to the host and could still have moved. A fixed wait: Nova keeps its spare hosts for as long as a build takes to fail |
 
 **What remains.** Where people share the schedulers' user, a new leader may mend after their migration between the same two hosts, once that has ended or
-has been with a conductor for 70 s, and may abort one that began during its booking. A host that somebody else has disabled is [guarded in part](bugs/host-is-empty-without-a-guard.md).
+has been with a conductor for 70 s.
 
 **Cost.** While any host is vacant, the leader lists services and providers every 2 s. An empty host is known 2 to 4 s later, and not at all while the
 cloud is unread. Each arrival reads its service's row. The driver wraps eleven methods of Nova, where it wrapped one. A stalled rollback holds up its guest's
@@ -28,7 +28,7 @@ Model-run tests of the connector had left these.
 | --- | --- |
 | A cancel after a failover leaves a queued request alive | It showed against the mock cloud. Fixed: `NovaTest`, `checks/nova slow-image` |
 | The leader resets a server that is still being prepared, so that other actions meet the late rollback | The same. After an administrator's reset, the rollback's guards apply |
-| A second request's rollback on shared storage | No second request is made now. A slow preparation was not staged on shared storage |
+| A second request's rollback on shared storage | No second request is made now. `checks/nova slow-preparation` held one for 90 s on shared storage, across a cancel and a failover, and nothing showed |
 | Another's migration is aborted or mended, by a cancel or after 300 s | It showed against the mock cloud. Fixed: `NovaTest` |
 | Another's migration to the booked host is offered, or finds its images removed | Fixed, as both now go by the request's id. One ran beside a booking with local disks, and took Nova's path |
 | A server is copied with no task, so Nova takes any action | Fixed: `checks/nova early-restart` |
@@ -36,11 +36,14 @@ Model-run tests of the connector had left these.
 | A deletion that is passed on leaves dead taps | The driver now passes the saved ports on too. `checks/nova archive` counts the taps, and found none left. A deletion in the switchover was not counted |
 | A new leader never sees a soft-deleted server end | It showed against the mock cloud. Fixed: `CloudInventoryTest` |
 | A cordoned host is called empty while Nova builds there, and one that somebody enables stays open for 30 s | The cloud is asked about every vacant host, every 2 s |
-| The driver's repeats lack a token for Cinder | Not tried, as the lab has no Cinder |
+| The driver's repeats lack a token for Cinder | By reading, Nova's rollback then keeps the destination's connection for the next boot. The driver now restores the source's. It was not run and has no test, as the lab has no Cinder |
+| A request that is cancelled in the queue keeps its NUMA claim | The driver now drops it. No NUMA server was tried |
+| A destination dies for good before the record | [It showed, and is fixed](bugs/late-record-boots-an-evacuated-guest.md) |
+| An evacuation to the booking's destination stays `rebuilding` | [It showed, and is fixed](bugs/evacuation-to-a-bookings-destination-stalls.md) |
 | A destination that reboots before the record never boots its guest | [Fixed](bugs/rebooted-destination-leaves-server-shut-off.md) |
 | New schedulers call a host with an old driver empty | [Fixed](bugs/host-is-empty-without-a-guard.md), and tried against the mock cloud |
-| A port that is deleted in the copy stays on the guest; a destination dies for good before the record; a dying copy locks the other out of a shared image | Not tried |
-| An evacuation to the booking's destination stays `rebuilding`; a survey measures no guest; `why` does not name a disabled service | Not tried |
+| A port that is deleted in the copy stays on the guest; a dying copy locks the other out of a shared image | Not tried |
+| A survey measures no guest; `why` does not name a disabled service | Not tried |
 
 **Failing runs.** The first removal of an archived server left its domain defined, since Nova's clean-up saves the server before it undefines that. The
 first `revert` waited in vain: its kill came just after the commit, so the guest was in doubt, and the check did not yet resolve that.
@@ -49,3 +52,4 @@ One of `slow-image` failed in its set-up, which waited for guests that had alrea
 
 **Later runs.** With the guard on others' disabled hosts, `--short`, `archive`, `destination-reboot`, `dead-destination` and `disabled-claim` passed, once each.
 The whole of `checks/nova` was not run.
+The first `rebooted-pins` failed in its set-up, as one CPU left a host too few vCPUs. One `outliving-port` failed with schedulers that lacked its fix.

@@ -6,10 +6,8 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | --- | --- |
 | schedulers | A wrong clock could misorder cold starts. A false vouch beside one proved but stale disk records none, so an absent member's disk may fork the log. A wiped scheduler whose file names only replaced peers still waited after 30 s. `--replace typo --with MEMBER` says "Done" if that member runs. |
 | restores | A backup from before a `--replace` needs `--vouch` and a second `--replace`, which the runbook does not say. Other drains, and the night, can send guests to a host whose program's run the log has lost. |
-| programs | `kill -9` of the command and its shell frees the lock of a program that closes its descriptors, as `exec ssh` does. |
-| the API | A resumed TLS session may outlive its certificate. |
 | groups | `FullHalls` ignores disk space, and a change of room may make it throw seeds away. `SplitCheck.ofFiles` does not look at stores, and `SplitWays` counts no disks. |
-| racks | `waves racks` does not ask a paused guest afresh, and has no line for a store's own rack. A disk at a host's link-local address may stay unplaced. The packaged agent cannot see into another user's local server. |
+| racks | `waves racks` has no line for a store's own rack. A local server that cannot be followed holds up racks, but no single host's drain. |
 | plans | Simulated groups with busy disks took 1,002 s for a plan of 590. "Fits" prints a drain's blocked VM. A drain's chatter may refuse an unrelated night. A seed whose source is silent stays seeded. |
 | slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. |
 | libvirt | `Ownership` ignores a guest's own sVirt label. Neither it nor `ImageLocks` was run on NFS. An NVDIMM's whole file is synced in the pause, which can cost attempts. `shared_filesystems` is demanded even where `dynamic_ownership` is off. |

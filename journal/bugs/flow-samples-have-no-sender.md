@@ -5,14 +5,9 @@
 **The lab is fixed.** A link took cuts from whoever reached its port. It now takes them only at a path that is drawn from the lab's root key.
 `DrainIT.aLinkOfTheLabTakesNewsOnlyFromThoseWhoHoldItsKey` shows it.
 
-**sFlow is open.** Its datagrams carry no proof, and Open vSwitch sends them from an ordinary port. False samples sway the order of moves, but no limit.
+**sFlow is fixed on loopback,** the default. Its datagrams carry no proof, so `Senders` looks the sending socket up in the kernel's table. Root, the agent's user and the owner of
+`/run/openvswitch` are believed. Another machine's datagrams cannot be judged, so another `--sflow` address takes any.
 
-| weighed | why not |
-| --- | --- |
-| Look the sender's port up in `/proc/net/udp`, and believe only root | Switches often run under a user of their own, and a sender can have closed its socket by then. |
-| Keep to the first sender | A switch's restart changes its port, and a stranger may be first. |
-| A secret in the datagram's agent address | Every host's switch would have to be set up anew. |
+**Test.** `DatagramTest.aSenderIsKnownByTheOwnerOfItsSocket` and the next. The earlier test sent as the agent's own user. No real switch was tried.
 
-`DatagramTest.samplesFromAProcessThatIsNotTheSwitchAreNotBelieved` is expected to fail.
-
-**Cost.** Each link of a lab now reads the lab's root key.
+**Cost.** A sampler of another user, or one that closes its socket at once, is dropped with a warning. Each link of a lab reads the lab's root key.

@@ -10,3 +10,6 @@ compared Nova's host with the guest's, except under a booking.
 **Test.** `BookingKeeperTest` and `MisplacedGuestsTest`.
 
 **Open.** Only the lost log knew of the commit, so an operator must mark that offer as landed. The manual's steps were tried.
+
+No fix was built. What is left on the hosts is the same after a commit as after an abort and a boot by hand at the destination, so to mark the offer would be a guess, on which Nova
+deletes the source's disks. No test is expected to fail for it.

@@ -8,8 +8,9 @@
 Placement, without which the host is empty only while it is off. A first version refused every arrival, and a model-run test showed that it
 also refused an administrator's forced migration.
 
-**What remains.** Under somebody else's reason, a live migration or an evacuation is let in. Those keep no spare hosts, so one comes late only
-if it is forced, or Nova's scheduler stalls between its choice and its claim. No test shows that.
+That left forced and late moves, and on a real cloud a forced one landed on a host that was called empty. The leader now adds its mark to the other's reason, and
+takes it off when it gives the host back. A host that no request empties gets no mark, so it is not called empty. One that is enabled within seconds of that write may be disabled again.
+`checks/nova forced-move` checks both the refusal and the administrator's freedom afterwards. Its first version passed on the old code, as the drain moved the guest on.
 
 **Tests.** `checks/nova disabled-claim`, which failed before, and `VacanciesTest.aHostWithAnOldDriverIsEmptyOnlyWhileItIsOff`.
 

@@ -4,6 +4,8 @@
 
 **Cause.** Such an agent lists no server for a local proxy, just as for a local disk.
 
-**Open.** No fix was tried. It would make every rack unknown until the last agent with a guest is upgraded.
+**Fix.** Its guests may use anything, so every rack, store and host is unknown. The narrower rule for its folders' stores is gone.
 
-**Test.** `OpenFilesTest.noRackIsSafeWhileAGuestsAgent…`, which is expected to fail.
+**Test.** `OpenFilesTest.noRackIsSafeWhileAGuestsAgent…`, which failed before.
+
+**Cost.** Nothing is safe or empty until the last agent with a guest is upgraded.

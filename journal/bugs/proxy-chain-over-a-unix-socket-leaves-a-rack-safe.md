@@ -6,8 +6,8 @@
 
 **Cause.** `Proxies.behind` followed only TCP connections. It was a gap in [the fix for servers with no agent](server-with-no-agent-leaves-rack-safe.md), and no regression.
 
-**Fix.** It follows named Unix sockets too, except the system's own, such as D-Bus's. Nothing was added to follow a child process, and no later run of that case is recorded.
+**Fix.** It follows named Unix sockets too, except the system's own, such as D-Bus's. It also follows a server's descendants.
 
-**Test.** `ProxiesTest.aHopMayBeAUnixSocketOrTheHostsOwnAddress`. The child's case has none.
+**Test.** `ProxiesTest.aHopMayBeAUnixSocketOrTheHostsOwnAddress`. `aProxyMayDialFromAChild` has a made-up table; the real case was not run again.
 
 **Cost.** Every machine that the next process has dialled counts, even if it serves no disk.

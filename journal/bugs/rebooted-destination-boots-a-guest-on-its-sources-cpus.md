@@ -8,6 +8,6 @@
 
 **Fix.** The boot runs within `mutated_migration_context()`.
 
-**Test.** None checks the pins: `checks/nova destination-reboot` shows only the boot. The case passed on a real cloud after the fix. Huge pages and PCI devices were not tried.
+**Test.** `checks/nova rebooted-pins`. Huge pages and PCI devices were not tried.
 
 **Cost.** None is known.

@@ -22,13 +22,18 @@ A model-run test of this fix found two hops that it lost: a proxy that is dialle
 It also found three more faults, each now fixed:
 
 - A server that could not be followed, as in a container, blocked every single host's drain. That was new. A socket is now known by its file's inode, and a server that still cannot be followed holds up only racks.
-- A proxy that turned to another server was believed for a minute. One at a loopback address or a socket is now followed for each listing. One at its host's own address still lags so.
+- A proxy that turned to another server was believed for a minute. One at a loopback address or a socket is now followed for each listing. So is one at its host's own address.
 - A row's store accounted for a disk at an address that was not among its own.
 
 A note beside "safe", as for a host that is declared off, was rejected: scripts go by the state.
 
-**What no agent can see.** A host that forwards for other hosts, or exports a file that it has mounted, is taken for the server. That keeps its own
-rack occupied, and the rack behind it is known only by `stores`.
+**Hosts that forward.** Each agent lists what its host's servers have dialled or have open, by port, and the leader follows that from each guest's files.
+Addresses alone would have tied every disk to whatever an ssh session dials. The lists are not logged, so a new leader calls no host empty while one that it has yet to hear
+could be the forwarder. Another user's proxy is followed by its service's cgroup, which the kernel tells anybody. A host's link-local addresses now count as its own.
+All this was tested on made-up tables and in the simulator only. Each listing runs `ss` once more.
+
+**Still open.** That attempt sees nothing of a kernel's NAT or re-export, which has no process, or of two processes that a pipe joins. Following pipes would take in whatever
+shares a server's log. `ProxiesTest.aProxyMayBeTwoEndsOfAPipe` is expected to fail.
 
 **Tests.** `ServedDisksTest`, `ProxiesTest`, `BlockDevicesTest` and `EmptiedHostsTest.aSilentHostsStray…`.
 

@@ -1,9 +1,12 @@
 # A new leader aborts the migration of somebody who shares its user
 
-**Open.** Found by reading. It needs a migration between a booking's two hosts, begun during that booking, and a failover.
+**Open in part.** Found by reading. It needs a migration between a booking's two hosts, begun during that booking, and a failover.
 
 **Cause.** Nova's records of migrations name their user, and lack the request id that marks those of `waves`.
 
-**Fix.** None was tried. The driver sees both ids, so it could ignore an abort from `waves` of a migration that is not.
+**Fix.** An abort's request id names its booking, and the driver ends only that booking's migration.
 
-**Test.** `NovaTest.aNewLeaderAbortsNoMigrationOfSomebodyWhoSharesItsUser`, which is expected to fail.
+**Still open.** A request that has stalled in a conductor for 70 s has reached no driver, and no API shows its id. A new leader resets that server, as it would its own.
+
+**Tests.** `checks/nova shared-user`, which failed before, and `NovaTest.anAbortNamesItsBooking…`. They replace a test that forbade the call itself.
+`aNewLeaderResetsNoStalledRequest…` is expected to fail.

@@ -10,3 +10,6 @@
 | The packaged libvirt agent reads every file. | It needs that for images' headers, and a member of libvirt's group can have any file read anyway. |
 
 `ReplicasIT.aDataFolderTellsItsReaderNoNames` is expected to fail.
+
+Two of these have no fix. Whatever an unattended scheduler can compute from its machine, so can a reader of that machine; a key from outside is disk encryption, which the
+system offers. And a root key's thief can make every message that its owner can, so no rule of a peer tells them apart.
