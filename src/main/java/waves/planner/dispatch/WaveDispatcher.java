@@ -1,5 +1,7 @@
 package waves.planner.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -283,7 +285,7 @@ public final class WaveDispatcher implements Dispatcher {
       }
       launcher.bookings().drainInto(directives);
       var blocked = Suppliers.memoize(() -> explainer.blocked(bandwidth));
-      splits.steer(directives, vm -> blocked.get().containsKey(vm), nowS);
+      splits.steer(directives, vm -> requireNonNull(blocked.get()).containsKey(vm), nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && !cluster.isSeeding()
           && (queue.hasHomeless() || !queue.aside().isEmpty())
