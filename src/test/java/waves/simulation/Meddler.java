@@ -3,9 +3,13 @@ package waves.simulation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
@@ -36,6 +40,8 @@ final class Meddler {
 
   private static final double WATCH_S = 20;
   private static final int RECENT = 12;
+  private static final Pattern REOPEN =
+      Pattern.compile("rack was evacuated.*waves cordon --undo (\\S+)");
 
   final Hearsay hearsay = new Hearsay();
 
@@ -46,6 +52,7 @@ final class Meddler {
   private final SiteFiles files;
   private final Upheavals upheavals;
   private final List<Command.Builder> undo = new ArrayList<>();
+  private final Set<String> reopened = new HashSet<>();
   private boolean draining;
   private int unanswered;
   private double watchAtS;
@@ -67,8 +74,18 @@ final class Meddler {
   void keepWatch(double nightS, int vmsLeft) {
     if ((vmsLeft > 0 || draining) && nightS >= watchAtS) {
       watchAtS = nightS + WATCH_S;
-      simulation.operator.read(simulation.vms(), _ -> {});
+      simulation.operator.read(simulation.vms(), this::reopenAsAdvised);
       vouchForDeletedMembers();
+    }
+  }
+
+  /** A store stays closed to old drains once its rack has been evacuated. */
+  private void reopenAsAdvised(List<Event.StatusRead> reads) {
+    for (Event.StatusRead read : reads) {
+      Matcher advice = REOPEN.matcher(read.reason());
+      if (advice.find() && reopened.add(advice.group(1))) {
+        ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(advice.group(1))));
+      }
     }
   }
 

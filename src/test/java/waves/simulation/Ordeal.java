@@ -223,6 +223,7 @@ final class Ordeal {
     simulation.runOut((nightS, vmsLeft) -> {
       checkState(nightS < ENDLESS_S, "the night never ends");
       meddler.keepWatch(nightS, vmsLeft);
+      follower.poll();
     });
     seeRetriesOut();
     List<Event> evidence = meddler.hearsay.sift(simulation.close());
