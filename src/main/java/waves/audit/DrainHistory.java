@@ -61,15 +61,15 @@ final class DrainHistory {
     this.reads = reads;
     name = asked.names().getFirst();
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
-    List<Request> files = perhapsInForce(asked, requests);
-    Set<String> lacking = leftOut(files);
+    // A drain of no listed host is refused.
+    List<Set<String>> lacking =
+        perhapsLacking(asked, requests).filter(unlisted -> !unlisted.containsAll(hosts)).toList();
+    perhapsUnlisted = ImmutableSet.copyOf(Iterables.concat(lacking));
     mostListed =
-        files.stream().collect(groupingBy(one -> List.of(one.sentS(), one.atS()))).values().stream()
-            .mapToInt(one -> Sets.difference(hosts, leftOut(one)).size())
+        lacking.stream()
+            .mapToInt(unlisted -> Sets.difference(hosts, unlisted).size())
             .max()
             .orElse(hosts.size());
-    // A drain of no listed host is refused.
-    perhapsUnlisted = lacking.containsAll(hosts) ? Set.of() : lacking;
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
     later =
         requests.stream()
@@ -196,8 +196,8 @@ final class DrainHistory {
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  /** What the files said that may have been in force when the request was committed. */
-  private static List<Request> perhapsInForce(Request asked, List<Request> requests) {
+  /** For each inventory that may have been in force at the request, the hosts that it lacks. */
+  private static Stream<Set<String>> perhapsLacking(Request asked, List<Request> requests) {
     double replacedS =
         requests.stream()
             .filter(files -> files.action() == Action.HALLS && files.atS() < asked.sentS())
@@ -209,7 +209,10 @@ final class DrainHistory {
         .filter(files -> Set.of(Action.HALLS, Action.LEAVE_OUT).contains(files.action()))
         .filter(files -> files.sentS() <= asked.atS())
         .filter(files -> files.outcome() == Outcome.UNANSWERED || files.atS() >= replacedS)
-        .toList();
+        .collect(groupingBy(files -> List.of(files.sentS(), files.atS())))
+        .values()
+        .stream()
+        .map(DrainHistory::leftOut);
   }
 
   private static Set<String> leftOut(List<Request> files) {

@@ -76,7 +76,8 @@ final class ObedienceCheck {
             ? back > 0 && !sources.stream().allMatch(night::behind)
             : out > 0
                 && steering.evacuationPaused().least(fromS, toS) == 0
-                && sources.stream().anyMatch(night::behind)
+                && sources.stream()
+                    .anyMatch(from -> night.behind(from) || mayBeFetched(night, guest, from, toS))
                 && night.site.evacuation().targets().contains(night.hall(to));
     boolean mayTurnRound = !splits.isEmpty();
     if (splits.stream().anyMatch(split -> split.crossingFromS() < toS) || mateCrossed) {
@@ -93,6 +94,15 @@ final class ObedienceCheck {
       return "the start time had not come";
     }
     return null;
+  }
+
+  /** Whether that host is in a further hall, and a move came after a drain into that hall. */
+  private static boolean mayBeFetched(Night night, GuestHistory guest, String from, double byS) {
+    String hall = night.hall(from);
+    return !night.site.evacuation().targets().contains(hall)
+        && night.drains.stream()
+            .filter(drain -> drain.toHalls.contains(hall))
+            .anyMatch(drain -> night.steering.mayHaveAMove(guest.vm(), drain.asked.sentS(), byS));
   }
 
   /** Where it ran in this span. The cluster may know one that was booted by any earlier host. */

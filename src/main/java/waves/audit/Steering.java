@@ -322,6 +322,13 @@ final class Steering {
             .anyMatch(guest -> guest.wasOn(emptying.names(), emptying.atS() + Night.REACTION_S));
   }
 
+  /** Whether a move of the VM, or of a mate, may have been committed in this span. */
+  boolean mayHaveAMove(Vm vm, double fromS, double toS) {
+    return byMember.get(vm.name()).stream()
+        .anyMatch(
+            move -> move.action() == Action.MOVE && fromS <= move.atS() && move.sentS() <= toS);
+  }
+
   /** Whether the VM is to go back into the hall. */
   Setting wantedBack(Vm vm) {
     List<Setting.Change> changes = new ArrayList<>();

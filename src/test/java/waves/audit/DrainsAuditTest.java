@@ -133,6 +133,38 @@ class DrainsAuditTest {
   }
 
   @Test
+  void onlyALaterMoveFetchesAGuestFromAFurtherHall() {
+    breaks("durable", "solo began to move at 49", fetched());
+    breaks("durable", "solo began to move at 49", fetched().ask(27, Action.MOVE, 0, "solo"));
+    assertThat(fetched().ask(32, Action.MOVE, 0, "solo").judge().findings().toString())
+        .doesNotContain("solo began");
+  }
+
+  private static History fetched() {
+    return new History()
+        .threeHalls()
+        .ask(0.5, Action.HALLS, 0, "a", "b")
+        .ask(30, Action.DRAIN, 0, "patch", "a1")
+        .ask(30, Action.DRAIN_TO, 0, "patch", "c")
+        .move("solo", "a1", "c1", 40, 0.05)
+        .add(new Event.Receiving(50, "solo", "b3"));
+  }
+
+  @Test
+  void anAcceptedDrainWasNotReadWithFilesThatLackAllItsHosts() {
+    History night =
+        History.withGroupMoved()
+            .threeHalls()
+            .ask(22, Action.LEAVE_OUT, 0, "b3", "c1")
+            .ask(23, Action.DRAIN, 0, "patch", "b3", "c1")
+            .ask(25, Action.GIVE_BACK, 0, "patch", "c1")
+            .move("solo", "a1", "b3", 40, 0.05);
+    breaks("durable", "had its destination out", night);
+    night.ask(23.005, Action.LEAVE_OUT, 0, "b3");
+    assertThat(night.judge().findings().toString()).doesNotContain("had its destination out");
+  }
+
+  @Test
   void theEvacuationAsksForNoSecondMove() {
     History night =
         History.clean()
