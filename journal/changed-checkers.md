@@ -54,3 +54,18 @@ A model-run review found five of these, and one earlier change, looser than thei
 | a landing on a drained host, if a read had shown an earlier drain of that name with any foreign host | that excuse is gone |
 | a landing on a host that files had listed again while its drain was open | acknowledged files make it the drain's |
 | a group that stays split across a further hall, since the mixed trial's operator gave the old targets back | it no longer does |
+
+## Replaced after a13b9110
+
+Tests are in `DrainsAuditTest` unless another class is named.
+
+| check | what was wrong | now | the nearest breach |
+| --- | --- | --- | --- |
+| a drain's repeat | The evidence lacked hosts that files invent, so a drain that one kept open was taken as ended. | The client records them. A repeat opens no drain while one was seen out, and no command can have given it back. Any other foreign host excuses nothing. | `aHostThatFilesInvented…` |
+| a store that a rolling drain takes down | `--at-once` was compared with the true hosts. | With the most that the files in force can have listed. That lets more blocks stand, and fails more landings. | `aRollingDrainTakesAStoreDown…` |
+| a drain's windows | Its clock was judged by whichever evacuation came later. | By the one in which it was asked for. Its own stamp no longer passes if VMs were due then. | `aDrainKeepsItsEvacuationsClock…` |
+| hosts that a drain surely has | If racing files lacked all of them between them, none counted as lacking. | Only files that lack them all are ruled out. | `anAcceptedDrainWasNotRead…` |
+| a move out of a further hall | The product now obeys it, and the audit knew of no request. | Only a `move` that came after a drain into that hall asks for it. | `onlyALaterMoveFetches…` |
+| status after a boot | Any true read was proof that an agent had listed the guest. | Not while newer files have been sent, and older ones are unanswered. | `HearsayTest` |
+| an unanswered command | It had to act before its client gave up, or never. | The simulator records it again when it is committed later. The audit is unchanged. | `anUnansweredCancel…`, which was expected to fail; `SimulationTest.theEvidenceCovers…` |
+| a store that stays closed | The operator left its guests blocked. | It gives the `cordon --undo` that status advises, and they must then move. The audit is unchanged. | none |

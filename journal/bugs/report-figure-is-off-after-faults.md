@@ -34,6 +34,7 @@ A stricter search, and a reading of what was left, found three more.
 | 0.61 s for 1.06, or 0 | A source that was frozen after the resume left that out of its count, and the leader dated the stop by the rest. | Such a report dates nothing. | `thoughTheSourceIsCutOffAndFrozen…` |
 | 63 s for 3 | The destination's clock leapt, and no leader heard the source. | The destination counts its gaps of over 1.5 s. One that no other clock saw leaves a lower bound. | `aLeapOfTheDestination…` |
 | 0 for 0.16 s | The leader that stopped the guest never committed its abort, and the source lost power. My first guess, a night that closed before the report, was wrong. | A source that is lost in any copy leaves its pause untimed. | `aStopThatOnlyALostLeader…` |
+| the same, in cached 8500935 | That fix went by the bytes in the log, and a copy of 0.9 s had none there yet. | Any aborted attempt of a lost source leaves it untimed, even one that never began to copy. | the same, with a small guest |
 
 **What is left.** A shorter leap that no second clock sees still counts. And a true freeze that none sees gives only a flagged bound, as "at least 123 ms"
 for a pause of 909 in which the source and the majority were frozen. No process can tell that from a leap.

@@ -338,7 +338,41 @@ The first 200 mixed trials had 39 failures, nearly all of figures. Every failure
 | mixed 8500525 | Probably the check's. After long faults it places a guest in its earlier hall, and so does not let a mate's `move --back` take it along. | none |
 | mixed 8500160 | A rolling drain of a hall took its stores down, which blocked their guests. Probably the files then listed no more hosts than its `--at-once`. | none |
 | mixed 500 | Fifteen members with disks, behind one port of 312 MB/s, never became ready together. The audit, which leaves out disks' writes, says that they could have. | none |
-| drains 8501552 | A group switched over 68 s before its window opened, after the halls had been swapped three times. Its time fits the clock of a drain that was opened in the first evacuation, which the audit does not keep. That is not confirmed. | `FailingSeedsTest` |
+| drains 8501552 | A group switched over 68 s before its window opened, after the halls had been swapped three times. Its time fits the clock of a drain that was opened in the first evacuation, which the audit does not keep. It was [traced later](#the-six-seeds-of-a13b9110). | |
 | disks 8501656 | For 6 s or more, status named the old host of a guest that its tenant had booted in the other hall. Not traced. | none |
 | mixed 8501505, 8501568 | A group stayed split after a hall had left the targets. Probably [that open bug](group-with-a-member-in-a-further-hall-stays-split.md). | see there |
 | cloud 8501034, 8501358; drains 8501268; mixed 8501031 | A host "may hold 1 VM never seen". In the first that was the VM which the operator's files invent, and for which it now vouches. | |
+
+# The six seeds of a13b9110
+
+A test pinned these until they had been traced, and is gone.
+
+| trial | whose fault | cause |
+| --- | --- | --- |
+| drains 8400821 | the audit's | No guest went to a host that was out. A host that files had invented kept the drain open, so its repeat took no host back, as the manual says. |
+| drains 8501552 | both | Ten guests kept their windows by the clock of the evacuation in which their drain was opened. The eleventh [ignored a mate's window](drained-mates-window-is-ignored.md). |
+| disks 8501656 | the audit's | A guest was booted elsewhere while no scheduler led. The next leader took fresh files, then older ones that they had overtaken, and then the host's listing, 0.6 s after its election. The audit took the first for the listing. |
+| cached 8500935 | the product's | [A short copy's pause was given as 0](report-figure-is-off-after-faults.md). |
+| mixed 8500160 | the audit's | The files listed two hosts of the hall, and the drain might have two out, so it took the hall's store down, as the manual says. |
+| mixed 500 | probably the product's | Open. Fifteen members share a port of 312 MB/s, and need under half of it when throttled. Each must be within about 1 MB of its end at one moment. Throttles are set and lifted member by member, and in each sample that was read some member was behind. No fix was tried. |
+
+[The replaced checks](../changed-checkers.md#replaced-after-a13b9110) are listed with their nearest breaches.
+
+## Searches after a13b9110
+
+Of 4,800 trials from seed 9,100,001, 31 failed. A search from 9,200,001 was stopped part way, after 6 failures.
+
+| trials | what happened |
+| --- | --- |
+| 15 mixed, such as 9100526 | A group stayed split. They were not read one by one, and the next search had none once [groups were joined across a further hall](group-with-a-member-in-a-further-hall-stays-split.md). |
+| cloud and mixed 9100107 | The first is [a drained mate's window](drained-mates-window-is-ignored.md), and the second probably is. |
+| disks 9100510 | An idle seed kept a spread mate waiting. |
+| mixed 9100040, 9100260, 9100414, 9200340 | A store stayed closed after its evacuation, as promised, and the simulated operator did not follow the advice. It now does. |
+| night 9100783 | The check's. An `evacuate` was committed 1 s after its client gave up, behind a cancel. |
+| mixed 9200143, 9200319 | The check's: a `move` out of a further hall, and in the second also files that raced a drain. |
+| mixed 9100399 | The reader of events was not polled after the first minute, and fell behind what the log keeps. |
+| drains 9200067 | A pause of 0.13 s was given as 0.31 after [a short leap of the source's clock](report-figure-is-off-after-faults.md). Night 9100045 looks alike, and was not read. |
+| mixed 9100783 | Open, and probably the check's. After a change of targets, `return` fetched a VM that an earlier way back had left. |
+| cached 9100241 | Open. A member of a staged group began to copy before the start time, 1.5 s after its mates' hypervisors had died. |
+| mixed 9100491 | Open. A guest that two rolling drains moved within its hall switched over outside its window, by each clock that the audit then allowed. |
+| disks 9100425; mixed 9100572, 9100773, 9200322; cloud 9200140 | Not read. A group was split for 232 s; three guests were blocked that the audit says could have moved; a move was open at the end. |
