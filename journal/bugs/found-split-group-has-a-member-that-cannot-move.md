@@ -1,6 +1,6 @@
 # A group that is found split stays so if the member that must follow cannot move
 
-**Found by** `bench/faults` at de4e641b: night 5008581, cloud 5000279 and cached 5001691. A boot or new files had split each group.
+**Open. Found by** `bench/faults` at de4e641b: night 5008581, cloud 5000279 and cached 5001691. A boot or new files had split each group.
 The members that were to follow had a pause limit that they could not keep, or disks on a store with no `moves_to`. Status called them blocked, with the remedy.
 
 **Cause.** `SplitWays` takes back only members that a move took across. To fetch one that was found there would put a guest, unasked, into the hall that is being
@@ -8,10 +8,15 @@ emptied, and leave it there behind a mate that cannot leave. In the third trial 
 
 The audit does not count the time for which such a group is blocked. In the first two it counted the retries between the blocks.
 
-**Fix.** The promise on groups comes first. The way back is open to such a group while a member that must follow is blocked, and no pause or start holds it.
-It turns at its last chance to be whole in time, as any split group does, so the operator has most of `max_split_s` to lift the block. The ledger already kept such a
-move to hosts that were never called empty.
+**A fix was tried, and undone.** It opened the way back while a member that must follow was blocked. The test below passed, and so did 350 trials of `bench/faults`.
+A model-run test on real processes then showed three ways in which it put a safe guest into the hall that was to lose power, which is worse than the split:
 
-**Test.** `FoundSplitTest.itTurnsBackIfTheRoundTripIsTooLongForOneMember`.
+| case | what happened |
+| --- | --- |
+| Two spread mates, and one host in use in that hall | Each was judged alone, so one moved in and the other never could. The group stayed split. |
+| A window that had yet to open | It counted as a block. The group turned to and fro, and used its window up on the way in. |
+| `drain --pause evacuation` | It did not hold the turn. |
 
-**Cost.** More guests may then wait in the hall, behind the one that is blocked. If neither part can move, the group stays split, and status says why.
+A sound fix must place the whole way back before it turns, and tell lasting blocks from passing ones.
+
+**Test.** `FoundSplitTest.itTurnsBackIfTheRoundTripIsTooLongForOneMember` is expected to fail.

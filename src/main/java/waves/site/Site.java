@@ -65,7 +65,15 @@ public record Site(
   /** Whether the files let a VM of that hall move live to whichever of these its group goes to. */
   public boolean canFollow(Vm vm, String hall, List<String> targets) {
     return vm.coldMoveReason() == null
-        && targets.stream().noneMatch(to -> paths(hall, to).isEmpty());
+        && targets.stream().allMatch(to -> !paths(hall, to).isEmpty() && hasHostFor(vm, to));
+  }
+
+  private boolean hasHostFor(Vm vm, String hall) {
+    return hosts.stream()
+        .anyMatch(host ->
+            host.hall().equals(hall)
+                && host.memoryBytes() >= vm.memoryBytes()
+                && Constraint.broken(vm, host, List.of()) == null);
   }
 
   /** The {@link #paths(String, String)} between every two different places at once. */

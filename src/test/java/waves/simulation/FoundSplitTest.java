@@ -36,6 +36,7 @@ class FoundSplitTest {
   }
 
   @Test
+  @KnownBug(value = "found-split-group-has-a-member-that-cannot-move", failsWith = "a1")
   void itTurnsBackIfTheRoundTripIsTooLongForOneMember() {
     World world = World.asGuessed(site(vm -> vm.withLimits(0.12, 0.99)));
     Drill drill = new Drill(world, Policies.waves(Order.GRAPH), 0.047).evacuate();

@@ -76,7 +76,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     List<String> halls = drains().halls(drain, fleet.host(hosts.getFirst()).hall());
     Reply.Builder reply =
         reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
-    if (halls.stream().allMatch(new FurtherHalls(fleet)::has)) {
+    var further = new FurtherHalls(fleet);
+    if (halls.stream().allMatch(further::has)) {
+      further.endFetches(fleet.withMatesOn(hosts));
       fleet.withMatesOn(hosts).stream()
           .filter(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))
           .filter(vm -> !vm.assignment().hasOriginalHost() && !vm.assignment().getFromAnyHall())

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import waves.control.proto.Assignment;
 
 /** Says when the evacuation's requests reach into a hall that it neither empties nor fills. */
 record FurtherHalls(Fleet fleet) {
@@ -24,7 +25,7 @@ record FurtherHalls(Fleet fleet) {
     }
     for (VmState vm : running) {
       String hall = vm.host().hall();
-      if (halls.contains(hall) && !fleet.site().canFollow(vm.vm(), hall, targets)) {
+      if (halls.contains(hall) && !fleet.site().canFollow(vm.listed(), hall, targets)) {
         halls.remove(hall);
       }
     }
@@ -37,6 +38,16 @@ record FurtherHalls(Fleet fleet) {
         .filter(VmState::present)
         .flatMap(vm -> Stream.concat(Stream.of(vm.host().hall()), drainedTo(vm.host().name())))
         .anyMatch(this::has);
+  }
+
+  /** For a later drain to such a hall, which takes the place of the moves of those yet to go. */
+  void endFetches(List<VmState> drained) {
+    for (VmState vm : drained) {
+      if (Requests.isFetchedByAMove(vm)
+          && fleet.withMates(List.of(vm)).stream().noneMatch(one -> has(one.host().hall()))) {
+        fleet.assign(vm.name(), Assignment.Builder::clearFromAnyHall);
+      }
+    }
   }
 
   private Stream<String> drainedTo(String host) {

@@ -56,8 +56,9 @@ final class Explainer {
     this.rooms = rooms;
   }
 
-  /** By VM, what blocks it or its group, whatever room the links have. */
-  Map<String, Obstacle> blocked(Bandwidth bandwidth) {
+  Outlook outlook(
+      Bandwidth bandwidth, int wave, double leftS, Map<String, Double> requestsS, double nowS) {
+    Replanner.Current current = replanner.current();
     Map<String, Obstacle> blocked = new LinkedHashMap<>();
     if (replanner.isCurrent()) {
       blocked.putAll(queue.blocked());
@@ -70,13 +71,6 @@ final class Explainer {
       interruptedCopies.block(blocked);
       blockMatesOfRetreats(blocked);
     }
-    return blocked;
-  }
-
-  Outlook outlook(
-      Bandwidth bandwidth, int wave, double leftS, Map<String, Double> requestsS, double nowS) {
-    Replanner.Current current = replanner.current();
-    Map<String, Obstacle> blocked = blocked(bandwidth);
     Map<String, Double> endsS = new HashMap<>(requestsS);
     queue
         .lines()

@@ -179,7 +179,7 @@ final class SplitGuard {
   }
 
   /** Turns the groups that must go the other way now to be whole in time, or at all. */
-  void steer(Directives directives, Predicate<String> blocked, double nowS) {
+  void steer(Directives directives, double nowS) {
     stalledSinceS.keySet().retainAll(split);
     courses.forEach((name, course) -> {
       if (!course.retreating && !split.contains(name)) {
@@ -192,7 +192,7 @@ final class SplitGuard {
         setbacks.turnedBack(each, nowS);
       }
       courses.putIfAbsent(each.group(), new Course(false, 0));
-      if (mustTurn(each, turns(each), blocked, nowS)) {
+      if (mustTurn(each, turns(each), nowS)) {
         (each.retreating() ? directives.advances : directives.retreats).add(each.group());
       }
     }
@@ -208,8 +208,8 @@ final class SplitGuard {
     return course.turns;
   }
 
-  private boolean mustTurn(Split each, int turns, Predicate<String> blocked, double nowS) {
-    var ways = new SplitWays(each, cluster, groups, sampler, blocked, nowS);
+  private boolean mustTurn(Split each, int turns, double nowS) {
+    var ways = new SplitWays(each, cluster, groups, sampler, nowS);
     PairRoom on = bandwidth.of(ways.halls());
     PairRoom back = bandwidth.of(ways.halls().reversed());
     if (!on.isOpen() && !back.isOpen()) {

@@ -3,7 +3,6 @@ package waves.planner.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
@@ -40,16 +39,6 @@ final class SplitWays {
   private boolean backIsOpen = true;
 
   SplitWays(Split split, ClusterView cluster, CommitGroups groups, Sampler sampler, double nowS) {
-    this(split, cluster, groups, sampler, _ -> false, nowS);
-  }
-
-  SplitWays(
-      Split split,
-      ClusterView cluster,
-      CommitGroups groups,
-      Sampler sampler,
-      Predicate<String> blocked,
-      double nowS) {
 
     this.cluster = cluster;
     this.sampler = sampler;
@@ -83,13 +72,8 @@ final class SplitWays {
         back.add(whole(vm, home));
       }
     }
-    // A group that no move has split turns back only if it could otherwise never be whole.
-    backIsOpen =
-        backIsOpen && (anyWasMoved || behind.stream().filter(this::isFreeToMove).anyMatch(blocked));
-  }
-
-  private boolean isFreeToMove(String vm) {
-    return cluster.goal(vm) instanceof Goal goal && !cluster.holds(goal.drain());
+    // Members that were found across are taken back only to undo a split that moves have a part in.
+    backIsOpen &= anyWasMoved;
   }
 
   HallPair halls() {

@@ -1,8 +1,5 @@
 package waves.planner.dispatch;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
@@ -284,8 +281,7 @@ public final class WaveDispatcher implements Dispatcher {
         abortIfAbandoned(group, directives);
       }
       launcher.bookings().drainInto(directives);
-      var blocked = Suppliers.memoize(() -> explainer.blocked(bandwidth));
-      splits.steer(directives, vm -> requireNonNull(blocked.get()).containsKey(vm), nowS);
+      splits.steer(directives, nowS);
       if (replanner.ageS(nowS) > IDLE_REPLAN_S
           && !cluster.isSeeding()
           && (queue.hasHomeless() || !queue.aside().isEmpty())

@@ -6,10 +6,12 @@ import static waves.control.ledger.HostDrainsTest.surveyed;
 import static waves.control.ledger.LedgerFixture.row;
 import static waves.control.ledger.LedgerFixture.with;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.site.Site;
+import waves.site.Vm;
 
 /** The evacuation leads from hall a to b, and c is no part of it. */
 class FurtherHallsTest {
@@ -53,7 +55,10 @@ class FurtherHallsTest {
 
   @Test
   void aLaterDrainTakesItsPlaceAndSaysSo() {
-    log.give("move { vms: 'lone' }");
+    log.give(
+        "drain { hosts: 'a1' to_halls: 'c' }",
+        "move { vms: 'lone' }",
+        "steer_drain { name: 'a1' end: true }");
     assertThat(log.send("drain { hosts: 'a1' to_halls: 'c' }").getMessage()).contains("lone");
     log.cross("lone", "c1", false);
     assertThat(log.boundFor("lone")).isEmpty();
@@ -72,6 +77,15 @@ class FurtherHallsTest {
     log.give("cancel { everything: true }");
     log.cross("db2", "b2", true);
     assertThat(log.ledger.fleet().splits()).isEmpty();
+  }
+
+  @Test
+  void oneWhoseNeedsNoTargetHostMeetsIsLeftThere() {
+    Vm db2 = row("db2").on("c2");
+    log =
+        surveyed(with(APART, db2.withRules(db2.rules().withPlacement(List.of("gpu"), false, ""))));
+    log.give("evacuate {}");
+    log.cross("db1", "b1", false);
   }
 
   @Test
