@@ -49,3 +49,5 @@ These come from model-run readings of the agent. A name in the second column is 
 
 `StorageFaultsIT` fails each open, read, write, sync, listing and change of a name in turn, and cuts the power at each sync. With `-Dwaves.sweep=all` it also fails each `stat`, `statfs`
 and close, and cuts the power at each of the former. By default it tries a sample of those. The whole was run once, in about ten minutes. Its one failure was a fault that struck the test's own look at a file, which is now spared.
+
+`AgentTest.hangsUpOnASchedulerThatIsRevoked` once failed to delete its folder, in which the agent was still storing the revocation. It now waits for that file.

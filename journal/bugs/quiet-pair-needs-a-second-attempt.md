@@ -14,6 +14,11 @@ Beside those, a warm switchover takes 150 to 160 ms there, in calls to libvirt. 
 
 **What was done.** The source now makes those reads before its copy, and the destination has its parsers ready. The three steps then took 8, 20 and 16 ms, and one pair of four moved at its first attempt.
 
-**Not tried.** The checks before the stop could be a step of their own, which the leader orders first. To count from the real stop instead would leave less for the resume, which takes 100 ms here.
+**Tried.** The source and the leader were made to count from the real stop. One idle pair under system libvirt, on three cores of a busy machine, then took 1, 2 and 2 attempts in three runs.
+Without that it took 2 and 2, and once was in its third after 20 s. So it is no cure, and it leaves less for the resume, which takes 100 ms here. It was not kept. Of six pairs at once, none moved in 50 s either way.
+
+**Not tried.** The checks before the stop could be a step of their own, which the leader orders first. That would gain the same time.
+
+**Test.** `HostAgentTest.theChecksBeforeAStopDoNotCountAgainstItsPause` is expected to fail. It shows only that part of the cause.
 
 A pair also failed once at 35 Mbps with a limit of 5 s. One member was ready over a second before the other was given up, and a stopped group's rates do not change. One lab with those settings did not repeat it.

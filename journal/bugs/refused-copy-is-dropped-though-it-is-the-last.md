@@ -18,6 +18,6 @@ A destination whose libvirt daemon has died gives the guest back unasked, since 
 
 **Test.** `DoubtTest.aRefusedCopyIsKeptIfItsSourceHasJustDied`, `HostAgentTest.aHypervisorThatAnswersLateRunsAGuestThatNoSourceHasTakenBack`. Three tests of `HostAgentTest` now give the source's word before they expect the loss.
 
-Under system libvirt, with the image closed to QEMU: a guest whose source was killed waited 12 s at its destination, and ran once the image was opened. One whose source lived went back.
+Under system libvirt, with the image closed to QEMU: a guest whose source was killed waited 7 s at its destination, and ran once the image was opened. One whose source lived went back.
 
 **Cost.** The pause of a guest that goes back is longer by two round trips to the leader and one look. Reports and grants have two more fields each, so the schedulers are upgraded first, as before.

@@ -20,4 +20,7 @@ other hosts' locks. `disks --delete` asks so too, and so does the clearing of a 
 
 **Test.** `DiskIdentityIT.aDestinationLeavesTheCopiesThatSomebodyHasWrittenSince`, `aDestinationTakesNoNameFromACopyThatIsOpen` and `aStoreTellsOfLocksWithoutTheKernelsTable`.
 
+Under system libvirt, a guest with a local disk also lost its destination's agent in mid-copy, and that host's power just after the next resume. After `resolve` it ran at its source, and then moved whole.
+The copy on which it had run was set aside.
+
 **Cost.** For each disk, two syncs as an attempt begins, and a thread that writes one byte a second at each end.
