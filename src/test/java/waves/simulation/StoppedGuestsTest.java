@@ -53,6 +53,17 @@ class StoppedGuestsTest {
   }
 
   @Test
+  @KnownBug(value = "source-agent-fault-leaves-guest-stopped", failsWith = PAUSE)
+  void aGuestKeepsItsLimitThoughItsSourcesAgentDiesInThePause() {
+    assertThat(
+            pauseWith(
+                Fault.Step.STOPPED,
+                attempt -> drill.fault(Fault.Action.KILL, attempt.getSource(), FAULT_S)))
+        .as(PAUSE)
+        .isLessThan(LIMIT_S);
+  }
+
+  @Test
   void aSourceDoesNotGiveItsGuestUpToSchedulersThatHaveGone() {
     assertThat(
             pauseWith(

@@ -302,6 +302,21 @@ class RankedRequestsTest {
   }
 
   @Test
+  @KnownBug(value = "late-repeat-takes-effect-again", failsWith = "the pause")
+  void aLateRepeatUndoesNoLaterCommand() {
+    log.give("id: 'old' set_paused: false");
+    for (int n = 0; n < 10_000; n++) {
+      Entry.Builder pause =
+          Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(log.nowMs());
+      pause.getCommandBuilder().setId("pause-" + n).setSetPaused(true);
+      log.ledger.apply(pause.build());
+    }
+    log.give("id: 'old' set_paused: false");
+
+    assertThat(log.ledger.settings().getPaused()).as("the pause").isTrue();
+  }
+
+  @Test
   void aStagedGroupIsNotExcludedWhileANewLeaderCannotRuleOutACommit() {
     log.move("db1", false);
     long attempt = log.admit("db1", "b1", true);
