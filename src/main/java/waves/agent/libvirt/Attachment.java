@@ -10,7 +10,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
@@ -28,6 +31,7 @@ import waves.agent.storage.Volumes;
 final class Attachment implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Attachment.class);
   private static final Duration CLAIM_POLL = Duration.ofMillis(250);
+  private static final Duration ERRAND_PATIENCE = Duration.ofSeconds(3);
 
   final Notes notes;
   final Offers offers;
@@ -50,6 +54,7 @@ final class Attachment implements Closeable {
   private final HostLock lock;
   private final Set<Libvirt> clients = new HashSet<>();
   private boolean over;
+  private CompletableFuture<@Nullable Void> errands = CompletableFuture.allOf();
   private volatile Runnable onDaemonDeath = () -> {};
 
   Attachment(Path socket, Path folder, Volumes volumes, Runnable onLost) throws IOException {
@@ -120,8 +125,22 @@ final class Attachment implements Closeable {
     return LibvirtWatchdog.of(socket, vm, notes.file(vm, "watchdog"));
   }
 
+  /** Starts a short step that no move waits for. */
+  synchronized void runErrand(Runnable step) {
+    errands =
+        CompletableFuture.allOf(
+                errands, CompletableFuture.runAsync(step, Thread::startVirtualThread))
+            .exceptionally(_ -> null);
+  }
+
+  private synchronized CompletableFuture<@Nullable Void> errands() {
+    return errands.copy();
+  }
+
+  /** A deputy closes it as soon as its guests run, so their errands are given a moment. */
   @Override
   public void close() {
+    errands().completeOnTimeout(null, ERRAND_PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
     var _ = end();
   }
 

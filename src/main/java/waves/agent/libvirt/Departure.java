@@ -318,10 +318,14 @@ final class Departure implements ReadableByteChannel {
             StreamRecord.PERFORMED.of(cookie).array()));
   }
 
+  synchronized Definition handedOver() {
+    return Objects.requireNonNull(handedOver);
+  }
+
   /** Throws if another client has acted on the guest since it was handed over. */
   synchronized void requireUnchanged() throws IOException {
     requireStoppedAsSent();
-    Definition sent = Objects.requireNonNull(handedOver);
+    Definition sent = handedOver();
     if (!new Definitions(libvirt)
         .read(domain)
         .equals(new Definition(sent.xml(), Autostart.OFF, sent.checkpoints()))) {

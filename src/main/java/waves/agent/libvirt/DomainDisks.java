@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.References;
@@ -29,15 +30,28 @@ final class DomainDisks {
 
   /** As {@link #of}, each {@linkplain #outOfItsPool out of its pool} unless that is down. */
   static List<Disk> asFarAsKnown(Element domain, Libvirt libvirt) {
-    List<Disk> disks = new ArrayList<>();
-    for (Disk disk : of(domain)) {
-      try {
-        disks.add(outOfItsPool(disk, libvirt));
-      } catch (IOException poolIsDown) {
-        disks.add(new Disk(disk.protocol(), List.of(), disk.words(), "", disk.readOnly()));
-      }
+    return of(domain).stream().map(disk -> asFarAsKnown(disk, libvirt)).toList();
+  }
+
+  static Disk asFarAsKnown(Disk disk, Libvirt libvirt) {
+    try {
+      return outOfItsPool(disk, libvirt);
+    } catch (IOException poolIsDown) {
+      return new Disk(disk.protocol(), List.of(), disk.words(), "", disk.readOnly());
     }
-    return disks;
+  }
+
+  /** The files and folders that a domain needs to start, beside its disks. */
+  static List<String> filesToStart(Element domain) {
+    List<String> paths = new ArrayList<>(otherFiles(domain));
+    Element os = child(domain, "os");
+    Stream.concat(
+            children(os, "kernel|initrd|shim|dtb").stream(),
+            children(child(os, "acpi"), "table").stream())
+        .forEach(file -> paths.add(file.getTextContent().strip()));
+    children(child(domain, "devices"), ".*")
+        .forEach(device -> paths.add(Xml.attribute(device, "rom", "file")));
+    return paths.stream().filter(path -> path.startsWith("/")).toList();
   }
 
   /** The files and folders that a running domain has open, beside its disks. */

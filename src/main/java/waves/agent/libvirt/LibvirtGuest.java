@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
@@ -83,6 +84,12 @@ final class LibvirtGuest implements DrivenGuest {
 
   /** No job keeps a resize out while the destination starts. */
   private volatile @Nullable Map<String, Long> describedSizes;
+
+  /** The stored definition as it was described, the files that move, and all their names. */
+  private volatile String describedXml = "";
+
+  private volatile Set<String> copied = Set.of();
+  private volatile Set<Disk> leftBehind = Set.of();
 
   private volatile @Nullable Departure departure;
   private @Nullable Departure ended;
@@ -325,17 +332,19 @@ final class LibvirtGuest implements DrivenGuest {
     // Its next boot needs the disks of its stored definition, which does not name their backing
     // images.
     Set<Disk> open = Set.copyOf(disks);
-    for (Disk disk :
-        DomainDisks.asFarAsKnown(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)), client())) {
+    Element next = Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE));
+    for (Disk disk : DomainDisks.asFarAsKnown(next, client())) {
       if (!open.contains(disk)) {
         disks.addAll(BackingFiles.chainOf(disk));
       }
     }
     List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
+    files.addAll(DomainDisks.filesToStart(next));
     if (Xml.child(xml, "memoryBacking") != null) {
       files.addAll(memoryPaths(domain));
     }
-    return new Storage.Opened(disks.stream().distinct().toList(), files);
+    return new Storage.Opened(
+        disks.stream().distinct().toList(), files.stream().distinct().toList());
   }
 
   /** libvirt chooses them. A QEMU is asked only once, since it may not answer later. */
@@ -377,9 +386,15 @@ final class LibvirtGuest implements DrivenGuest {
     requireNone(files.obstacle());
     requireNone(files.undeclared().map(why -> "its source's " + why));
     requireNone(unopenedDisk(domain));
+    Definition stored = new Definitions(client()).read(domain);
+    describedXml = stored.xml();
     List<Relocation.Chain> chains = Relocation.Chain.all(domain, client());
-    Set<Disk> leftBehind =
-        Relocation.onlyIn(chains, chain -> diskMoves.isBeingCopied(vm, chain.path()));
+    copied =
+        chains.stream()
+            .map(Relocation.Chain::path)
+            .filter(path -> diskMoves.isBeingCopied(vm, path))
+            .collect(toSet());
+    leftBehind = Relocation.leftBehind(chains, copied, domain, client());
     String offered = attachment.offers.of(vm).xml();
     if (offered.isEmpty() && Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
       throw new IOException(
@@ -388,7 +403,7 @@ final class LibvirtGuest implements DrivenGuest {
     return new Description(
         new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
         Cpu.of(client(), domain),
-        new Definitions(client()).read(domain).as(offered),
+        stored.as(offered),
         new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, files, offered),
         chains);
   }
@@ -467,11 +482,7 @@ final class LibvirtGuest implements DrivenGuest {
       Libvirt libvirt = client();
       if (!destinationsNvram.isEmpty()) {
         attachment.nvramFiles.expectDeparture(
-            vm,
-            attempt,
-            Xml.parse(libvirt.xml(domain, 0)),
-            attachment.host(libvirt).places(),
-            destinationsNvram);
+            domain, attempt, attachment.host(libvirt), destinationsNvram);
       }
       custody().depart(domain, attempt);
       try {
@@ -521,8 +532,16 @@ final class LibvirtGuest implements DrivenGuest {
 
   @Override
   public void requireUnchanged(long attempt) throws IOException {
+    Domain domain = departure().domain;
     departure().requireUnchanged();
-    requireNone(button.obstacle(departure().domain));
+    requireNone(button.obstacle(domain));
+    if (!copied.isEmpty()
+        && !departure().handedOver().xml().equals(describedXml)
+        && !leftBehind.containsAll(
+            Relocation.leftBehind(
+                Relocation.Chain.all(domain, client()), copied, domain, client()))) {
+      throw new IOException("a disk of %s was edited during its copy".formatted(vm));
+    }
   }
 
   /** A final copy runs to its end, since libvirt would resume the guest of a broken one. */
@@ -645,7 +664,7 @@ final class LibvirtGuest implements DrivenGuest {
     }
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
     if (note != null && note.stage() != Note.Stage.RUNNING) {
-      Thread.startVirtualThread(() -> GuestClock.catchUp(attachment, domain, note.age()));
+      attachment.runErrand(() -> GuestClock.catchUp(attachment, domain, note.age()));
     }
     if (arrives) {
       noteLanding(attempt, domain);
@@ -777,6 +796,9 @@ final class LibvirtGuest implements DrivenGuest {
           && note.stage() != Note.Stage.UNRUN // An unfinished copy leaves the owners as they are.
           && active() == null) {
         attachment.ownership.restoreAfter(note, client());
+      }
+      if (notes.read(vm).isEmpty() && client().find(vm).orElse(null) instanceof Domain domain) {
+        attachment.nvramFiles.recallDeparture(domain, attempt, attachment, client());
       }
       custody().settle(attempt, ending);
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());

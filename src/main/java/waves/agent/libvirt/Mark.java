@@ -8,12 +8,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
-/** The two elements that the driver keeps in a domain's metadata during a move. */
+/** The elements that the driver keeps in a domain's metadata during a move. */
 enum Mark {
   /** In the live domain, so it ends with that QEMU. It names the attempt that the copy is of. */
   COPY("urn:waves:copy", 1),
   /** In the stored definition, so it outlives a reboot. See {@link Definitions}. */
-  MOVE("urn:waves:move", 2);
+  MOVE("urn:waves:move", 2),
+  /** In a source's stored definition. See {@link NvramFiles#expectDeparture}. */
+  NVRAM("urn:waves:nvram", 2);
 
   private static final int ELEMENT = 2;
   private static final String PREFIX = "waves";
@@ -35,7 +37,7 @@ enum Mark {
     this.scope = scope;
   }
 
-  /** A domain's XML as it would be with neither mark. */
+  /** A domain's XML as it would be with no mark. */
   static String strip(String xml) {
     return EMPTY.matcher(ANY.matcher(xml).replaceAll("")).replaceAll("");
   }

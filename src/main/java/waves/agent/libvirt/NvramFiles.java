@@ -4,7 +4,9 @@ import com.google.common.xml.XmlEscapers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
@@ -26,31 +28,84 @@ record NvramFiles(Notes notes, StateFiles stateFiles) {
   private static final int PAUSED_WITH_NEW_NVRAM = 1 | 1 << 5;
 
   /** A source's file, which is of no use once the attempt's guest has left. */
-  record Spare(long attempt, String file, String identity, String template) {}
+  record Spare(long attempt, String file, String identity, String template) {
+    String pack() throws IOException {
+      return Base64.getEncoder().encodeToString(Json.MAPPER.writeValueAsBytes(this));
+    }
+
+    static Spare unpack(String text) throws IOException {
+      return Json.MAPPER.readValue(Base64.getDecoder().decode(text), Spare.class);
+    }
+  }
 
   /** The identity of a domain's NVRAM if that is on this host's own storage, or else nothing. */
   static List<String> ifLocal(Element domain, Places places) throws IOException {
-    String file = DomainDisks.nvram(domain).name();
+    return ifLocal(DomainDisks.nvram(domain).name(), places);
+  }
+
+  private static List<String> ifLocal(String file, Places places) throws IOException {
     return Mounts.OWN.isLocal(file) && !places.isShared(file)
         ? List.of(RealPath.of(file).identity())
         : List.of();
   }
 
-  /** At a source. {@code theirs} is what {@link #ifLocal} says at its destination. */
-  void expectDeparture(String vm, long attempt, Element domain, Places places, List<String> theirs)
+  /**
+   * At a source. {@code theirs} is what {@link #ifLocal} says at its destination. The note outlasts
+   * the definition, and the mark a reboot.
+   */
+  void expectDeparture(Domain domain, long attempt, Need.Host host, List<String> theirs)
       throws IOException {
-    List<String> ours = ifLocal(domain, places);
-    Image image = DomainDisks.nvram(domain);
-    Element os = Xml.child(domain, "os");
+    Libvirt libvirt = host.libvirt();
+    Element live = Xml.parse(libvirt.xml(domain, 0));
+    List<String> ours = ifLocal(live, host.places());
+    Image image = DomainDisks.nvram(live);
+    Element os = Xml.child(live, "os");
     String template = Xml.attribute(os, "nvram", "template");
     if (!ours.isEmpty()
         && !theirs.isEmpty()
         && !ours.equals(theirs)
         && template.startsWith("/")
         && List.of("", image.format()).contains(Xml.attribute(os, "nvram", "templateFormat"))) {
-      Json.write(
-          notes.file(vm, "nvram"), new Spare(attempt, image.name(), ours.getFirst(), template));
+      var spare = new Spare(attempt, image.name(), ours.getFirst(), template);
+      Json.write(note(domain.name()), spare);
+      if (libvirt.isStored(domain)) {
+        Mark.NVRAM.write(libvirt, domain, spare.pack());
+      }
     }
+  }
+
+  private Path note(String vm) {
+    return notes.file(vm, "nvram");
+  }
+
+  private @Nullable Spare noted(String vm) throws IOException {
+    return Files.exists(note(vm))
+        ? Json.MAPPER.readValue(Files.readAllBytes(note(vm)), Spare.class)
+        : null;
+  }
+
+  /**
+   * Precedes the settling of a source that has rebooted. No file's identity outlasts that, so the
+   * file need only still be this host's own.
+   */
+  void recallDeparture(Domain domain, long attempt, Attachment attachment, Libvirt libvirt) {
+    try {
+      if (libvirt.isStored(domain)
+          && Mark.NVRAM.read(libvirt, domain).orElse(null) instanceof String text) {
+        Spare spare = Spare.unpack(text);
+        List<String> ours = ifLocal(spare.file, attachment.host(libvirt).places());
+        if (spare.attempt == attempt && !ours.isEmpty()) {
+          Json.write(
+              note(domain.name()), new Spare(attempt, spare.file, ours.getFirst(), spare.template));
+        }
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      warn(domain.name(), e);
+    }
+  }
+
+  private static void warn(String vm, Exception cause) {
+    LOG.warn("cannot set aside the NVRAM of vm={} cause=\"{}\"", vm, cause.toString());
   }
 
   /**
@@ -59,18 +114,18 @@ record NvramFiles(Notes notes, StateFiles stateFiles) {
    * their place. A failure holds up no move.
    */
   void settleDeparture(String vm, long attempt, boolean left, Libvirt libvirt) {
-    Path note = notes.file(vm, "nvram");
     try {
-      Spare spare =
-          Files.exists(note) ? Json.MAPPER.readValue(Files.readAllBytes(note), Spare.class) : null;
-      if (spare != null && spare.attempt == attempt) {
-        if (left && libvirt.find(vm).isEmpty()) {
+      if (noted(vm) instanceof Spare spare && spare.attempt == attempt) {
+        Domain domain = libvirt.find(vm).orElse(null);
+        if (domain != null && libvirt.isStored(domain)) {
+          Mark.NVRAM.write(libvirt, domain, null);
+        } else if (left && domain == null) {
           stateFiles.unlessNamed(spare.file, vm, libvirt, () -> setAside(spare, libvirt));
         }
-        Files.delete(note);
+        Files.delete(note(vm));
       }
     } catch (IOException e) {
-      LOG.warn("cannot set aside the NVRAM of vm={} cause=\"{}\"", vm, e.toString());
+      warn(vm, e);
     }
   }
 

@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,11 +16,12 @@ import waves.agent.disk.Folders;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.storage.Disk;
+import waves.agent.storage.RealPath;
 
 /**
  * Points an arriving guest's definitions at the copies of its disks.
  *
- * @param copies by the top image, as the source's definitions name it
+ * @param copies by the top image, as the source's definitions name it, but writable
  */
 record Relocation(Map<Disk, MovedDisk> copies) {
   static final Relocation NONE = new Relocation(Map.of());
@@ -44,10 +46,25 @@ record Relocation(Map<Disk, MovedDisk> copies) {
       }
     }
 
+    /**
+     * The live disks in order, and then each that the stored definition gives by another name or as
+     * read-only. Such a one has its live disk's path and alias.
+     */
     static List<Chain> all(Domain domain, Libvirt libvirt) throws IOException {
       List<Chain> chains = new ArrayList<>();
       for (Element disk : DomainDisks.elements(Xml.parse(libvirt.xml(domain, 0)))) {
         chains.add(of(disk, libvirt));
+      }
+      List<Chain> live = List.copyOf(chains);
+      for (Element disk : DomainDisks.elements(nextBoot(domain, libvirt))) {
+        List<Disk> images = DomainDisks.imagesOf(disk);
+        if (!images.isEmpty()
+            && live.stream().noneMatch(chain -> chain.images.contains(images.getFirst()))) {
+          Disk top = DomainDisks.asFarAsKnown(images.getFirst(), libvirt);
+          live.stream()
+              .filter(chain -> isFile(top, chain.path))
+              .forEach(chain -> chains.add(new Chain(images, chain.path, chain.alias)));
+        }
       }
       return chains;
     }
@@ -62,10 +79,10 @@ record Relocation(Map<Disk, MovedDisk> copies) {
     Map<Disk, MovedDisk> copies = new HashMap<>();
     for (Chain chain : chains) {
       if (byPath.get(chain.path) instanceof MovedDisk copy) {
-        copies.put(chain.images.getFirst(), copy);
+        copies.put(chain.images.getFirst().writable(), copy);
       }
     }
-    if (copies.size() != moved.size()) {
+    if (Set.copyOf(copies.values()).size() != moved.size()) {
       throw new GuestRefusedException("the guest's disks were changed as its move began");
     }
     return new Relocation(copies);
@@ -79,13 +96,51 @@ record Relocation(Map<Disk, MovedDisk> copies) {
     return images;
   }
 
+  /**
+   * The images that stay here when these files are copied. It throws if the guest's next boot would
+   * need one of the files beneath another image, whose header names it.
+   */
+  static Set<Disk> leftBehind(
+      List<Chain> chains, Set<String> copied, Domain domain, Libvirt libvirt) throws IOException {
+    if (copied.isEmpty()) {
+      return Set.of();
+    }
+    Set<Disk> open = onlyIn(chains, _ -> true);
+    for (Disk disk :
+        Iterables.filter(DomainDisks.of(nextBoot(domain, libvirt)), each -> !open.contains(each))) {
+      for (Disk image : BackingFiles.chainOf(DomainDisks.asFarAsKnown(disk, libvirt))) {
+        if (copied.stream().anyMatch(path -> isFile(image, path))) {
+          throw new IOException(
+              "its next boot needs %s as a backing image, which this move would set aside. Restart it from its stored definition, or undo that with `virsh edit`"
+                  .formatted(image.name()));
+        }
+      }
+    }
+    return onlyIn(chains, chain -> copied.contains(chain.path));
+  }
+
+  private static boolean isFile(Disk image, String path) {
+    try {
+      return image.hasPath()
+          && image.name().startsWith("/")
+          && path.startsWith("/")
+          && RealPath.of(image.name()).identity().equals(RealPath.of(path).identity());
+    } catch (IOException leadsNowhere) {
+      return false;
+    }
+  }
+
+  private static Element nextBoot(Domain domain, Libvirt libvirt) throws IOException {
+    return Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE));
+  }
+
   /** The local disks that only the guest's next boot would write. */
   static List<Disk> unopened(Domain domain, Libvirt libvirt, Folders folders) throws IOException {
     if (folders.byStore().isEmpty()) {
       return List.of();
     }
-    List<Disk> open = DomainDisks.of(Xml.parse(libvirt.xml(domain, 0)));
-    return DomainDisks.of(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))).stream()
+    Set<Disk> open = onlyIn(Chain.all(domain, libvirt), _ -> true);
+    return DomainDisks.of(nextBoot(domain, libvirt)).stream()
         .filter(disk -> disk.hasPath() && !disk.readOnly() && folders.isLocal(disk.name()))
         .filter(disk -> !open.contains(disk))
         .toList();
@@ -99,7 +154,12 @@ record Relocation(Map<Disk, MovedDisk> copies) {
     Element domain = Xml.parse(definition);
     List<@Nullable MovedDisk> inOrder = new ArrayList<>();
     for (Element disk : DomainDisks.elements(domain)) {
-      inOrder.add(DomainDisks.imagesOf(disk).stream().findFirst().map(copies::get).orElse(null));
+      inOrder.add(
+          DomainDisks.imagesOf(disk).stream()
+              .findFirst()
+              .map(Disk::writable)
+              .map(copies::get)
+              .orElse(null));
       if (inOrder.getLast() != null) {
         disk.setAttribute("type", "file");
         Xml.children(disk, "source|backingStore").forEach(disk::removeChild);

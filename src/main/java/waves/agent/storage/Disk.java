@@ -28,6 +28,10 @@ public record Disk(
     return port.isEmpty() ? bracketed : bracketed + ":" + port;
   }
 
+  public Disk writable() {
+    return new Disk(protocol, servers, name, config, false);
+  }
+
   public boolean hasPath() {
     return protocol.equals(FILE);
   }

@@ -33,6 +33,22 @@ class DomainDisksTest {
   }
 
   @Test
+  void aDomainAlsoNeedsTheFilesThatItReadsOnlyAsItStarts() throws IOException {
+    String xml =
+        """
+        <domain>
+          <os>
+            <nvram>/vars.fd</nvram><kernel>/kernel</kernel><initrd>/initrd</initrd>
+            <cmdline>/none</cmdline><acpi><table>/slic</table></acpi>
+          </os>
+          <devices><interface><rom file='/rom'/></interface></devices>
+        </domain>
+        """;
+    assertThat(DomainDisks.filesToStart(Xml.parse(xml)))
+        .containsExactly("/vars.fd", "/kernel", "/initrd", "/slic", "/rom");
+  }
+
+  @Test
   void aTpmWithNoPathIsInLibvirtsFolder() throws IOException {
     assertThat(
             DomainDisks.otherFiles(

@@ -259,7 +259,7 @@ abstract class DiskMovesContract {
   void aSeedIsOutOfThePageCacheBeforeItsGuestStops() throws IOException {
     assumeThat(Files.getFileStore(folder).type()).isNotEqualTo("tmpfs");
     var _ = seed();
-    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    Attempt attempt = admit();
     awaitStep("b", attempt, Step.PREPARED);
     try (FileChannel copy = FileChannel.open(image("b", "qcow2"))) {
       assertThat(copy.map(FileChannel.MapMode.READ_ONLY, 12 * MIB, MIB).isLoaded()).isFalse();
@@ -328,7 +328,7 @@ abstract class DiskMovesContract {
     var _ = seed();
     Files.createDirectory(image("b", "raw").getParent());
     Files.writeString(image("b", "raw"), "somebody's");
-    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    Attempt attempt = admit();
     AttemptReport refusal = awaitStep("b", attempt, Step.FAILED);
     assertThat(refusal.getFailure()).contains("already has a file " + image("b", "raw"));
     assertThat(refusal.getRefusedGuest()).isTrue();
@@ -349,7 +349,7 @@ abstract class DiskMovesContract {
   /** A limit on the size of files has the kernel refuse the writes. */
   @Test
   void aCopyThatCannotBeWrittenFailsTheAttemptAndLosesNothing() throws IOException {
-    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    Attempt attempt = admit();
     awaitStep("b", attempt, Step.PREPARED);
     for (ProcessHandle child : ProcessHandle.current().children().toList()) {
       if (child.info().commandLine().orElse("").matches(".*qemu-nbd .*/seed-" + vm + "-.*")) {
@@ -465,13 +465,17 @@ abstract class DiskMovesContract {
   }
 
   /** Takes an attempt as far as {@code READY}, with writes until just before the stop. */
+  Attempt admit() {
+    return leader.admit(++lastId, transfer, MEMORY_BYTES);
+  }
+
   Attempt ready() throws IOException {
     return ready(Order.newBuilder());
   }
 
   private Attempt ready(Order.Builder order) throws IOException {
     String source = transfer.getSource();
-    Attempt attempt = leader.admit(++lastId, transfer, MEMORY_BYTES);
+    Attempt attempt = admit();
     awaitStep(transfer.getDestination(), attempt, Step.PREPARED);
     leader.order(attempt.getId(), FAST, order.setCopy(true).clone());
     until(
@@ -493,7 +497,7 @@ abstract class DiskMovesContract {
     endTransfer();
   }
 
-  private void end(Attempt attempt, Outcome outcome) {
+  void end(Attempt attempt, Outcome outcome) {
     leader.log(attempt, outcome);
     until(
         () -> leader.attempt(attempt.getDestination(), attempt.getId()),

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
+import waves.control.proto.Outcome;
 
 @EnabledIf(value = "waves.lab.qemu.LibvirtDriverIT#installed", disabledReason = "needs libvirt")
 class LibvirtDiskMovesIT extends DiskMovesContract {
@@ -155,6 +156,39 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
 
   @Test
   void aGuestThatMovesToAStoreIsDefinedWithItsCopies() throws IOException {
+    assertBootsFromItsCopies();
+  }
+
+  @Test
+  void aDiskThatTheNextBootNamesOtherwiseIsDefinedAsItsCopy() throws IOException {
+    Path link = Files.createSymbolicLink(image("a", "current"), image("a", "qcow2"));
+    edit(image("a", "qcow2") + "'", link + "'");
+    edit("<target dev='vdb'", "<readonly/><target dev='vdb'");
+    assertBootsFromItsCopies();
+  }
+
+  @Test
+  void anImageThatTheNextBootRestsOnIsNotLeftBehind() throws IOException {
+    Path raw = image("a", "raw");
+    run("qemu-img create -f qcow2 -F raw -u -b", raw, folder.resolve("overlay"), "1M");
+    edit(raw + "'", folder.resolve("overlay") + "'");
+    var attempt = admit();
+    until(
+        () -> String.valueOf(leader.attempt("a", attempt.getId())),
+        report -> report.contains("as a backing image"));
+    end(attempt, Outcome.ABORTED);
+    endTransfer();
+  }
+
+  private void edit(String part, String replacement) throws IOException {
+    try (Libvirt libvirt = connect("a")) {
+      String xml = libvirt.xml(libvirt.find(vm).orElseThrow(), Libvirt.XML_INACTIVE);
+      assertThat(xml).contains(part);
+      var _ = libvirt.define(xml.replace(part, replacement));
+    }
+  }
+
+  private void assertBootsFromItsCopies() throws IOException {
     endTransfer();
     begin("a", "b", "store-b");
     land(ready());

@@ -250,8 +250,11 @@ final class LibvirtDriverIT extends HypervisorContract {
     Uninterruptibles.sleepUninterruptibly(pause);
     source.close();
     source = attach(SOURCE, () -> {});
-    turnBack();
+    source.resume(VM, 1);
+    source.close(); // As a deputy does.
     awaitClock(SOURCE, pause);
+    source = attach(SOURCE, () -> {});
+    turnBack();
 
     copyWhole(source, destination);
     Uninterruptibles.sleepUninterruptibly(pause);
@@ -366,6 +369,34 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(Arrays.mismatch(Files.readAllBytes(nvram), variables(7)))
         .as("the NVRAM with no agent")
         .isEqualTo(-1);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aSourceThatRebootsInALandingLeavesNoVariables(@TempDir Path local) throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    assertResetAfterAReboot(nvram, local);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "source-power-cut-leaves-nvram-to-the-next-vm", failsWith = "source's NVRAM")
+  void aSourceThatRebootsLeavesNoVariablesOfATransientGuest(@TempDir Path local)
+      throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    administer(SOURCE, Libvirt::undefine);
+    assertResetAfterAReboot(nvram, local);
+  }
+
+  private void assertResetAfterAReboot(Path nvram, Path local) throws IOException {
+    destination.resume(VM, 1);
+    actAs(SOURCE, local);
+    source = reboot(SOURCE);
+    land();
+    assertThat(nvram).as("the source's NVRAM").hasBinaryContent(variables(0));
+    assertThat(Path.of(nvram + ".left")).hasBinaryContent(variables(7));
   }
 
   private static byte[] variables(int value) {

@@ -380,8 +380,13 @@ final class LibvirtFitIT {
     boot("pending", DEVICES, DEVICES);
     try (Libvirt libvirt = hosts.daemon("a").connect()) {
       String live = libvirt.xml(libvirt.find("pending").orElseThrow(), 0);
-      var stored = libvirt.define(live.replace(DEVICES, DISK.formatted("raw", later, "")));
+      var stored =
+          libvirt.define(
+              live.replace(DEVICES, DISK.formatted("raw", later, ""))
+                  .replace("</os>", "<kernel>/store/kernel</kernel></os>"));
       try {
+        assertThat(source.capability(Storage.class).orElseThrow().opened("pending").files())
+            .contains("/store/kernel");
         assertThat(source.capability(Storage.class).orElseThrow().opened("pending").disks())
             .containsExactly(Disk.file(later.toString(), false));
       } finally {
