@@ -6,6 +6,8 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -23,9 +25,12 @@ final class Prober {
   /** A cold or busy agent answers late, so the least of several times counts. */
   private static final int TIMINGS = 4;
 
+  /** Fewer may all have lost a packet. */
+  private static final int LEAST_TIMINGS = 3;
+
   private static final int TIMING_MS = 1_000;
 
-  /** {@code roundTripS} is infinite if it could not be timed. */
+  /** {@code roundTripS} is 0 if it could not be timed. */
   private record Outcome(String error, double roundTripS) {}
 
   private final @Nullable InetAddress from;
@@ -50,9 +55,7 @@ final class Prober {
         Probed.Builder probed = Probed.newBuilder().setId(probe.getId());
         for (CompletableFuture<Outcome> each : tries) {
           Outcome one = each.join();
-          probed
-              .addErrors(one.error)
-              .addRoundTripsS(Double.isFinite(one.roundTripS) ? one.roundTripS : 0);
+          probed.addErrors(one.error).addRoundTripsS(one.roundTripS);
         }
         answer.accept(probed.build());
       } finally {
@@ -63,31 +66,35 @@ final class Prober {
 
   private Outcome dial(String address) {
     long began = System.nanoTime();
-    double leastS = Double.POSITIVE_INFINITY;
-    int opened = 0;
+    List<Double> timesS = new ArrayList<>();
+    InetSocketAddress to;
     try {
-      InetSocketAddress to = Address.parse(address).resolve();
-      do {
-        leastS = Math.min(leastS, time(to));
-      } while (++opened < TIMINGS && System.nanoTime() - began < TIMING_MS * 1e6);
+      to = Address.parse(address).resolve();
+      timesS.add(time(to, TIMEOUT_MS));
     } catch (IOException | IllegalArgumentException e) {
-      if (opened == 0) {
-        return new Outcome(e.getMessage() == null ? e.toString() : e.getMessage(), leastS);
+      return new Outcome(e.getMessage() == null ? e.toString() : e.getMessage(), 0);
+    }
+    while (timesS.size() < TIMINGS && System.nanoTime() - began < TIMEOUT_MS * 1e6) {
+      try {
+        timesS.add(time(to, TIMING_MS));
+      } catch (IOException lost) {
+        timesS.add(Double.POSITIVE_INFINITY);
       }
     }
-    return new Outcome("", leastS);
+    timesS.removeIf(tookS -> tookS.isInfinite());
+    return new Outcome("", timesS.size() < LEAST_TIMINGS ? 0 : Collections.min(timesS));
   }
 
   /**
    * A proxy on the way may answer TCP's handshake itself. So this also waits for the agent to hang
    * up in its turn, which makes two round trips.
    */
-  private double time(InetSocketAddress to) throws IOException {
+  private double time(InetSocketAddress to, int connectMs) throws IOException {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.bind(new InetSocketAddress(from, 0));
       socket.setSoTimeout(TIMING_MS);
       long began = System.nanoTime();
-      socket.connect(to, TIMEOUT_MS);
+      socket.connect(to, connectMs);
       return hangsUp(socket) ? (System.nanoTime() - began) / 2e9 : Double.POSITIVE_INFINITY;
     }
   }

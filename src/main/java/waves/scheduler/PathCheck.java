@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -35,6 +34,9 @@ final class PathCheck {
   private static final int PAIRS_TO_TIME = 4;
   private static final Duration PATIENCE = Duration.ofSeconds(6);
 
+  /** A probe that found more may have met a bad moment, so each plan has it repeated. */
+  private static final double HARMLESS_S = 0.002;
+
   private record Path(String link, String destination, String address) {}
 
   private final Questions<Probed> questions;
@@ -53,16 +55,18 @@ final class PathCheck {
         : enqueue(view, paths(view, Integer.MAX_VALUE, _ -> true), true);
   }
 
-  /** Has a few hosts time the paths that neither a check nor a stream has under this leader. */
+  /** Has a few hosts time the paths that no stream has, unless they are known to be short. */
   CompletableFuture<Paths> timeUnknown(LeaderView view) {
     if (running != null && !running.isDone()) {
       return running;
     }
-    Set<String> known = view.roundTripsS().keySet();
-    return enqueue(
-        view,
-        paths(view, PAIRS_TO_TIME, way -> !way.links().isEmpty() && !known.contains(way.name())),
-        false);
+    Map<String, Double> known = view.roundTripsS();
+    Predicate<LinkPath> doubtful =
+        way ->
+            !way.links().isEmpty()
+                && !view.wasTimedByStreams(way.name())
+                && known.getOrDefault(way.name(), Double.POSITIVE_INFINITY) > HARMLESS_S;
+    return enqueue(view, paths(view, PAIRS_TO_TIME, doubtful), false);
   }
 
   private CompletableFuture<Paths> enqueue(

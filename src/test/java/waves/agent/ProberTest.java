@@ -11,18 +11,21 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 
 class ProberTest {
-  @Test
-  void timesTheFarEndAndNotAProxysHandshake() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {40, 1050})
+  void timesTheFarEndAndNotAProxysHandshake(int firstMs) throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (var proxy = new ServerSocket(0, 1, loopback)) {
       Thread.startVirtualThread(() -> {
-        while (!proxy.isClosed()) {
+        for (int tries = 0; !proxy.isClosed(); tries++) {
           try (Socket _ = proxy.accept()) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(40));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(tries == 0 ? firstMs : 40));
           } catch (IOException closed) {
             return;
           }
@@ -32,7 +35,7 @@ class ProberTest {
       var answer = new CompletableFuture<Probed>();
       new Prober(loopback).probe(probe.build(), answer::complete);
 
-      assertThat(answer.join().getRoundTripsS(0)).isGreaterThanOrEqualTo(0.02);
+      assertThat(answer.join().getRoundTripsS(0)).isBetween(0.02, 0.49);
     }
   }
 

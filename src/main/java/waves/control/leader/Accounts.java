@@ -139,6 +139,10 @@ final class Accounts {
     return byPath;
   }
 
+  boolean wasTimedByStreams(String path) {
+    return roundTrips.get(List.of(path)) instanceof RoundTrip timed && timed.seconds() > 0;
+  }
+
   /** The latest of the shortest path over the link that has been measured, or 0. */
   double roundTripS(String link) {
     return Stream.concat(

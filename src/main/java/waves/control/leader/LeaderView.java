@@ -252,6 +252,10 @@ public final class LeaderView {
     return leases.accounts().knownRoundTripsS();
   }
 
+  public boolean wasTimedByStreams(String path) {
+    return leases.accounts().wasTimedByStreams(path);
+  }
+
   /** By VM, why two of its disks cannot both leave the hall's stores. */
   public Map<String, String> diskClashes() {
     return registry.dependents.clashes();

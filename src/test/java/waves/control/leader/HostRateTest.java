@@ -8,6 +8,7 @@ import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 
 class HostRateTest {
   private static final double LISTED = 2500;
@@ -89,5 +90,25 @@ class HostRateTest {
     run(60, offered -> Math.min(offered, 450));
     assertThat(host.limitBytesPerS()).isLessThan(700);
     assertThat(host.isSlow()).isFalse();
+  }
+
+  @Test
+  void aSlowHostOnAnIdleMachineIsNamed() {
+    assertThat(isNamedWhileLosing(0)).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "slow-host-goes-unnamed-under-load", failsWith = "it is named")
+  void soIsOneThatAlsoLosesALittleOfAnyLease() {
+    assertThat(isNamedWhileLosing(0.06)).as("it is named").isTrue();
+  }
+
+  private boolean isNamedWhileLosing(double share) {
+    for (int report = 0; report < 400 && !host.isSlow(); report++) {
+      leased = Math.min(STREAM, host.limitBytesPerS());
+      host.note(leased, leased - Math.min((1 - share) * leased, 0.3 * STREAM), report / 4.0);
+      var _ = host.review(true, true, report / 4.0 + 0.2);
+    }
+    return host.isSlow();
   }
 }

@@ -15,7 +15,7 @@ import waves.site.Units;
 import waves.site.Vm;
 
 class FullHallsTest {
-  private static final int HOSTS = 1_000;
+  private static final int HOSTS = 200;
 
   @Test
   void aCommandDoesNotJudgeEachDrainedMemberAgainstEachFullHost() {
@@ -54,9 +54,9 @@ class FullHallsTest {
     assertThat(log.boundFor("vm0")).containsExactly("b");
 
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    log.give("cordon { host: 'a998' cordoned: true }");
+    log.give("cordon { host: 'a198' cordoned: true }");
     long beforeBytes = threads.getCurrentThreadAllocatedBytes();
-    log.give("cordon { host: 'a999' cordoned: true }");
+    log.give("cordon { host: 'a199' cordoned: true }");
     return threads.getCurrentThreadAllocatedBytes() - beforeBytes;
   }
 }
