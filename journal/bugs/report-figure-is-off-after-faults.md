@@ -35,6 +35,7 @@ A stricter search, and a reading of what was left, found three more.
 | 63 s for 3 | The destination's clock leapt, and no leader heard the source. | The destination counts its gaps of over 1.5 s. One that no other clock saw leaves a lower bound. | `aLeapOfTheDestination…` |
 | 0 for 0.16 s | The leader that stopped the guest never committed its abort, and the source lost power. My first guess, a night that closed before the report, was wrong. | A source that is lost in any copy leaves its pause untimed. | `aStopThatOnlyALostLeader…` |
 | the same, in cached 8500935 | That fix went by the bytes in the log, and a copy of 0.9 s had none there yet. | Any aborted attempt of a lost source leaves it untimed, even one that never began to copy. | the same, with a small guest |
+| 0 for 0.06 s, in night 9300740 | The leader's clock and the destination's both leapt before the resume was reported, so the stop was dated after it. | A stop that is dated after its commit leaves the pause to the hosts' clocks. | `leapsOfTheLeaderAndTheDestination…` |
 
 **What is left.** A shorter leap that no second clock sees still counts. And a true freeze that none sees gives only a flagged bound, as "at least 123 ms"
 for a pause of 909 in which the source and the majority were frozen. No process can tell that from a leap.

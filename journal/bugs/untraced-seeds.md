@@ -354,7 +354,7 @@ A test pinned these until they had been traced, and is gone.
 | disks 8501656 | the audit's | A guest was booted elsewhere while no scheduler led. The next leader took fresh files, then older ones that they had overtaken, and then the host's listing, 0.6 s after its election. The audit took the first for the listing. |
 | cached 8500935 | the product's | [A short copy's pause was given as 0](report-figure-is-off-after-faults.md). |
 | mixed 8500160 | the audit's | The files listed two hosts of the hall, and the drain might have two out, so it took the hall's store down, as the manual says. |
-| mixed 500 | probably the product's | Open. Fifteen members share a port of 312 MB/s, and need under half of it when throttled. Each must be within about 1 MB of its end at one moment. Throttles are set and lifted member by member, and in each sample that was read some member was behind. No fix was tried. |
+| mixed 500 | probably the product's | Open. Fifteen members share a port of 312 MB/s, and write 174 MB/s when throttled, 152 of it to disks. Each must be within about 1 MB of its end at one moment. Throttles are set and lifted member by member, and in each sample that was read some member was behind. A scripted group of 15 like members got through with 240 MB/s, so no test shows it yet. No fix was tried. |
 
 [The replaced checks](../changed-checkers.md#replaced-after-a13b9110) are listed with their nearest breaches.
 

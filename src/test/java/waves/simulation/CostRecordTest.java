@@ -181,6 +181,18 @@ class CostRecordTest {
   }
 
   @Test
+  void leapsOfTheLeaderAndTheDestinationAfterAPauseDoNotShortenIt() {
+    Drill drill = justCommitted();
+    String destination = owner(drill);
+    drill.fault(Action.CUT_OUT, destination, 10).pass(1);
+    requireNonNull(drill.simulation.log.leader()).node.changeClock(50, 0);
+    leap(drill, destination, 20);
+
+    assertThat(drill.pass(60).ledger().fleet().get("vm0").journey().getPauseS())
+        .isBetween(0.04, 0.3);
+  }
+
+  @Test
   void aLeapOfTheDestinationThatNoOtherClockSawLeavesABound() {
     Drill drill = justCommitted();
     String destination = owner(drill);

@@ -89,7 +89,9 @@ final class Pause {
             ? flight.switchover.committingSinceS()
             : stoppedAtS + copyS;
     // Any sooner, and the destination's clock has leapt since.
-    boolean leaderCanTell = byHostsS == Flight.NEVER || (dated() && resumedAtS >= soonestS);
+    // A stop that seems to follow its commit was dated across a leap of the leader's.
+    boolean leaderCanTell =
+        byHostsS == Flight.NEVER || (dated() && stoppedAtS <= soonestS && resumedAtS >= soonestS);
     double byLeaderS = leaderCanTell ? Math.max(0, resumedAtS - stoppedAtS) : Flight.NEVER;
     double mostS = Math.min(byHostsS, byLeaderS);
     gaps.read(nowS);
