@@ -13,7 +13,7 @@ group that was found split, like any other. Nothing moves unasked, and a group t
 A member that cannot move live, or has no path, is left out, since it would keep its mates in the hall that is to lose power. Status warns of any group that runs in
 several halls with no request to join it.
 
-**Tests.** The last three of `FurtherHallsTest`. `FoundSplitTest.itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation` replaces the expected failure, which asked only
+**Tests.** The last four of `FurtherHallsTest`. `FoundSplitTest.itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation` replaces the expected failure, which asked only
 that the split be named. Random logs found a slip in the first fix: a replica that loaded a snapshot forgot that such a group had turned back.
 
 **Cost.** Such a member needs an agent, and room in the target hall.
