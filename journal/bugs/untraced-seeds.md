@@ -366,7 +366,7 @@ Of 4,800 trials from seed 9,100,001, 31 failed. A search from 9,200,001 was stop
 | --- | --- |
 | 15 mixed, such as 9100526 | A group stayed split. They were not read one by one, and the next search had none once [groups were joined across a further hall](group-with-a-member-in-a-further-hall-stays-split.md). |
 | cloud and mixed 9100107 | The first is [a drained mate's window](drained-mates-window-is-ignored.md), and the second probably is. |
-| disks 9100510 | An idle seed kept a spread mate waiting. |
+| disks 9100510 | [An idle seed kept a spread mate waiting](idle-seed-keeps-a-spread-mate-waiting.md). |
 | mixed 9100040, 9100260, 9100414, 9200340 | A store stayed closed after its evacuation, as promised, and the simulated operator did not follow the advice. It now does. |
 | night 9100783 | The check's. An `evacuate` was committed 1 s after its client gave up, behind a cancel. |
 | mixed 9200143, 9200319 | The check's: a `move` out of a further hall, and in the second also files that raced a drain. |

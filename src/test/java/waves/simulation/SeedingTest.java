@@ -410,6 +410,33 @@ final class SeedingTest {
     return drill;
   }
 
+  @Test
+  void theSeedOfAGuestThatIsNotToMoveKeepsNoneOfItsSpreadGroupWaiting() {
+    World world = Drill.hall(2, vm -> withLocalDisk(SightingsTest.spread(vm)));
+    var drill = new Drill(world);
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    for (String host : List.of("b1", "b2")) {
+      drill.ask(
+          Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host).setCordoned(true)));
+    }
+    drill
+        .pass(5)
+        .ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
+    drill
+        .pass(5)
+        .ask(
+            Command.newBuilder()
+                .setSteerDrain(SteerDrain.newBuilder().setName("a0").setPause("to look")));
+    assertThat(transfers(drill.pass(5)).seedOf("vm0")).isNotNull();
+
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+
+    assertThat(drill.pass(90).runs("vm1")).containsExactly("a1", "b0");
+    drill.ask(
+        Command.newBuilder().setSteerDrain(SteerDrain.newBuilder().setName("a0").setResume(true)));
+    assertThat(drill.pass(90).status().getFirst().standing()).isEqualTo(Event.Standing.BLOCKED);
+  }
+
   /** Wiped schedulers have given the number of an earlier VM's attempt out again. */
   @Test
   void aDeletionSparesAnotherVmsImageOfTheSameNumber() {

@@ -59,7 +59,7 @@ class SightingsTest {
     assertThat(drill.pass(8).status().getFirst().host()).isEqualTo("a0");
   }
 
-  private static Vm spread(Vm vm) {
+  static Vm spread(Vm vm) {
     return new Vm(
         vm.name(), vm.host(), 16L << 30, 2, "", "", "apart", 0.3, 0.99, 0.0, null, List.of());
   }

@@ -164,7 +164,9 @@ public final class Admissions {
       hosts.add(vm.host().name());
       hosts.add(ledger.fleet().groups().isAway(vm) ? vm.leftHost() : "");
     }
-    if (ledger.transfers().seedOf(vm.name()) instanceof Transfer seed) {
+    // Plans know only the room of a seed whose VM is not to move. It is placed again if it must be.
+    if (ledger.transfers().seedOf(vm.name()) instanceof Transfer seed
+        && (ledger.isFormat4() || ledger.diskRules().goal(vm) != null)) {
       hosts.add(seed.getDestination());
     }
     if (ledger.bookings().openOf(vm.name()) instanceof Booking booking) {
