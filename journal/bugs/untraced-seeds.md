@@ -364,7 +364,7 @@ Of 4,800 trials from seed 9,100,001, 31 failed. A search from 9,200,001 was stop
 
 | trials | what happened |
 | --- | --- |
-| 15 mixed, such as 9100526 | A group stayed split. They were not read one by one, and the next search had none once [groups were joined across a further hall](group-with-a-member-in-a-further-hall-stays-split.md). |
+| 16 mixed, such as 9100526 | A group stayed split. They were not read one by one, and the next search had none once [groups were joined across a further hall](group-with-a-member-in-a-further-hall-stays-split.md). |
 | cloud and mixed 9100107 | The first is [a drained mate's window](drained-mates-window-is-ignored.md), and the second probably is. |
 | disks 9100510 | [An idle seed kept a spread mate waiting](idle-seed-keeps-a-spread-mate-waiting.md). |
 | mixed 9100040, 9100260, 9100414, 9200340 | A store stayed closed after its evacuation, as promised, and the simulated operator did not follow the advice. It now does. |
@@ -376,3 +376,24 @@ Of 4,800 trials from seed 9,100,001, 31 failed. A search from 9,200,001 was stop
 | cached 9100241 | Open. A member of a staged group began to copy before the start time, 1.5 s after its mates' hypervisors had died. |
 | mixed 9100491 | Open. A guest that two rolling drains moved within its hall switched over outside its window, by each clock that the audit then allowed. |
 | disks 9100425; mixed 9100572, 9100773, 9200322; cloud 9200140 | Not read. A group was split for 232 s; three guests were blocked that the audit says could have moved; a move was open at the end. |
+
+## The last search
+
+**15 of 10,002 trials failed**, from seed 9,300,001 to 9,301,667. None had two copies or a lost guest. It had the fixes and checks above,
+but not the fix for 9300740, nor others that landed while it ran.
+
+| trials | what happened |
+| --- | --- |
+| cloud 9300783 | A pause of 15.6 s had no fault to explain all of it. Its source's agent and three schedulers were killed, and the guest resumed about 5 s after the last election. That looks like the roll call of 5007495. |
+| cloud 9301239 | A group was split for 161 s of 150. Not read. |
+| mixed 9301320 | A new guest moved before the start time. Not read. |
+| mixed 9301005, 9301605 | The audit knew of no request for a move. Not read. |
+| disks 9301296 | The check's. It said that a disk moved to a store that a drain had down. The new count of a rolling drain's listed hosts leaves out one that files invent, and these files had one. `DrainHistory.mostListed` should count it. |
+| drains and cloud 9300891; cloud 9301605 | A drain of a whole hall at once named its own hall and a closed one. Its guest was blocked, though it had given a host back. The first fails at a13b9110 too, and the others were not read. |
+| mixed 9301486 | A guest was blocked for a store that the evacuation takes down. Not read. |
+| disks 9300257, 9300410 | A `SWITCHOVER` event followed an `ABORTED`. In the first, a doubted abort was ruled to have landed. It fails at a13b9110 too. Open. |
+| night 9300740 | [A pause was given as 0](report-figure-is-off-after-faults.md). Mended. |
+| drains 9301072 | A throttle of 2.9 s was given as 4.1. Not read. |
+| cloud 9300288 | An attempt was open at the end. Not read. |
+
+Apart from the roll call, those that are open have no scripted test.
