@@ -55,7 +55,7 @@ def compressed(h):
 
 
 def shrink_forbidden(h):
-    copy = [copy for copy in landed(h) if forbidden(h, copy)][-1]
+    copy = [copy for copy in landed(h) if copy.connections and forbidden(h, copy)][-1]
     size = 0.9 * copy.memory / len(copy.connections)
     for each in copy.connections:
         each["bytes"] = size

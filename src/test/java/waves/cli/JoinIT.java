@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.agent.Agent;
 import waves.agent.AgentConfig;
 import waves.agent.HealthChecks;
@@ -177,6 +178,14 @@ class JoinIT {
     assertThat(join(invite("a-1"), "a-1")).startsWith("exit 0");
     assertThat(operator(cluster, "revoke " + OPERATOR)).startsWith("exit 0");
     assertThat(join(token, "a-2")).contains(OPERATOR + " is revoked");
+  }
+
+  @Test
+  @KnownBug(value = "token-replaces-a-joined-hosts-key", failsWith = "another machine's join")
+  void aTokenIsOfNoUseOnAnotherMachine() throws IOException {
+    assertThat(joinElsewhere(invite("unjoined"), "unjoined"))
+        .as("another machine's join")
+        .startsWith("exit 1");
   }
 
   @Test

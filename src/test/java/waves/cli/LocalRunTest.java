@@ -19,6 +19,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 
 @EnabledOnOs(OS.LINUX)
 class LocalRunTest {
@@ -103,10 +104,16 @@ class LocalRunTest {
     run.process().children().forEach(ProcessHandle::destroyForcibly);
     run.process().waitFor();
 
-    assertThat(LocalRun.hasEnded(locks(), run.id())).isFalse();
+    assertThat(LocalRun.hasEnded(locks(), run.id())).as("it has ended").isFalse();
     assertThat(again()).isNull();
     Files.delete(folder.resolve("working"));
     until(() -> LocalRun.hasEnded(locks(), run.id()));
+  }
+
+  @Test
+  @KnownBug(value = "hang-up-frees-a-host-whose-flash-still-runs", failsWith = "it has ended")
+  void soDoesOneThatLeavesItsGroupAndItsEnvironment() throws Exception {
+    aChildThatLacksTheLocksKeepsItsHostThoughItsProgramIsKilled("env -i /usr/bin/setsid");
   }
 
   @Test

@@ -271,6 +271,17 @@ class ServedDisksTest {
         .contains("b1 has yet to tell whether it forwards");
   }
 
+  @Test
+  void norIsASilentHostKnownToForwardNothingNew() {
+    Drill drill = forwardedTo("a1");
+    drill.survey(Drill.hall(2).site());
+    drill.pass(10).fault(Fault.Action.KILL, "b1", 600).pass(10);
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a2")));
+
+    assertThat(drill.pass(30).lookAtRacks().status().drains().getFirst().reason())
+        .contains("b1 has yet to tell whether it forwards");
+  }
+
   /** Guests dial b2, which passes them on to b1. Another server of b2 dials a2. */
   private static Drill forwardedTo(String last) {
     return listing((host, listing) -> {
@@ -490,6 +501,35 @@ class ServedDisksTest {
             new Store("new", "a", List.of("r1"), 0, ""));
 
     assertThat(drill.lookAtRacks().racks().get(1).state()).isEqualTo(HostStatus.State.RESERVED);
+  }
+
+  @Test
+  @KnownBug(
+      value = "mistyped-rack-of-a-store-makes-its-rack-safe",
+      failsWith = "racks that are safe")
+  void aStoreOfR2ThatTheFilesPutInR1IsNoticed() {
+    World world = Drill.hall(2, vm -> vm.on("b1").withStore("nfs"));
+    var drill =
+        new Drill(
+            world.withSite(
+                world.site().withStores(List.of(new Store("nfs", "a", List.of("r2"), 0, "")))));
+    drill.survey(world.site().withStores(List.of(new Store("nfs", "a", List.of("r1"), 0, ""))));
+
+    assertThat(drill.lookAtRacks().status().racks().safe())
+        .as("racks that are safe")
+        .doesNotContain("r2");
+  }
+
+  @Test
+  @KnownBug(value = "shut-off-vms", failsWith = "what is left")
+  void anEvacuationLeavesNoShutOffVm() {
+    Drill drill =
+        listing((host, listing) ->
+            listing.addAllShutOff(host.equals("a0") ? List.of("old") : List.of()));
+
+    assertThat(drill.evacuate().pass(30).lookAtRacks().status().racks().shutOff())
+        .as("what is left")
+        .isEmpty();
   }
 
   private static Drill surveyed(Store... stores) {

@@ -78,6 +78,7 @@ final class DiskDependents {
 
   void disconnected(String host) {
     forgetAddresses(listings.remove(host));
+    forwards.disconnected(host);
     if (unlogged.get(host) instanceof Listing last && !StorageCensus.hasNews(ledger, host, last)) {
       compared(host, last, true);
     }

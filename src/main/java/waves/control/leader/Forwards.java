@@ -4,6 +4,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,10 +14,11 @@ import waves.site.Endpoints;
 
 /**
  * The machines behind the hosts' own servers, as each host last listed them. They stand while it is
- * silent. A failover forgets them.
+ * silent, but it may then have more. A failover forgets them.
  */
 final class Forwards {
   private final Map<String, List<Forward>> byHost = new HashMap<>();
+  private final Set<String> heard = new HashSet<>();
   private @Nullable SetMultimap<String, String> fronts;
 
   void listed(String host, List<Forward> forwards) {
@@ -24,10 +26,15 @@ final class Forwards {
       fronts = null;
     }
     byHost.put(host, forwards);
+    heard.add(host);
+  }
+
+  void disconnected(String host) {
+    heard.remove(host);
   }
 
   boolean hasHeard(String host) {
-    return byHost.containsKey(host);
+    return heard.contains(host);
   }
 
   /** The addresses that some host's server depends on, in order. */

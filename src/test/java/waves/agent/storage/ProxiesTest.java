@@ -93,6 +93,14 @@ class ProxiesTest {
   }
 
   @Test
+  @KnownBug(value = "proxy-that-no-longer-listens-leaves-rack-safe", failsWith = "where it serves")
+  void soDoesOneThatHasClosedItsListener() {
+    var proxies = new Proxies(TABLE.replaceAll(".*LISTEN.*", ""), Set.of("10.0.0.1"), Stream::of);
+
+    assertThat(proxies.served(9)).as("where it serves").contains("10.0.0.1:10809");
+  }
+
+  @Test
   void aSocketIsKnownByItsFileWhateverPathItsServerBound(@TempDir Path folder) throws IOException {
     Path file = Files.createFile(folder.resolve("db"));
     String table =
