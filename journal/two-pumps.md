@@ -93,3 +93,6 @@ out by a second stream on the same host. [The third try](bugs/high-stream-rate-h
 
 The benchmark chose each port by binding it and letting go, so two of its processes could be given the same. That happened in 24 of 3,000 draws of twelve ports, and an agent that cannot listen
 leaves the first run waiting for ever. No port is now given twice. That is one series in 125, where about one in thirty was seen, so it may not be the only cause.
+
+Sixteen fresh series of one guest of 1 GiB were then run on three crowded cores. None hung, which is too few to show a cure. Eight ended well, and seven aborted, six of them, as read, for the pause limit. In one the
+script divided by zero, since its meter had taken no reading for half a second.

@@ -8,8 +8,8 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | restores | A backup from before a `--replace` needs `--vouch` and a second `--replace`, which the runbook does not say. Other drains, and the night, can send guests to a host whose program's run the log has lost. |
 | groups | `FullHalls` ignores disk space, and a change of room may make it throw seeds away. `SplitCheck.ofFiles` does not look at stores, and `SplitWays` counts no disks. |
 | racks | `waves racks` has no line for a store's own rack. A local server that cannot be followed holds up racks, but no single host's drain. |
-| plans | Simulated groups with busy disks took 1,002 s for a plan of 590. "Fits" prints a drain's blocked VM. A drain's chatter may refuse an unrelated night. A seed whose source is silent stays seeded. |
-| slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. |
+| plans | "Fits" prints a drain's blocked VM. A drain's chatter may refuse an unrelated night. Neither showed in four small simulated halls. |
+| slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. Neither showed in the simulator, so try real processes. |
 | libvirt | `Ownership` ignores a guest's own sVirt label. Neither it nor `ImageLocks` was run on NFS. An NVDIMM's whole file is synced in the pause, which can cost attempts. `shared_filesystems` is demanded even where `dynamic_ownership` is off. |
 | OpenStack | A destination may die for good between a landing and its record. A late `post_live_migration_at_destination` now boots a guest, perhaps one that was evacuated meanwhile. `Source._cancel_unprepared` drops no NUMA claim. |
 | the outside check | `checks/promises --scenario disks --seed 207171` failed `recovers` twice on three crowded cores. |

@@ -6,6 +6,6 @@
 
 **Fix.** A figure is the least of three tries or more, or there is none. Each plan times a path again if no stream has, and its figure is over 2 ms.
 
-**Test.** `ProberTest.timesTheFarEnd…`, with a slow first try.
+**Test.** `ProberTest.timesTheFarEnd…`, with a slow first try. The finder's script was not run again.
 
 **Cost.** Eight round trips for each plan of distant halls.

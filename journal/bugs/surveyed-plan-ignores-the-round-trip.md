@@ -12,4 +12,4 @@ The night and its forecast go only by streams. A probe that load had lengthened 
 
 **Tests.** `ProberTest.timesTheFarEnd…` and `TrueFitTest.aPlanCountsTheRoundTrip…`.
 
-**Cost.** Four empty connections for each probe. A leader's first plan waits for them, for up to 6 s if an agent is frozen.
+**Cost.** Four empty connections for each probe. A plan may wait for them, for up to 6 s if an agent is frozen. It brought in [a regression](one-lost-syn-makes-a-hall-not-fit.md).
