@@ -1,9 +1,9 @@
-# A silent proxy's host lets a disk's server be drained
+# A silent proxy host let a disk's server be drained
 
-**Open. Found by** a model-run test of [the fix for hosts that forward](server-with-no-agent-leaves-rack-safe.md). The code before it shows this too.
+**Found by** a model-run test of the fix for proxies. A guest became a proxy's first client while that host's agent was stopped, and `--when-empty` ran for the disk's server.
 
-**How it showed.** A guest booted through a proxy whose host's agent was stopped. The program ran on the disk's server, though `waves racks` said unknown.
+**Cause.** `Forwards.hasHeard` stayed true after a disconnect, so the host's old, empty list stood.
 
-**Cause.** `Forwards.hasHeard` stays true after a host has disconnected.
+**Fix.** A disconnected host counts as unheard, as it does after a failover. Drains then wait for it while some disk's server is unaccounted for.
 
-No fix was tried, and it has no test yet.
+**Test.** `ServedDisksTest.norIsASilentHostKnownToForwardNothingNew`. It was not run without the fix, and the case was not rerun on real processes.

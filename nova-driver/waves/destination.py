@@ -73,7 +73,7 @@ class Destination:
         with _turn(instance):
             moves = [move for move in migrations_of(context, instance.uuid)
                      if move.status not in FAILED or move.is_live_migration and move.dest_compute == here]
-            last, host = max(moves, key=lambda move: move.id, default=None), _host_of(context, instance.uuid)
+            last, host = max(moves, key=lambda move: int(move.id), default=None), _host_of(context, instance.uuid)
             if last is None or last.is_live_migration and host in (instance.host, here):
                 return record(context, instance, block_migration)
             if here != host and (last.is_live_migration or here not in (last.source_compute, last.dest_compute)):
