@@ -69,3 +69,10 @@ Tests are in `DrainsAuditTest` unless another class is named.
 | status after a boot | Any true read was proof that an agent had listed the guest. | Not while newer files have been sent, and older ones are unanswered. | `HearsayTest` |
 | an unanswered command | It had to act before its client gave up, or never. | The simulator records it again when it is committed later. The audit is unchanged. | `anUnansweredCancel…`, which was expected to fail; `SimulationTest.theEvidenceCovers…` |
 | a store that stays closed | The operator left its guests blocked. | It gives the `cordon --undo` that status advises, and they must then move. The audit is unchanged. | none |
+
+## The outside check
+
+| check | what was wrong | now |
+| --- | --- | --- |
+| `report-costs`, `report-moves` | The night's report has a row for a VM that only a drain moves, with that drain's figures. The check took those moves as not made, and wanted zeros. | A row that begins outside the hall is held against the moves from its first host, so `report-moves` judges it too. |
+| the history of a run that gives up | It ended at the last read by a viewer. In `five` 310901 six commands were acknowledged after that, and obeying them failed `obeyed`, `settings` and `lowered-budget`. | The history is read once more. `recovers` still fails such a run. |

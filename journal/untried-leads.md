@@ -17,5 +17,5 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | answers | A rolling drain counts moves as VMs. With a member's agent dead in a further hall, a plan fitted and the rack stayed reserved. A survey does not probe paths from a further hall. A block by the round trip is summed up as "writes too fast to copy". |
 | disks | A zero-length disk blocked its VM. `--delete-all` cannot see another host's locks on NFS. A `lazy_refcounts` seed once stood still for 90 s after its destination's agent restarted. Destinations check bridges and secrets only for the live definition. Under bare QEMU a kernel or initrd on a store may not count for its rack. |
 | proxies | If its first look hangs or fails, `HostForwards` lists no forwards, and not "unknown". An unprivileged agent may miss a remote file that another user's service exports again. |
-| credentials | `Credentials.renew` ends no TLS session, so an agent that renews just before expiry may resume with its old certificate, and be refused. After an upgrade, a host that was down while its signer was revoked may be refused a plain rejoin. |
+| credentials | After an upgrade, a host that was down while its signer was revoked may be refused a plain rejoin. |
 | sFlow | A forwarder that opens a socket for each datagram may have its samples dropped. |

@@ -176,6 +176,9 @@ def run(waves, out, scenario, seed):
         scenario.play(Night(cluster, seed))
     except (TimeoutError, ProcessLookupError) as error:
         recorder.add("gave-up", why=repr(error))
+        # Or the commands since the last read would be missing from the history, and obeying them look like a breach.
+        wait_until(lambda: any(cluster.http(name, "/v1/actions")["status"] == 200 for name in cluster.apis),
+                   SETTLE_LIMIT_S)
     finally:
         over.set()
         cluster.down()

@@ -33,8 +33,10 @@ def records(h):
 
 
 def is_of(h, night, vm, at):
-    """What a drain does to a guest outside the hall is in that drain's report."""
-    return night.began <= at < night.ended and (not h.settings[-1]["drains"] or night.source in h.halls(vm, at, at))
+    """A drain's moves outside the hall count only in a row that begins there, which the drain has added."""
+    row = dict(records(h))[night].get(vm, {})
+    return night.began <= at < night.ended and (not h.settings[-1]["drains"] or night.source in h.halls(vm, at, at)
+                                                or row.get("from_host") in h.hosts(vm, at, at))
 
 
 def seen(h, night, name, vm):

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
 import waves.net.KernelSocket;
@@ -88,19 +89,21 @@ final class EventStreams {
       // The reader has left or lost its right to read, or this scheduler is stopping. It learns why
       // if it asks again.
       EventLog.info("event_stream_ended", "cause", ended.toString());
-      // A body that ends well would pass for the whole answer.
-      ServletContextRequest.getServletContextRequest(context.req())
-          .getServletChannel()
-          .abort(ended);
+      // A body that ends well would pass for the whole answer. Javalin cannot finish a request that
+      // was aborted, so only its connection is closed.
+      connection(context).getConnection().getEndPoint().close(ended);
     }
     return new Route.Streamed();
+  }
+
+  private static ConnectionMetaData connection(Context context) {
+    return ServletContextRequest.getServletContextRequest(context.req()).getConnectionMetaData();
   }
 
   /** Heartbeats never fill a buffer, so a reader that was cut off would keep its place for long. */
   private static void endIfReaderVanishes(Context context) throws IOException {
     if ("Linux".equals(System.getProperty("os.name"))) {
-      var ends =
-          ServletContextRequest.getServletContextRequest(context.req()).getConnectionMetaData();
+      ConnectionMetaData ends = connection(context);
       new KernelSocket(ends.getLocalSocketAddress(), ends.getRemoteSocketAddress())
           .setUserTimeout(LONGEST_SILENCE);
     }

@@ -9,8 +9,11 @@ import static waves.scheduler.LocalCluster.OPERATOR;
 import static waves.scheduler.LocalCluster.VIEWER;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import waves.control.proto.Command;
 import waves.net.Address;
 import waves.net.KernelSocket;
 import waves.scheduler.LocalCluster;
@@ -108,6 +112,27 @@ class EventsIT {
           new KernelSocket(reader.getRemoteSocketAddress(), reader.getLocalSocketAddress());
       assertThat(server.userTimeout()).hasSeconds(30);
     }
+  }
+
+  @Test
+  void aStreamThatIsBrokenOffDoesNotEndWellAndLogsNoTrace() throws Exception {
+    Address api = cluster.file.scheduler(operator.status().leader()).api();
+    var following = HttpRequest.newBuilder(URI.create("https://" + api + "/v1/events?follow=true"));
+    var tls = cluster.credentials(VIEWER).context(_ -> true);
+    var log = new ByteArrayOutputStream();
+    PrintStream err = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build();
+        InputStream body = http.send(following.build(), BodyHandlers.ofInputStream()).body()) {
+      assertThat(operator.command(Command.newBuilder().setRevoke("viewer:vera")).accepted())
+          .isTrue();
+
+      assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
+      cluster.close();
+    } finally {
+      System.setErr(err);
+    }
+    assertThat(log.toString(UTF_8)).contains("event_stream_ended").doesNotContain("at io.javalin");
   }
 
   @Test
