@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +17,15 @@ import waves.agent.disk.Nvram;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.Qmp;
 import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
 final class Incoming implements WritableByteChannel {
   static final List<String> CAPABILITIES = List.of("events");
+
+  private static final Duration EXITS_WITHIN = Duration.ofSeconds(5);
 
   final long memoryBytes;
 
@@ -88,7 +92,9 @@ final class Incoming implements WritableByteChannel {
     bootFiles.store(Nvram::write);
   }
 
+  /** QEMU tells of the failure and hangs up first, and prints the cause only as it exits. */
   private IOException notLoaded() throws IOException {
+    var _ = Polling.holdsWithin(EXITS_WITHIN, qmp.ended()::isDone);
     return new IOException(monitor + " did not load the whole state: " + log.lastWords());
   }
 

@@ -180,7 +180,10 @@ final class Arrival implements WritableByteChannel {
     if (!libvirt.connection.isOpen()) {
       return new IOException(RpcConnection.ENDED);
     } else if (failure == null) {
-      failure = isOpen() ? new Phases(libvirt).cancelArrival(vm) : "its stream was closed";
+      failure =
+          !loaded.join() && isOpen()
+              ? new Phases(libvirt).endFailedArrival(vm)
+              : "its stream was closed";
     }
     return new IOException(
         "the QEMU of %s did not load the whole state: %s".formatted(vm, failure));

@@ -755,7 +755,7 @@ final class LibvirtGuest implements DrivenGuest {
           && state.isUnfinished()
           && notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
         if (arrival != null) {
-          var _ = new Phases(client()).cancelArrival(vm);
+          new Phases(client()).cancelArrival(vm);
         } else {
           new Phases(client()).dropOrphan(domain);
         }

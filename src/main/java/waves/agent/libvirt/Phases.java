@@ -110,17 +110,25 @@ record Phases(Libvirt libvirt) {
     finish(vm, cookie, JOB | PAUSED, false);
   }
 
-  /**
-   * Kills an unfinished copy. libvirt answers with an error whether or not there was one.
-   *
-   * @return that error, which has QEMU's last words if it ended by itself
-   */
-  String cancelArrival(String vm) throws IOException {
+  /** Kills an unfinished copy. */
+  void cancelArrival(String vm) throws IOException {
     try {
       finish(vm, NO_COOKIE, JOB | PAUSED, true);
-      return "";
     } catch (Refused always) {
-      return String.valueOf(always.getMessage());
+      // libvirt answers so whether or not there was one.
+    }
+  }
+
+  /**
+   * Kills a copy whose QEMU has given its stream up, and returns why it did. A cancelled Finish
+   * tells that only if libvirt has already heard of it, while an ordinary one asks QEMU.
+   */
+  String endFailedArrival(String vm) throws IOException {
+    try {
+      finish(vm, NO_COOKIE);
+      return "it hung up without a word";
+    } catch (Refused failed) {
+      return String.valueOf(failed.getMessage());
     }
   }
 

@@ -165,7 +165,7 @@ final class Reception {
     } catch (Refused too) {
       return false;
     }
-    var _ = new Phases(libvirt).cancelArrival(vm);
+    new Phases(libvirt).cancelArrival(vm);
     Files.deleteIfExists(socket);
     return true;
   }

@@ -574,6 +574,27 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(destination.guests()).isEmpty();
   }
 
+  /** The daemon then gets QEMU's news and the agent's question together. */
+  @Test
+  @Execution(CONCURRENT)
+  void soDoesOneWhoseDaemonHasYetToHearOfIt() throws IOException {
+    WritableByteChannel in = receive(source, destination);
+    ProcessHandle daemon = process(DESTINATION, "/libvirtd");
+    signal("STOP", daemon);
+    Future<?> confirmation = beside(() -> destination.awaitFullState(VM));
+    try {
+      in.write(ByteBuffer.wrap("M\0\0\0\bnonsense".getBytes(UTF_8)));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+    } finally {
+      signal("CONT", daemon);
+    }
+    assertThat(confirmation)
+        .failsWithin(LIMIT)
+        .withThrowableThat()
+        .withMessageContaining("load of migration failed");
+    assertThat(destination.guests()).isEmpty();
+  }
+
   @Test
   @Execution(CONCURRENT)
   void aGuestThatWasChangedSinceItsDescriptionIsNotSent() throws IOException {

@@ -159,6 +159,14 @@ final class QemuDriverIT extends HypervisorContract {
   }
 
   @Test
+  void aDestinationThatCannotLoadTheStreamGivesQemusWords() throws IOException {
+    receive(source, destination).write(ByteBuffer.allocate(8));
+    assertThatIOException()
+        .isThrownBy(() -> destination.awaitFullState(VM))
+        .withMessageContaining("load of migration failed");
+  }
+
+  @Test
   void aDestinationThatDiesIsGoneAndFailsItsWait() throws IOException {
     copyAndHold(source, destination);
     await().atMost(LIMIT).until(() -> !of(Event.Receiving.class).isEmpty());

@@ -1,0 +1,27 @@
+# A destination that could not load a guest now and then did not say why
+
+**Found by** CI, where `LibvirtDriverIT.aDestinationThatCannotLoadTheStreamGivesQemusWords` once got `migration successfully aborted`.
+
+**Cause.** libvirt 11 keeps a QEMU alive after a failed load, and QEMU then prints no cause. A cancelled Finish asks it for one only if libvirt has already handled
+its `MIGRATION` event. The agent learns of the failure on the stream's socket, so its Finish could overtake that event.
+
+The bare driver had the same mistake. It read QEMU's log on that event, and QEMU prints the cause later, as it exits.
+
+**Fix.** Once QEMU has given the stream up, the agent sends an ordinary, paused Finish. That asks QEMU something first, so the event is in by then, and it fails
+with the cause and kills the copy. The bare driver waits for QEMU's end, for at most 5 s.
+
+| weighed | why not |
+| --- | --- |
+| wait for libvirt to pass the event on | It does so before it handles it, so the race is only narrower. |
+| ask QEMU | libvirt lets no client do so during the job. |
+| end the job, ask, and destroy | A destroy with no job takes shared files from the source. |
+
+**Tests.** `soDoesOneWhoseDaemonHasYetToHearOfIt` freezes the daemon, so that it gets both messages together. Four JVMs ran side by side on three cores.
+
+| test | failed before | failed after |
+| --- | ---: | ---: |
+| libvirt, as in CI | 0 of 80 | 0 of 32 |
+| libvirt, with the frozen daemon | 11 of 88 | 0 of 152 |
+| `QemuDriverIT`, the same name as in CI | 1 of 32 | 0 of 32 |
+
+**Cost.** By libvirt's source, such a Finish associates an 802.1Qb port profile before it fails, as in any migration of libvirt's own whose load fails. No such switch was tried.
