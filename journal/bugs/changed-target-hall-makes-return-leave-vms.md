@@ -1,5 +1,11 @@
-# A return leaves VMs in a hall that is no longer a target
+# A return left VMs in a hall that was no longer a target
 
-**Open. Found by** a model-run test of the fixes to drains. In one run, the target hall was replaced, and `return` then ended green without the VM that had gone there. It is untraced.
+**Found by** a model-run test of the fixes to drains. The target hall was replaced, and `return` then ended green without the VM that had gone there.
 
-No fix has been tried, and it has no test yet.
+**Cause.** The VM kept its home, but a return fetched from a further hall only those that a drain had taken there.
+
+**Fix.** It also fetches those that were already owed their way home when files changed the halls, whether they had moved live or cold. They are noted before the halls are swapped, which resets the journeys.
+
+**Test.** `RankedRequestsTest.orBeforeTheyReplacedIt`.
+
+**Cost.** The former target needs its agents and a path home. Without them its VMs are blocked, with the reason.

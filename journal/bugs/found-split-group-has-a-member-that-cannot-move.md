@@ -13,9 +13,11 @@ A model-run test on real processes then showed three ways in which it put a safe
 
 | case | what happened |
 | --- | --- |
-| Two spread mates, and one host in use in that hall | Each was judged alone, so one moved in and the other never could. The group stayed split. |
-| A window that had yet to open | It counted as a block. The group turned to and fro, and used its window up on the way in. |
-| `drain --pause evacuation` | It did not hold the turn. |
+| [Two spread mates](half-a-turn-back-puts-a-safe-guest-in-the-emptied-hall.md), and one host in use in that hall | Each was judged alone, so one moved in and the other never could. The group stayed split. |
+| [A window that had yet to open](unopened-window-turns-a-group-into-the-emptied-hall.md) | It counted as a block. The group turned to and fro, and used its window up on the way in. |
+| [`drain --pause evacuation`](paused-evacuation-moves-a-guest-into-its-hall.md) | It did not hold the turn. |
+
+The same holds for a group that only a drain wants.
 
 A sound fix must place the whole way back before it turns, and tell lasting blocks from passing ones.
 

@@ -13,7 +13,11 @@ group that was found split, like any other. Nothing moves unasked, and a group t
 A member that cannot move live, or has no path, is left out, since it would keep its mates in the hall that is to lose power. Status warns of any group that runs in
 several halls with no request to join it.
 
-**Tests.** The last four of `FurtherHallsTest`. `FoundSplitTest.itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation` replaces the expected failure, which asked only
-that the split be named. Random logs found a slip in the first fix: a replica that loaded a snapshot forgot that such a group had turned back.
+**Tests.** The last four of `FurtherHallsTest`. In `FoundSplitTest`, `itIsNamedAsSplitThough…` is the former expected failure, and `itIsJoinedThough…` holds the group to its limit.
+Random logs found a slip in the first fix: a replica that loaded a snapshot forgot that such a group had turned back.
+
+**A limit that was raised, and put back.** With the fix, the expected failure was replaced by one test with a `max_split_s` of 900, not 100. At 100 the audit finds the group split for 753 s.
+No schedule could do much better: the further member has 48 GiB, and its link a budget of 0.7 Gbps, which is 589 s either way. The original test is back with its limit, link and assertion, and now also asks that status
+call the split too long and that the group be joined in the end. The second test has the same limit and a link of 25 Gbps, on which the audit finds nothing.
 
 **Cost.** Such a member needs an agent, and room in the target hall.

@@ -9,6 +9,10 @@ thousand agents that connect at once do not take a thousand copies. From format 
 
 **A failed run.** The first version took the difference of two `Map.copyOf` entry sets, whose `contains` is linear. At 2,200 revocations each took over half a second on busy cores.
 
-**Tests.** `AgentLinesTest.anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes`, `SendersTest.theListOfRevocationsIsBoundedInBytesToo`.
+**What that left.** An earlier release could log 10 MB of names outside ASCII. Those overflowed a connection's queue of 4 MiB, and gRPC's like limit on a replica's report.
+The shared frames no longer count towards a connection's backlog, and a report may have 16 MiB.
 
-**Cost.** None. A list that an earlier release took, with over 4 MiB of names outside ASCII, would still overflow a connection's queue.
+**Tests.** `AgentLinesTest.anAgentHearsOfTheLongestListOfRevocationsAndThenOnlyOfNewOnes`, `SendersTest.theListOfRevocationsIsBoundedInBytesToo`,
+`ReplicatedLogIT.aReportCarriesMoreRevocationsThanThisReleaseWouldLog`.
+
+**Cost.** None.

@@ -66,10 +66,13 @@ public final class Connection<O extends MessageLite> implements Closeable {
     }
   }
 
+  /** What is left to write of a frame, and how much of the backlog it is. */
+  private record Queued(ByteBuffer rest, int countedBytes) {}
+
   private final SecureSocket socket;
   private final Poller poller;
   private final int phaseMs;
-  private final Queue<ByteBuffer> outgoing = new ConcurrentLinkedQueue<>();
+  private final Queue<Queued> outgoing = new ConcurrentLinkedQueue<>();
   private final BlockingQueue<byte[]> incoming = new LinkedBlockingQueue<>();
   private final AtomicLong unreadBytes = new AtomicLong();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -128,16 +131,28 @@ public final class Connection<O extends MessageLite> implements Closeable {
 
   /** The same for a message that is already a frame. */
   public void send(Frame<O> frame) {
+    queue(frame, frame.bytes.limit());
+  }
+
+  /**
+   * The same for a frame that is no part of the backlog. The caller bounds how many there are, and
+   * shares them among its connections.
+   */
+  public void sendUncounted(Frame<O> frame) {
+    queue(frame, 0);
+  }
+
+  private void queue(Frame<O> frame, int countedBytes) {
     if (failure.get() != null) {
       return;
     }
     int length = frame.bytes.limit() - Integer.BYTES;
     if (length > MAX_FRAME_BYTES) {
       fail(tooLong(length));
-    } else if (queuedBytes.addAndGet(frame.bytes.limit()) > MAX_QUEUED_BYTES) {
+    } else if (queuedBytes.addAndGet(countedBytes) > MAX_QUEUED_BYTES) {
       fail(new IOException("the peer is more than " + MAX_QUEUED_BYTES + " bytes behind"));
     } else {
-      outgoing.add(frame.bytes.duplicate());
+      outgoing.add(new Queued(frame.bytes.duplicate(), countedBytes));
       poller.stir(this);
     }
   }
@@ -239,11 +254,11 @@ public final class Connection<O extends MessageLite> implements Closeable {
       }
       spoke();
       // Messages that wait together leave in one packet.
-      for (int bytes = 0; bytes < WRITE_BYTES && outgoing.peek() instanceof ByteBuffer next; ) {
-        bytes += next.remaining();
-        socket.seal(next);
-        if (!next.hasRemaining()) {
-          queuedBytes.addAndGet(-outgoing.remove().limit());
+      for (int bytes = 0; bytes < WRITE_BYTES && outgoing.peek() instanceof Queued next; ) {
+        bytes += next.rest.remaining();
+        socket.seal(next.rest);
+        if (!next.rest.hasRemaining()) {
+          queuedBytes.addAndGet(-outgoing.remove().countedBytes);
         }
       }
     }
@@ -278,8 +293,7 @@ public final class Connection<O extends MessageLite> implements Closeable {
 
   private void sayAlive() {
     if (outgoing.isEmpty()) {
-      queuedBytes.addAndGet(Integer.BYTES);
-      outgoing.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, KEEP_ALIVE));
+      outgoing.add(new Queued(ByteBuffer.allocate(Integer.BYTES).putInt(0, KEEP_ALIVE), 0));
     }
   }
 

@@ -80,7 +80,10 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
         forget(connection);
       }
     }
-    tell(news.revoke(revoked));
+    // A snapshot can bring the whole list at once. The ledger bounds its length.
+    for (Connection.Frame<ToAgent> frame : news.revoke(revoked)) {
+      byHost.values().forEach(connection -> connection.sendUncounted(frame));
+    }
   }
 
   private void tell(List<Connection.Frame<ToAgent>> frames) {
@@ -110,7 +113,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
                 listener.disconnected(host);
               }
               // Before any attempt, so that no stream is expected by an agent that lacks the news.
-              news.whole().forEach(connection::send);
+              news.whole().forEach(connection::sendUncounted);
               renewals.connected(connection);
               listener.connected(host);
             });

@@ -104,7 +104,8 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
       throws Exception {
     CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
     for (long i = 1; i < 10_000; i++) {
-      revokedAtFirst.put("agent:%0255d".formatted(i), i);
+      // Earlier releases bounded only the number of names, and of characters in each.
+      revokedAtFirst.put("agent:%04d".formatted(i) + Character.toString(0x1F30A).repeat(251), i);
     }
     withAgent(
         folder,

@@ -7,16 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.SplitState;
 import waves.control.proto.SteerDrain;
 import waves.planner.Backlog;
 import waves.planner.Directives;
 import waves.site.Host;
 import waves.site.Link;
+import waves.site.Moment;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
@@ -44,6 +48,34 @@ class FoundSplitTest {
     assertThat(drill.pass(LIMIT_S).runs("vm0")).containsExactly("b0", "a1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"window", "spread", "pause"})
+  void noSafeMemberIsTurnedIntoTheHallInVain(String hindrance) {
+    Site site =
+        site(vm ->
+            hindrance.equals("window")
+                ? vm.withRules(vm.rules().withWindow(Moment.after(3 * LIMIT_S), null))
+                : vm.withColdMoveReason("it has a GPU"));
+    if (hindrance.equals("spread")) {
+      site = site.withVms(List.of(spread("db", "b0"), spread("ml", "b1"), site.vms().getLast()));
+    }
+    Drill drill = new Drill(World.asGuessed(site)).evacuate();
+    if (hindrance.equals("pause")) {
+      drill.ask(
+          Command.newBuilder()
+              .setSteerDrain(SteerDrain.newBuilder().setName("evacuation").setPause("wait")));
+    }
+    for (int step = 0; step < 3 * LIMIT_S; step += 5) {
+      assertThat(drill.pass(5).ledger().fleet().splits()).noneMatch(SplitState::getRetreating);
+    }
+
+    assertThat(drill.events(Event.Receiving.class)).noneMatch(copy -> copy.host().startsWith("a"));
+  }
+
+  private static Vm spread(String name, String host) {
+    return new Vm(name, host, 4L << 30, 2, "", "group", "apart", 0.3, 0.99, null, null, List.of());
+  }
+
   @Test
   @KnownBug(value = "dying-destinations-keep-a-group-split", failsWith = "was split for")
   void itIsWholeInTimeThoughOneDestinationAfterAnotherDies() {
@@ -65,20 +97,19 @@ class FoundSplitTest {
     assertThat(drill.judge().findings()).isEmpty();
   }
 
-  private static Site withAMemberInAFurtherHall() {
+  private static Site withAMemberInAFurtherHall(double gbps) {
     Site two = site(UnaryOperator.identity());
     return two.withHosts(
             Lists.asList(
-                new Host("c0", "c", "c0", 64L << 30, 16, Units.GBPS),
+                new Host("c0", "c", "c0", 64L << 30, 16, gbps * Units.GBPS),
                 two.hosts().toArray(Host[]::new)))
-        .withLinks(List.of(two.links().getFirst(), new Link("far", "b", "c", Units.GBPS, 0)))
-        .withVms(List.of(two.vms().getFirst().on("c0"), two.vms().getLast()))
-        .withLimits(two.limits().withMaxSplit(900));
+        .withLinks(List.of(two.links().getFirst(), new Link("far", "b", "c", gbps * Units.GBPS, 0)))
+        .withVms(List.of(two.vms().getFirst().on("c0"), two.vms().getLast()));
   }
 
   @Test
   void itIsNamedUntilItIsAskedToMoveAndPlannedForWhole() {
-    Site site = withAMemberInAFurtherHall();
+    Site site = withAMemberInAFurtherHall(1);
     var drill = new Drill(World.asGuessed(site));
     drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(site)));
 
@@ -87,10 +118,22 @@ class FoundSplitTest {
     assertThat(Backlog.of(site, 0).goals()).containsOnlyKeys("vm0", "vm1");
   }
 
+  /** That member's 48 GiB need 589 s of its link's budget, so no schedule could keep the limit. */
+  @Test
+  void itIsNamedAsSplitThoughThatHallIsNoPartOfTheEvacuation() {
+    Site site = withAMemberInAFurtherHall(1);
+    Drill drill = new Drill(World.asGuessed(site)).evacuate().pass(2 * LIMIT_S);
+    assertThat(drill.ledger().fleet().splits()).as("split groups").isNotEmpty();
+
+    assertThat(drill.lookAtRacks().status().verdict().caveats())
+        .anyMatch(caveat -> caveat.words().contains("split for too long"));
+    assertThat(drill.judge().findings()).containsOnlyKeys("affinity");
+    assertThat(drill.ledger().fleet().all()).allMatch(vm -> vm.host().hall().equals("b"));
+  }
+
   @Test
   void itIsJoinedThoughOneOfItsHallsIsNoPartOfTheEvacuation() {
-
-    Drill drill = new Drill(World.asGuessed(withAMemberInAFurtherHall())).evacuate().pass(10);
+    Drill drill = new Drill(World.asGuessed(withAMemberInAFurtherHall(25))).evacuate().pass(10);
     assertThat(drill.ledger().fleet().splits()).as("split groups").isNotEmpty();
 
     assertThat(drill.judge().findings()).isEmpty();

@@ -398,6 +398,24 @@ class TrueStatusTest {
     assertThat(requireNonNull(after.finishEpochMs()) > deadlineEpochMs).isEqualTo(late);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasGivenUpFirst(boolean inTime) {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm1") ? vm.withLimits(0.005, 0) : vm);
+    Drill drill = new Drill(world).evacuate().pass(30);
+    long deadlineEpochMs = status(drill).epochMs() + 10_000;
+    drill.ask(
+        Command.newBuilder()
+            .setSetSchedule(SetSchedule.newBuilder().setDeadlineEpochMs(deadlineEpochMs)));
+    drill
+        .pass(inTime ? 0 : 20)
+        .ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
+    drill.pass(20).simulation.halls.host("a1").shutDown("vm1");
+    drill.pass(5).ask(Command.newBuilder().setResolveGone("vm1"));
+
+    assertThat(status(drill.pass(5)).late()).isTrue();
+  }
+
   @Test
   void aReturnIsGivenUpThoughItsCancelledVmIsInAFurtherHall() {
     Site two = Drill.hall(2).site();

@@ -42,7 +42,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   private static final int MOST_REVOKED = 10_000;
   private static final int MOST_REASON_CHARS = 4_000;
 
-  /** The whole list must fit in the queue of an agent's connection, and in a replica's report. */
+  /** The whole list goes to every agent that connects. Any 10,000 ASCII names keep to this. */
   private static final int MOST_REVOKED_BYTES = 2_700_000;
 
   private static final Pattern REVOCABLE =

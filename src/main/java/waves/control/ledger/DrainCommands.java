@@ -64,7 +64,10 @@ record DrainCommands(Ledger ledger, long epochMs) {
       SplitCheck.requireStores(ledger, drain.build(), epochMs);
     }
     requireWayOut(drain.build(), hosts);
-    long nightMs = isNightDue() ? ledger.clock().acknowledgedEpochMs() : 0;
+    long nightMs =
+        new Requests(ledger, fleet, epochMs).isNightDue()
+            ? ledger.clock().acknowledgedEpochMs()
+            : 0;
     put(drain.setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs), "asked for");
     HostDrain opened = drain.build();
     Set<String> filled =
@@ -93,23 +96,18 @@ record DrainCommands(Ledger ledger, long epochMs) {
     return reply;
   }
 
-  /** Whether an {@code evacuate} or a {@code return} has VMs left, and not only a {@code move}. */
-  private boolean isNightDue() {
-    Fleet fleet = ledger.fleet();
-    return fleet.vmsLeft() > 0
-        && (ledger.isFormat4()
-            || new Requests(ledger, fleet, epochMs).ofTheNight().anyMatch(VmState::due));
-  }
-
   /** A restored log may lack the run of a program on a host whose turn, by it, has yet to come. */
   void pauseRollingPrograms() {
     for (HostDrain drain : drains().open()) {
-      if (!drain.getAsked().getRunner().isEmpty()
-          && drain.getWaitingCount() > 0
-          && drain.getPausesList().stream()
-              .noneMatch(pause -> pause.getOwner() == DrainPause.Owner.OPERATOR)) {
+      if (drain.getAsked().getRunner().isEmpty() || drain.getWaitingCount() == 0) {
+        continue;
+      }
+      drains()
+          .put(drain.toBuilder().clearUnvouched().addAllUnvouched(drain.getWaitingList()).build());
+      if (drain.getPausesList().stream()
+          .noneMatch(pause -> pause.getOwner() == DrainPause.Owner.OPERATOR)) {
         pause(
-            drain,
+            drains().get(drain.getId()),
             DrainPauses.by(
                 DrainPause.Owner.OPERATOR,
                 "most schedulers were rebooted or restored; resume it once its program works on no"
@@ -284,7 +282,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       FailedChecks.accept(ledger, drain.getId());
-      put(next.clearPaused().clearPauses(), "resumed");
+      put(ProgramRuns.vouchedFor(next).clearPaused().clearPauses(), "resumed");
     } else if (!change.getPause().isEmpty()) {
       pause(drain, DrainPauses.worded(change.getPause(), drain.getOutList()));
     } else if (change.hasProgramFailed()) {

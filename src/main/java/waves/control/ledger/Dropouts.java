@@ -18,12 +18,16 @@ final class Dropouts {
     }
   }
 
-  /** A move back is not, nor one from outside the hosts that were named. */
+  /**
+   * A move back is not, nor one from outside the hosts that were named. A night that was called off
+   * names none, and status then judges it by every VM.
+   */
   private static boolean isOfNight(Ledger ledger, VmState vm) {
     List<String> hosts = ledger.emptying().getHostsList();
     return vm.assignment().hasOriginalHost()
         || (!vm.askedHall().equals(ledger.fleet().files().fromHall())
             && (ledger.emptying().getWholeHall()
+                || hosts.isEmpty()
                 || hosts.contains(vm.host().name())
                 || hosts.contains(vm.home())));
   }

@@ -189,9 +189,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     if (!begins && !ledger.isFormat4()) {
       dropFormerMates();
     }
-    returning().stream()
-        .filter(this::isInFurtherHall)
-        .forEach(vm -> ledger.fleet().assign(vm.name(), next -> next.setFromAnyHall(true)));
+    fetch(returning().stream().filter(this::isInFurtherHall));
     Reply.Builder reply =
         send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().evacuationHall()));
     setClock(returning(), start, adds, idle);
@@ -226,14 +224,20 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         .forEach(vm -> ledger.fleet().assign(vm.name(), Assignment.Builder::clear));
   }
 
-  /** Whether a drain has taken it or its group to a hall that is no part of the evacuation. */
+  /**
+   * Whether it or its group is in a hall that is no part of the evacuation, by a drain or since
+   * before files changed the halls.
+   */
   private boolean isInFurtherHall(VmState vm) {
     Fleet fleet = ledger.fleet();
     return !ledger.isFormat4()
         && !fleet.files().isEitherHall(vm.host().hall())
         && fleet.withMates(List.of(vm)).stream()
             .map(VmState::observed)
-            .anyMatch(one -> one.hasDrainedFrom() || one.getCrossing().getDrainsOnly());
+            .anyMatch(one ->
+                one.hasDrainedFrom()
+                    || one.getCrossing().getDrainsOnly()
+                    || one.getJourney().getOwedHome());
   }
 
   /** Under {@link Format4}, the VMs of several halls move back within the same evacuation. */
@@ -259,9 +263,10 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     Fleet out = ledger.fleet();
     WayBack way = WayBack.of(ledger, epochMs);
     var stock = new InventoryChange(ledger, new Intake(way.inventory()), true, epochMs);
+    List<VmState> further =
+        out.get(way.hosts().keySet()).stream().filter(this::isInFurtherHall).toList();
     if (way.moving().isEmpty()
-        && out.get(way.hosts().keySet()).stream()
-            .noneMatch(vm -> vm.present() && !vm.excluded() && isInFurtherHall(vm))) {
+        && further.stream().noneMatch(vm -> vm.present() && !vm.excluded())) {
       throw new Refusal(
           "no VM that began in %s runs in %s, but for any that are excluded"
               .formatted(out.files().fromHall(), String.join(" or ", out.files().toHalls())));
@@ -279,6 +284,11 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         back.assign(vm.name(), next -> next.setOriginalHost(host));
       }
     }
+    fetch(further.stream().filter(vm -> back.find(vm.name()) != null));
+  }
+
+  private void fetch(Stream<VmState> vms) {
+    vms.forEach(vm -> ledger.fleet().assign(vm.name(), next -> next.setFromAnyHall(true)));
   }
 
   private List<VmState> returning() {

@@ -205,6 +205,11 @@ public final class Ledger {
             || entry.hasFindings()
             || entry.hasSettle()
             || workRevision != workBefore;
+    if ((mayChangeRoom || entry.hasDisks() || entry.hasReconcile())
+        && new ProgramRuns(this).presumeLost()) {
+      followDrains();
+      moves.abortUnwanted("a program may be working on its destination");
+    }
     boolean redirected = mayChangeRoom && !isFormat4() && new FullHalls(this).review();
     if (fleet.groups().takeGoalsChanged() || started || redirected) {
       revise();

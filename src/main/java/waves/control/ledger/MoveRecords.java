@@ -309,7 +309,17 @@ record MoveRecords(
       fleet.changeJourney(attempt, Journey.Builder::clearLastFailure);
       switchOver(attempt, Commit.getDefaultInstance());
       review(fleet.get(attempt.getVm()).group(), attempt);
+      followScope(attempt);
       ledger.revise();
+    }
+  }
+
+  /** An {@code evacuate} passes over a VM that the log has on another host just then. */
+  private void followScope(Attempt attempt) {
+    Fleet fleet = ledger.fleet();
+    VmState vm = fleet.get(attempt.getVm());
+    if (!ledger.isFormat4() && fleet.drains().emptying(vm.host()) > vm.assignment().getDrain()) {
+      Newcomers.takeIn(fleet, List.of(vm.name()));
     }
   }
 
@@ -522,6 +532,7 @@ record MoveRecords(
     told.ofMove(Kind.REVERTED, attempt, reason);
     new MovesBack(ledger).follow(attempt.getVm());
     review(fleet.get(attempt.getVm()).group(), attempt);
+    followScope(attempt);
     ledger.revise();
   }
 

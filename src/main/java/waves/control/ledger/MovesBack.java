@@ -294,6 +294,8 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (vm.pending() && !fleet.files().isEitherHall(vm.host().hall())) {
       if (vm.assignment().hasOriginalHost() && vm.askedHall().equals(fleet.evacuationHall())) {
         fleet.assign(name, next -> next.setFromAnyHall(true));
+        // Its mates may have yet to land, and it must not leave without them.
+        Newcomers.joinFetch(fleet, fleet.withMates(List.of(fleet.get(name))));
       } else if (vm.askedHall().equals(fleet.files().fromHall())
           && !vm.assignment().getCancelled()) {
         fetch(vm, vm.askedHall());

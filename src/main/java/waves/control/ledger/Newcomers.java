@@ -132,7 +132,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
   }
 
   private void takeIn(VmState vm) {
-    joinFetch(fleet.withMates(List.of(vm)));
+    joinFetch(fleet, fleet.withMates(List.of(vm)));
     List<VmState> all = fleet.withMates(List.of(fleet.get(vm.name())));
     if (all.stream().anyMatch(VmState::excluded)) {
       all.stream()
@@ -158,7 +158,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
   }
 
   /** A request that would fetch one member from a further hall fetches every member. */
-  private void joinFetch(List<VmState> group) {
+  static void joinFetch(Fleet fleet, List<VmState> group) {
     if (group.stream().anyMatch(Requests::isFetchedByAMove)) {
       group.forEach(vm -> fleet.assign(vm.name(), next -> next.setFromAnyHall(true)));
     } else if (group.stream().anyMatch(vm -> vm.assignment().getFromAnyHall() && vm.unmet())) {

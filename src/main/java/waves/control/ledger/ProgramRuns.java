@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import com.google.common.collect.Iterables;
+import java.util.List;
 import waves.control.proto.DrainPause;
 import waves.control.proto.HostDrain;
 import waves.control.proto.ProgramRun;
@@ -11,13 +12,50 @@ import waves.site.Shell;
  * says nothing of a program.
  */
 public record ProgramRuns(Ledger ledger) {
+  /** The id of a run that the log may have lost. No machine knows of it, so none ends it. */
+  private static final String PRESUMED = "presumed";
+
   /** Why a host is kept, and the way on. */
   public static String words(ProgramRun run) {
-    return "a program of %s may be working on %s. Once it has ended, any `waves drain` there frees that host, as does `%s` anywhere"
-        .formatted(
-            run.getRunner(),
-            run.getHost(),
-            Shell.option("waves drain --program-ended", run.getHost()));
+    String frees = Shell.option("waves drain --program-ended", run.getHost());
+    return "a program of %s may be working on %s. ".formatted(run.getRunner(), run.getHost())
+        + (run.getId().equals(PRESUMED)
+            ? "A restore may have lost its record. If none is, run `%s`".formatted(frees)
+            : "Once it has ended, any `waves drain` there frees that host, as does `%s` anywhere"
+                .formatted(frees));
+  }
+
+  /**
+   * Keeps each host on which a run may have been lost, once it is found empty: no program is
+   * started on another. Says whether there was any.
+   */
+  boolean presumeLost() {
+    boolean any = false;
+    for (HostDrain drain : Iterables.filter(drains().open(), one -> one.getUnvouchedCount() > 0)) {
+      HostDrain.Builder next = drain.toBuilder().clearUnvouched();
+      for (String host : drain.getUnvouchedList()) {
+        if (drains().runOn(host) == null && ledger.fleet().residents(host).isEmpty()) {
+          next.addRunsBuilder()
+              .setHost(host)
+              .setId(PRESUMED)
+              .setRunner(drain.getAsked().getRunner());
+        } else {
+          next.addUnvouched(host);
+        }
+      }
+      if (next.getRunsCount() > drain.getRunsCount()) {
+        drains().put(next.build());
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** The operator's resume is the word that no run was lost. */
+  static HostDrain.Builder vouchedFor(HostDrain.Builder drain) {
+    List<ProgramRun> logged =
+        drain.getRunsList().stream().filter(run -> !run.getId().equals(PRESUMED)).toList();
+    return drain.clearUnvouched().clearRuns().addAllRuns(logged);
   }
 
   void start(String name, ProgramRun run) throws Refusal {

@@ -24,6 +24,8 @@ import waves.control.proto.Scope;
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
 record Requests(Ledger ledger, Fleet fleet, long epochMs) {
   private static final int MOST_NAMED = 1_000;
+  private static final String NONE_DUE =
+      "no move was called off, since none was due; what has crossed stays";
 
   /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
   static boolean isMovable(VmState vm) {
@@ -178,7 +180,11 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
     named.forEach(vm -> fleet.groups().endRetreat(vm.group()));
-    Drain.Builder drain = Drain.newBuilder().addAllToHalls(halls).setPriority(priority);
+    Drain.Builder drain =
+        Drain.newBuilder()
+            .addAllToHalls(halls)
+            .setPriority(priority)
+            .setBetweenNights(!ledger.isFormat4() && !isNightDue());
 
     int asked = ask(named, drain).size();
     for (VmState vm : named) {
@@ -211,6 +217,10 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     List<VmState> named = fleet.withMates(ofTheNight().toList());
     Reply.Builder reply =
         cancel(named.stream().filter(vm -> !vm.request().hasUndo()).toList(), true);
+    if (reply.getMessage().equals(NONE_DUE)) {
+      reply.setMessage(
+          "no move was called off, since none of the evacuation's was due; other moves go on");
+    }
     for (VmState vm : named) {
       if (vm.request().hasUndo()) {
         fleet.assign(vm.name(), next -> next.setCancelled(true));
@@ -220,8 +230,20 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     return reply;
   }
 
+  /** Whether an {@code evacuate} or a {@code return} has VMs left, and not only a {@code move}. */
+  boolean isNightDue() {
+    return fleet.vmsLeft() > 0
+        && (ledger.isFormat4() || ofTheNight().anyMatch(vm -> vm.due() && !isOnlyMoved(vm)));
+  }
+
+  /** A VM that was put first keeps that request through a later {@code evacuate}. */
+  private boolean isOnlyMoved(VmState vm) {
+    Drain drain = fleet.drains().get(vm.assignment().getDrain());
+    return drain.getBetweenNights() && fleet.drains().emptying(vm.host()) < drain.getId();
+  }
+
   /** The VMs that the evacuation itself asks for. */
-  Stream<VmState> ofTheNight() {
+  private Stream<VmState> ofTheNight() {
     Scope scope = ledger.emptying();
     Set<String> hosts = Set.copyOf(scope.getHostsList());
     return fleet.all().stream()
@@ -254,7 +276,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
       }
       reply.setMessage(why);
     } else if (!stopsAny) {
-      reply.setMessage("no move was called off, since none was due; what has crossed stays");
+      reply.setMessage(NONE_DUE);
     }
     if (ends) {
       fleet.keepEmptied();

@@ -39,6 +39,9 @@ final class PeerLink implements AutoCloseable {
   private static final long TIMEOUT_MS = 2_000;
   private static final int POLLS_OF_PATIENCE = 2;
 
+  /** It may carry all that an earlier release could revoke: 10,000 names of a kilobyte. */
+  private static final int MOST_REPORT_BYTES = 16 << 20;
+
   private final Address address;
   private final ManagedChannel channel;
   private ConnectivityState failedIn = ConnectivityState.IDLE;
@@ -60,6 +63,7 @@ final class PeerLink implements AutoCloseable {
                 RatisSettings.tls(credentials, Identity.scheduler(peer)::equals)))
         .proxyDetector(_ -> null)
         .disableRetry()
+        .maxInboundMessageSize(MOST_REPORT_BYTES)
         .build();
   }
 

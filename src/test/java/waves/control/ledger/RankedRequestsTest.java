@@ -19,7 +19,9 @@ import waves.KnownBug;
 import waves.control.ledger.Request.Kind;
 import waves.control.proto.Disks;
 import waves.control.proto.Entry;
+import waves.control.proto.Outcome;
 import waves.control.proto.Ruling;
+import waves.site.Evacuation;
 import waves.site.Link;
 import waves.site.Moment;
 import waves.site.Site;
@@ -268,6 +270,33 @@ class RankedRequestsTest {
         .isGreaterThanOrEqualTo(askedMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"evacuate {}", "evacuate { hosts: 'a1' }"})
+  void norDoesAMoveOut(String night) {
+    log = surveyed(without(SITE, "db1", "db2", "spare"));
+    log.give(night);
+    log.cross("lone", "b1", false);
+    log.move("lone", true);
+    log.cross("lone", "a1", false);
+    long askedMs = log.nowMs();
+    log.give("move { vms: 'lone' }", "drain { hosts: 'b2' }");
+
+    assertThat(log.ledger.fleet().hostDrains().get(1).getWindowsFromEpochMs())
+        .isGreaterThanOrEqualTo(askedMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVmThatIsPutFirstIsStillOfItsNight(boolean beforehand) {
+    log = surveyed(without(SITE, "db1", "db2", "spare"));
+    String first = "move { vms: 'lone' first: true }";
+    log.give(beforehand ? first : "evacuate {}", beforehand ? "evacuate {}" : first);
+    log.give("drain { hosts: 'b2' }");
+
+    assertThat(log.ledger.fleet().hostDrains().get(1).getWindowsFromEpochMs())
+        .isEqualTo(log.ledger.clock().acknowledgedEpochMs());
+  }
+
   @Test
   void aReturnFetchesWhatLeftBeforeFilesAddedATargetHall() {
     log.give("move { vms: 'lone' }");
@@ -276,6 +305,25 @@ class RankedRequestsTest {
     log.give("evacuate { back: true }");
 
     assertThat(requireNonNull(log.get("lone").goal()).home()).isEqualTo("a1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orBeforeTheyReplacedIt(boolean cold) {
+    log.list("a1", row("lone"), row("db1"));
+    log.give("move { vms: 'lone' }");
+    if (cold) {
+      log.list("a1", row("db1"));
+      log.list("b1", row("lone"));
+    } else {
+      log.cross("lone", "b1", false);
+    }
+    assertAccepted(log.survey(SITE.withEvacuation(new Evacuation("a", "c", 3600.0, null))));
+    log.give("evacuate { back: true }", "cancel { everything: true }", "evacuate { back: true }");
+
+    assertThat(log.ledger.fleet().vmsLeft()).isOne();
+    assertThat(requireNonNull(log.get("lone").goal()).home()).isEqualTo("a1");
+    log.cross("lone", "a1", false);
   }
 
   @Test
@@ -299,6 +347,26 @@ class RankedRequestsTest {
 
     log.give("steer_drain { name: 'patch' resume: true }");
     assertThat(log.boundFor("lone")).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name: 'patch' resume: true", "program_ended { host: 'b2' }"})
+  void andSendsNoOtherGuestToSuchAHostOnceItIsFoundEmpty(String word) {
+    log = surveyed(with(SITE, row("spare").on("b2")));
+    log.list("b2", row("spare"));
+    log.give("drain { name: 'patch' hosts: ['b1', 'b2', 'b3'] at_once: 1 runner: 'me' }");
+    log.give("move { vms: 'lone' }");
+    log.apply(Entry.newBuilder().setDisks(Disks.newBuilder().setBeginsEra(true)));
+    assertThat(log.admit("lone", "b3", false)).isZero();
+
+    long attempt = log.admit("lone", "b2", false);
+    log.list("b2");
+    assertThat(log.outcome(attempt)).isEqualTo(Outcome.ABORTED);
+    assertThat(log.ledger.controls().takesVms("b2")).isFalse();
+
+    log.settle(attempt, "a1", "b2");
+    log.give("steer_drain { %s }".formatted(word));
+    log.cross("lone", "b2", false);
   }
 
   @Test

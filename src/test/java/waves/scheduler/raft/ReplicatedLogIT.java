@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -316,6 +317,24 @@ class ReplicatedLogIT {
         cluster.journal("s0").revoked(new Revocations(Map.of(spare.toString(), Long.MAX_VALUE)));
 
         assertThatThrownBy(() -> link.poll(poll)).hasMessageContaining("does not take this");
+      }
+    }
+  }
+
+  @Test
+  void aReportCarriesMoreRevocationsThanThisReleaseWouldLog() throws Exception {
+    try (Cluster cluster = Cluster.started(root, 1)) {
+      Map<String, Long> revoked = new HashMap<>();
+      for (long i = 0; i < 4_300; i++) {
+        revoked.put("agent:%04d".formatted(i) + Character.toString(0x1F30A).repeat(251), i);
+      }
+      cluster.journal("s0").revoked(new Revocations(revoked));
+      var own = Credentials.load(cluster.network.credentials(), Identity.scheduler(Cluster.SPARE));
+      try (var link = new PeerLink("s0", cluster.network.address(Cluster.SPARE, "s0"), own)) {
+        await()
+            .ignoreExceptions()
+            .until(() ->
+                link.poll(Poll.getDefaultInstance()).getRevoked().getEpochMsMap().equals(revoked));
       }
     }
   }
