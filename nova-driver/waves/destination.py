@@ -34,6 +34,7 @@ class Destination:
         for claim in ('instance_claim', 'rebuild_claim', 'resize_claim'):
             around(manager.rt, claim, functools.partial(self._claim, claim == 'rebuild_claim'))
         manager.waves_reap = self._reap
+        manager.waves_unplug = self._unplug
 
     def _claim(self, may_be_forced: bool, claim: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
         """Each build, unshelving, evacuation and resize begins so. Nova tries its other hosts after this refusal."""
@@ -66,6 +67,13 @@ class Destination:
                             instance=instance)
             else:
                 roll_back(context, instance, destroy_disks, migrate_data)
+
+    def _unplug(self, context: Any, instance: Any, migrate_data: Any) -> None:
+        """On shared storage Nova's rollback never comes here, so the switch would keep the ports for good."""
+        with _turn(instance):
+            if not self._has_come_since(context, migrate_data.migration):
+                plugged = [vif.get_dest_vif() for vif in migrate_data.vifs] if 'vifs' in migrate_data else []
+                self._manager.driver.unplug_unless_running(instance, plugged)
 
     def _record(self, record: Any, context: Any, instance: Any, block_migration: Any) -> Any:
         """It binds the ports here and may boot the guest, which Nova may have evacuated while this host was down."""

@@ -4,7 +4,7 @@ import time
 from typing import Any
 
 from nova import exception, utils
-from nova.compute import task_states, vm_states
+from nova.compute import power_state, task_states, vm_states
 from nova.virt import event as events
 from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
@@ -101,6 +101,12 @@ class WavesDriver(driver.LibvirtDriver):
             if not guest.is_active():
                 guest._domain.undefineFlags(driver.libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM)
                 self.unplug_vifs(instance, instance.get_network_info())
+
+    def unplug_unless_running(self, instance: Any, vifs: list[Any]) -> None:
+        with contextlib.suppress(exception.InstanceNotFound):
+            if self._host.get_guest(instance).get_power_state(self._host) == power_state.RUNNING:
+                return
+        self.unplug_vifs(instance, vifs)
 
     def _ended_with_host(self, instance: Any) -> bool:
         """libvirt gives a reason for each end that it has seen, such as a guest's own shutdown."""

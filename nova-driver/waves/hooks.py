@@ -7,3 +7,8 @@ from typing import Any
 def around(owner: Any, name: str, step: Callable[..., Any]) -> None:
     """Has `step` called in place of that method, which it gets as its first argument."""
     setattr(owner, name, functools.partial(step, getattr(owner, name)))
+
+
+def cast(manager: Any, context: Any, host: str, step: str, **arguments: Any) -> None:
+    """Sends an order for a step that the driver has added to that host's manager, and does not wait."""
+    manager.compute_rpcapi.router.client(context).prepare(server=host).cast(context, step, **arguments)

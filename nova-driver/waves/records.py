@@ -10,6 +10,8 @@ from nova.compute import power_state, rpcapi, task_states, vm_states
 from nova.objects.base import NovaObject
 from oslo_log import log
 
+from .hooks import cast
+
 LOG = log.getLogger(__name__)
 RETRY_S = 2
 PING_S = 10
@@ -112,14 +114,15 @@ class Records:
 
     def _pass_deletion_on(self, context: Any, instance: Any) -> None:
         """Nova sent the deletion to this host alone. The destination has its ports, and perhaps the guest."""
-        calls, dest = self._manager.compute_rpcapi, self._saved['dest']
+        dest = self._saved['dest']
         if 'server' in self._saved:  # An earlier release did not save it.
             server = NovaObject.obj_from_primitive(self._saved['server'], context)
             for host in (dest, self._manager.host):
-                calls.router.client(context).prepare(server=host).cast(context, 'waves_reap', instance=server)
+                cast(self._manager, context, host, 'waves_reap', instance=server)
         if instance is not None:
             instance.host = dest
-            calls.terminate_instance(context, instance, objects.BlockDeviceMappingList(objects=[]))
+            no_volumes = objects.BlockDeviceMappingList(objects=[])
+            self._manager.compute_rpcapi.terminate_instance(context, instance, no_volumes)
 
     def _stop_if_soft_deleted(self, context: Any, instance: Any) -> None:
         """Nova sent a soft deletion to the host that its record then named, and never stops the guest elsewhere."""
