@@ -54,6 +54,7 @@ public final class Census {
     if (!shutOff.equals(ledger.agent(host).getShutOffList())) {
       record.getShutOffBuilder().addAllVms(shutOff);
     }
+    StorageCensus.compareForwards(ledger, host, listing, record);
     if (outsider) {
       StorageCensus.compareStrays(ledger, host, listing, record);
       return record.build().equals(noNews) ? null : record.build();

@@ -110,6 +110,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   private void succeed(String host, AgentState.Builder next, String reason) {
     AgentState before = ledger.agent(host);
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
+    next.addAllForwards(before.getForwardsList());
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
     ledger.transfers().awaiting(host).stream()
         .filter(transfer -> transfer.getSource().equals(host))
@@ -140,6 +141,13 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
           ledger.agent(agent.getHost()).toBuilder()
               .clearShutOff()
               .addAllShutOff(record.getShutOff().getVmsList())
+              .build());
+    }
+    if (own && record.hasForwards()) {
+      ledger.putAgent(
+          ledger.agent(agent.getHost()).toBuilder()
+              .clearForwards()
+              .addAllForwards(record.getForwards().getForwardsList())
               .build());
     }
     Host host = fleet.findHost(record.getHost());

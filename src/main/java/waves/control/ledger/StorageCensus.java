@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.control.proto.DiskFolder;
+import waves.control.proto.Forward;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
@@ -24,6 +25,9 @@ import waves.site.Store;
  * counts on its storage while its host is silent, under any leader.
  */
 public final class StorageCensus {
+  /** So many of a host's forwards are logged. */
+  private static final int MOST_FORWARDS = 4000;
+
   private StorageCensus() {}
 
   /**
@@ -71,6 +75,15 @@ public final class StorageCensus {
     compareGuests(ledger, host, listing, record);
     compareStrays(ledger, host, listing, record);
     return record.getDisksCount() > 0 || record.hasStrays();
+  }
+
+  /** Adds the host's forwards if one is new. Many come and go, so an end alone is not logged. */
+  static void compareForwards(
+      Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
+    List<Forward> listed = listing.getForwardsList().stream().limit(MOST_FORWARDS).toList();
+    if (!Set.copyOf(ledger.agent(host).getForwardsList()).containsAll(listed)) {
+      record.getForwardsBuilder().addAllForwards(listed);
+    }
   }
 
   /** Adds the host's VMs whose storage differs from the ledger's. */
