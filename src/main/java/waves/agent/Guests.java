@@ -1,5 +1,6 @@
 package waves.agent;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class Guests {
   private final @Nullable Recovery recovery;
   private final Volumes volumes = new Volumes(List.of());
   private final @Nullable DiskServers diskServers;
-  private final HostForwards forwards = new HostForwards(volumes::forwards);
+  private final HostForwards forwards = new HostForwards(volumes::forwards, Ticker.systemTicker());
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
   private final CommandQueues commands;
   private final Loop loop;
@@ -141,7 +142,7 @@ final class Guests {
       listedAddresses = Machine.own().addresses();
       facts
           .addAllServesAt(volumes.ownAddresses())
-          .addAllForwards(forwards.forListing())
+          .mergeFrom(forwards.forListing())
           .addAllShutOff(new TreeSet<>(storage.shutOff()));
     }
     hypervisor.capability(DiskMoves.class).ifPresent(moves -> facts.mergeFrom(moves.folders()));

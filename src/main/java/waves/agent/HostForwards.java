@@ -2,20 +2,23 @@ package waves.agent;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Multimap;
 import java.io.IOException;
-import java.util.List;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.control.proto.Forward;
+import waves.control.proto.Listing;
 
 /**
  * Tells a listing which machines are behind this host's own servers. It looks aside, since storage
- * may hang, and what was last known stands meanwhile.
+ * may hang. What was last known stands meanwhile, and is in doubt once a look has failed or hung.
  */
 final class HostForwards {
   private static final Logger LOG = LoggerFactory.getLogger(HostForwards.class);
+  static final Duration HUNG_AFTER = Duration.ofSeconds(20);
 
   /** It may wait for ever. */
   interface Finder {
@@ -23,38 +26,50 @@ final class HostForwards {
   }
 
   private final Finder finder;
+  private final Stopwatch sinceLook;
   private CompletableFuture<?> lookUp = CompletableFuture.completedFuture(null);
-  private volatile List<Forward> found = List.of();
-  private volatile List<Forward> listed = List.of();
+  private volatile Listing found = Listing.newBuilder().setForwardsUnknown(true).build();
+  private volatile Listing listed = found;
 
-  HostForwards(Finder finder) {
+  HostForwards(Finder finder, Ticker ticker) {
     this.finder = finder;
+    sinceLook = Stopwatch.createUnstarted(ticker);
   }
 
   /** The result ends with the look, or when a listing should wait no longer. */
   synchronized CompletableFuture<?> look() {
     if (lookUp.isDone()) {
+      sinceLook.reset().start();
       lookUp = CompletableFuture.runAsync(this::find, Thread.ofPlatform().daemon()::start);
     }
     return lookUp.copy().completeOnTimeout(null, DiskServers.PATIENCE.toNanos(), NANOSECONDS);
   }
 
-  List<Forward> forListing() {
-    listed = found;
+  /** The listing's fields about forwards. */
+  Listing forListing() {
+    listed = known();
     return listed;
   }
 
   boolean isOutdated() {
-    return !listed.equals(found);
+    return !listed.equals(known());
+  }
+
+  private synchronized Listing known() {
+    return lookUp.isDone() || sinceLook.elapsed().compareTo(HUNG_AFTER) < 0 ? found : inDoubt();
+  }
+
+  private Listing inDoubt() {
+    return found.toBuilder().setForwardsUnknown(true).build();
   }
 
   private void find() {
     try {
-      found =
-          finder.forwards().entries().stream()
-              .map(one -> Forward.newBuilder().setAt(one.getKey()).setTo(one.getValue()).build())
-              .toList();
+      Listing.Builder next = Listing.newBuilder();
+      finder.forwards().forEach((at, to) -> next.addForwardsBuilder().setAt(at).setTo(to));
+      found = next.build();
     } catch (IOException e) {
+      found = inDoubt();
       LOG.debug("cannot find what this host forwards", e);
     }
   }

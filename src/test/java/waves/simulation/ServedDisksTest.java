@@ -29,10 +29,12 @@ import waves.world.World;
 /** A rack is not safe while it serves a guest's disk. Rack {@code rN} has the one host N. */
 class ServedDisksTest {
   private static final String A1 = "10.0.0.1";
+  private static final String B1 = "10.0.1.1";
 
   private String servingHost = "a1";
   private boolean serving = true;
   private boolean traced = true;
+  private boolean looksFail;
   private String server = A1;
 
   @Test
@@ -268,7 +270,31 @@ class ServedDisksTest {
         .pass(30);
 
     assertThat(drill.lookAtRacks().status().drains().getFirst().reason())
-        .contains("b1 has yet to tell whether it forwards");
+        .startsWith("a1 serves the disks of vm0, vm1");
+  }
+
+  @Test
+  void norIsItsRackSafeThoughAStoreHasTheSilentOnesAddress() {
+    Drill drill = forwardedTo("a1").evacuate().pass(30);
+    var front = new Store("front", "b", List.of(), 0, "", List.of(), List.of(B1));
+    drill.survey(Drill.hall(2).site().withStores(List.of(front)));
+    assertSafe(drill.fault(Fault.Action.KILL, "b1", 600).pass(20), "r0", "r2");
+
+    assertSafe(drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(30), "r0", "r2");
+  }
+
+  @Test
+  void noRackIsSafeWhileAHostThatGuestsDialCannotTellWhatItForwards() {
+    looksFail = true;
+    Drill drill = forwardedTo("a1").evacuate().pass(30);
+    assertSafe(drill);
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons())
+        .singleElement()
+        .asString()
+        .startsWith("the agent of b1 cannot tell whether it forwards the disks of vm0, vm1");
+
+    looksFail = false;
+    assertSafe(drill.fault(Fault.Action.KILL, "b1", 1).pass(20), "r0", "r2");
   }
 
   @Test
@@ -283,14 +309,16 @@ class ServedDisksTest {
   }
 
   /** Guests dial b2, which passes them on to b1. Another server of b2 dials a2. */
-  private static Drill forwardedTo(String last) {
+  private Drill forwardedTo(String last) {
     return listing((host, listing) -> {
       listing.addServesAt(host);
       if (host.equals("b2")) {
-        listing.addForwardsBuilder().setAt("b2#7000").setTo("b1#7000");
+        listing.addForwardsBuilder().setAt("b2#7000").setTo(B1 + "#7000");
         listing.addForwardsBuilder().setAt("b2#22").setTo("a2#22");
+      } else if (host.equals("b1") && looksFail) {
+        listing.addServesAt(B1).setForwardsUnknown(true);
       } else if (host.equals("b1")) {
-        listing.addForwardsBuilder().setAt("b1#7000").setTo(last + "#7000");
+        listing.addServesAt(B1).addForwardsBuilder().setAt(B1 + "#7000").setTo(last + "#7000");
       }
       for (Guest.Builder guest : listing.getGuestsBuilderList()) {
         guest

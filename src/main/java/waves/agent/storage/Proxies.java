@@ -3,6 +3,7 @@ package waves.agent.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Range;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,6 +41,13 @@ final class Proxies {
   /** Every service is connected to some of these, and they carry no disk. */
   private static final Pattern OF_THE_SYSTEM =
       Pattern.compile("(/var)?/run/(systemd|dbus|nscd)/.*|/var/lib/sss/.*");
+
+  /** A guest's process may have hundreds of connections, and serves only where it listens. */
+  private static final Pattern OF_A_GUEST =
+      Pattern.compile("\\(\"(qemu-system[^\"]*|qemu-kvm|kvm)\"");
+
+  /** Unless they are tuned, systems give their clients the ports from this one on. */
+  private static final int FIRST_CLIENT_PORT = 32768;
 
   /**
    * One end of a connection, or a listener.
@@ -73,10 +82,11 @@ final class Proxies {
 
   static Proxies ofThisHost(Set<String> ownAddresses) throws IOException {
     Process ss = new ProcessBuilder("ss", "-Hxtanpe").redirectErrorStream(true).start();
-    return new Proxies(
-        new String(ss.getInputStream().readAllBytes(), UTF_8),
-        ownAddresses,
-        Processes::withDescendants);
+    String table = new String(ss.getInputStream().readAllBytes(), UTF_8);
+    if (ss.onExit().join().exitValue() != 0) {
+      throw new IOException("ss failed: " + table.lines().findFirst().orElse(""));
+    }
+    return new Proxies(table, ownAddresses, Processes::withDescendants);
   }
 
   /** Whether a socket's path, or an address with an optional port, is on the host that dials it. */
@@ -94,15 +104,30 @@ final class Proxies {
             .anyMatch(one -> one.isLoopbackAddress() || one.isAnyLocalAddress());
   }
 
-  /** The addresses and ports at which other processes than this have taken connections. */
-  List<String> served(long self) {
+  /** The ports that this host's kernel gives to clients. */
+  static Range<Integer> clientPorts() throws IOException {
+    try (var file = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))) {
+      return Range.closed(file.nextInt(), file.nextInt());
+    }
+  }
+
+  /** The addresses and ports at which other processes than this may have taken connections. */
+  List<String> served(long self, Range<Integer> clientPorts) {
     return sockets.stream()
-        .filter(one -> one.tcp && !one.listens && listening.contains(one.near))
+        .filter(one -> one.tcp && !one.listens)
+        .filter(one -> listening.contains(one.near) || mayBeAccepted(one, clientPorts))
         .filter(one -> !one.processes.contains(String.valueOf(self)))
         .map(Socket::number)
         .distinct()
         .filter(server -> !isPrivate(server))
         .toList();
+  }
+
+  /** A server may close its listener, and the kernel does not say which end has dialled. */
+  private static boolean mayBeAccepted(Socket end, Range<Integer> clientPorts) {
+    return (!clientPorts.contains(Integer.parseInt(end.near))
+            || Integer.parseInt(port(end.far)) >= FIRST_CLIENT_PORT)
+        && !OF_A_GUEST.matcher(end.rest).find();
   }
 
   /**
@@ -154,7 +179,7 @@ final class Proxies {
           processes.isEmpty()
               ? service(out).anyMatch(services::contains)
               : !Collections.disjoint(out.processes, processes);
-      if (isOwn && dialled(out) instanceof String next) {
+      if (isOwn && !(out.tcp && names.contains(out.near)) && dialled(out) instanceof String next) {
         onward.add(next);
       }
     }

@@ -169,7 +169,7 @@ public final class Volumes {
   public SetMultimap<String, String> forwards() throws IOException {
     Proxies proxies = Proxies.ofThisHost(machines.get().addresses());
     SetMultimap<String, String> forwards = TreeMultimap.create();
-    for (String server : proxies.served(ProcessHandle.current().pid())) {
+    for (String server : proxies.served(ProcessHandle.current().pid(), Proxies.clientPorts())) {
       List<String> fronts = endpointsOf(server, true);
       Set<String> onward = new HashSet<>();
       try {

@@ -41,7 +41,7 @@ final class DiskDependents {
 
   private final Ledger ledger;
   private final StorageUsers users;
-  private final Forwards forwards = new Forwards();
+  private final Forwards forwards;
 
   /** By host, its last listing that was answered, while its agent is connected. */
   private final Map<String, Listing> listings = new HashMap<>();
@@ -55,6 +55,7 @@ final class DiskDependents {
   DiskDependents(Ledger ledger) {
     this.ledger = ledger;
     users = new StorageUsers(ledger);
+    forwards = new Forwards(ledger);
   }
 
   void listed(String host, Listing listing) {
@@ -63,7 +64,7 @@ final class DiskDependents {
       hostAddresses.addAll(listing.getServesAtList());
       unlogged.put(host, listing);
       users.listed(host, listing);
-      forwards.listed(host, listing.getForwardsList());
+      forwards.listed(host, listing);
     }
   }
 
@@ -228,7 +229,7 @@ final class DiskDependents {
                   Finding.unknown(
                       "the agents of %s are too old to tell what serves their disks; upgrade them"
                           .formatted(vms)));
-      untold = ofOldAgents.and(unlistedGuests()).and(unheardForwarder());
+      untold = ofOldAgents.and(unlistedGuests()).and(unheardForwarder()).and(unsureForwarder());
     }
 
     Finding anywhere() {
@@ -291,6 +292,18 @@ final class DiskDependents {
                       .map(Host::name)
                       .filter(host -> !forwards.hasHeard(host)),
                   "whether it forwards the disks of " + vms));
+    }
+
+    private Finding unsureForwarder() {
+      return forwards.unsure().stream()
+          .map(host ->
+              naming(
+                  servesAt(host).stream().flatMap(DiskDependents.this::usersAt),
+                  vms ->
+                      Finding.unknown(
+                          "the agent of %s cannot tell whether it forwards the disks of %s; see that it is upgraded, that `ss` works there, and that no mount hangs"
+                              .formatted(host, vms))))
+          .reduce(Finding.CLEAR, Finding::and);
     }
 
     private Finding unplacedServer() {

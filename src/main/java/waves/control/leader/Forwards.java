@@ -1,40 +1,77 @@
 package waves.control.leader;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Ledger;
 import waves.control.proto.Forward;
+import waves.control.proto.Listing;
 import waves.site.Endpoints;
 
 /**
- * The machines behind the hosts' own servers, as each host last listed them. They stand while it is
- * silent, but it may then have more. A failover forgets them.
+ * The machines behind the hosts' own servers. Where a host is silent or cannot tell, those of the
+ * log stand under any leader, and it may have more.
  */
 final class Forwards {
-  private final Map<String, List<Forward>> byHost = new HashMap<>();
+  private final Ledger ledger;
+  private final Map<String, Set<Forward>> byHost = new HashMap<>();
   private final Set<String> heard = new HashSet<>();
+  private final Set<String> unsure = new TreeSet<>();
   private @Nullable SetMultimap<String, String> fronts;
 
-  void listed(String host, List<Forward> forwards) {
-    if (!forwards.equals(byHost.getOrDefault(host, List.of()))) {
-      fronts = null;
-    }
-    byHost.put(host, forwards);
+  Forwards(Ledger ledger) {
+    this.ledger = ledger;
+    ledger.agents().forEach(agent -> addLogged(agent.getHost()));
+  }
+
+  void listed(String host, Listing listing) {
     heard.add(host);
+    put(host, listing.getForwardsList());
+    if (listing.getTellsStorage() && !listing.getForwardsUnknown()) {
+      unsure.remove(host);
+    } else {
+      unsure.add(host);
+      addLogged(host);
+    }
   }
 
   void disconnected(String host) {
     heard.remove(host);
+    unsure.remove(host);
+    addLogged(host);
+  }
+
+  private void addLogged(String host) {
+    put(host, Iterables.concat(of(host), ledger.agent(host).getForwardsList()));
+  }
+
+  private void put(String host, Iterable<Forward> forwards) {
+    Set<Forward> next = ImmutableSet.copyOf(forwards);
+    if (!next.equals(of(host))) {
+      byHost.put(host, next);
+      fronts = null;
+    }
+  }
+
+  private Set<Forward> of(String host) {
+    return byHost.getOrDefault(host, Set.of());
   }
 
   boolean hasHeard(String host) {
     return heard.contains(host);
+  }
+
+  /** The hosts whose agents answer, and cannot tell what they forward, in order. */
+  Set<String> unsure() {
+    return unsure;
   }
 
   /** The addresses that some host's server depends on, in order. */

@@ -3,7 +3,10 @@ package waves.agent.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.Range;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,10 +14,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.KnownBug;
 import waves.site.Store;
 
 class ProxiesTest {
+  private static final Range<Integer> USUAL = Range.closed(32768, 60999);
   private static final String TABLE =
       """
       u_str ESTAB  0 0 /run/own 11 * 12 users:(("qemu-nbd",pid=1,fd=5))
@@ -88,16 +94,49 @@ class ProxiesTest {
   void aHostServesWhereOthersThanItsAgentHaveClientsFromOutside() {
     var proxies = new Proxies(TABLE, Set.of("10.0.0.1"), Stream::of);
 
-    assertThat(proxies.served(9)).containsExactly("10.0.0.1:10809");
-    assertThat(proxies.served(3)).isEmpty();
+    assertThat(proxies.served(9, USUAL)).containsExactly("10.0.0.1:10809");
+    assertThat(proxies.served(3, USUAL)).isEmpty();
+  }
+
+  /** A proxy with no listener, which has one client. */
+  private static String oneShot(int port, int clientsPort) {
+    return """
+    tcp ESTAB 0 0 10.0.0.1:%d 10.0.0.2:%d users:(("socat",pid=3,fd=6))
+    tcp ESTAB 0 0 10.0.0.1:40002 10.0.0.9:10809 users:(("socat",pid=3,fd=7))
+    """
+        .formatted(port, clientsPort);
+  }
+
+  private static List<String> served(String table) {
+    return new Proxies(table, Set.of("10.0.0.1"), Stream::of).served(9, USUAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10809, 40001", "2049, 800", "50000, 40001"})
+  void soDoesOneThatHasClosedItsListener(int port, int clientsPort) throws IOException {
+    String table = oneShot(port, clientsPort);
+    String front = "10.0.0.1:" + port;
+
+    assertThat(served(table)).containsExactly(front);
+    assertThat(behind(table, front)).containsExactly(front, "10.0.0.9:10809");
   }
 
   @Test
   @KnownBug(value = "proxy-that-no-longer-listens-leaves-rack-safe", failsWith = "where it serves")
-  void soDoesOneThatHasClosedItsListener() {
-    var proxies = new Proxies(TABLE.replaceAll(".*LISTEN.*", ""), Set.of("10.0.0.1"), Stream::of);
+  void evenIfItsPortsLookLikeAClients() {
+    assertThat(served(oneShot(50000, 800))).as("where it serves").contains("10.0.0.1:50000");
+  }
 
-    assertThat(proxies.served(9)).as("where it serves").contains("10.0.0.1:10809");
+  @Test
+  void aGuestsConnectionsAreNotTakenForAServers() {
+    assertThat(served(oneShot(50000, 49152).replace("socat", "qemu-system-x86"))).isEmpty();
+  }
+
+  @Test
+  void theKernelSaysWhichPortsItGivesToClients() throws IOException {
+    try (var any = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(Proxies.clientPorts().contains(any.getLocalPort())).isTrue();
+    }
   }
 
   @Test

@@ -1,0 +1,88 @@
+package waves.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimap;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
+
+class HostForwardsTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private final CompletableFuture<Void> storageIsBack = new CompletableFuture<>();
+  private volatile boolean fails;
+  private volatile boolean hangs;
+
+  private final HostForwards forwards =
+      new HostForwards(
+          this::find,
+          new Ticker() {
+            @Override
+            public long read() {
+              return nanos.get();
+            }
+          });
+
+  private Multimap<String, String> find() throws IOException {
+    if (fails) {
+      throw new IOException("no ss");
+    } else if (hangs) {
+      storageIsBack.join();
+    }
+    return ImmutableMultimap.of("10.0.0.1#7000", "10.0.0.9#7000");
+  }
+
+  @AfterEach
+  void endTheLook() {
+    storageIsBack.complete(null);
+  }
+
+  /** On a crowded machine, a look can outlast a listing's patience. */
+  private void lookUntil(boolean unknown) {
+    do {
+      forwards.look().join();
+    } while (forwards.forListing().getForwardsUnknown() != unknown);
+  }
+
+  @Test
+  void theyAreUnknownUntilALookHasEnded() {
+    hangs = true;
+    forwards.look().cancel(false);
+    assertThat(forwards.forListing().getForwardsUnknown()).isTrue();
+
+    endTheLook();
+    lookUntil(false);
+    assertThat(forwards.forListing().getForwardsList()).hasSize(1);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void thoseThatWereFoundStandInDoubtOnceALookFails() {
+    lookUntil(false);
+    fails = true;
+    lookUntil(true);
+
+    assertThat(forwards.forListing().getForwardsList()).hasSize(1);
+  }
+
+  @Test
+  void orHangs() {
+    lookUntil(false);
+    hangs = true;
+    while (storageIsBack.getNumberOfDependents() == 0) {
+      forwards.look().cancel(false);
+    }
+    assertThat(forwards.isOutdated()).isFalse();
+
+    nanos.addAndGet(HostForwards.HUNG_AFTER.toNanos());
+    assertThat(forwards.isOutdated()).isTrue();
+    assertThat(forwards.forListing().getForwardsUnknown()).isTrue();
+    assertThat(forwards.forListing().getForwardsList()).hasSize(1);
+  }
+}
