@@ -281,6 +281,9 @@ class ServedDisksTest {
     assertSafe(drill.fault(Fault.Action.KILL, "b1", 600).pass(20), "r0", "r2");
 
     assertSafe(drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).pass(30), "r0", "r2");
+
+    drill.ask(Command.newBuilder().setResolveHostOff("b1").setAnyway(true));
+    assertSafe(drill.pass(30), "r0", "r1", "r2");
   }
 
   @Test
@@ -546,6 +549,26 @@ class ServedDisksTest {
     assertThat(drill.lookAtRacks().status().racks().safe())
         .as("racks that are safe")
         .doesNotContain("r2");
+  }
+
+  @Test
+  @KnownBug(value = "guest-that-no-agent-lists-leaves-rack-safe", failsWith = "racks that are safe")
+  void aGuestCountsThoughItHasNoRowAndNoAgentListsIt() {
+    Drill drill =
+        listing((host, listing) -> {
+          if (host.equals("a1")) {
+            listing.clearGuests();
+          }
+        });
+    Site site = Drill.hall(2).site();
+    var files = Inventories.encode(site.withVms(site.vms().subList(0, 1)));
+    drill.simulation.begin(
+        Command.newBuilder().setEvacuate(Evacuate.newBuilder().setInventory(files)));
+
+    assertThat(drill.pass(60).runs("vm1")).containsExactly("a1");
+    assertThat(drill.lookAtRacks().status().racks().safe())
+        .as("racks that are safe")
+        .doesNotContain("r1");
   }
 
   @Test

@@ -35,8 +35,8 @@ final class Proxies {
 
   private static final Pattern PID = Pattern.compile("(?<=pid=)\\d+");
 
-  /** The kernel tells anybody which service has made a TCP socket. */
-  private static final Pattern SERVICE = Pattern.compile("cgroup:\\S+\\.service(?!\\S)");
+  /** The kernel tells anybody which service, or which login, has made a TCP socket. */
+  private static final Pattern SERVICE = Pattern.compile("cgroup:\\S+\\.(service|scope)(?!\\S)");
 
   /** Every service is connected to some of these, and they carry no disk. */
   private static final Pattern OF_THE_SYSTEM =
@@ -44,7 +44,7 @@ final class Proxies {
 
   /** A guest's process may have hundreds of connections, and serves only where it listens. */
   private static final Pattern OF_A_GUEST =
-      Pattern.compile("\\(\"(qemu-system[^\"]*|qemu-kvm|kvm)\"");
+      Pattern.compile("\\(\"(qemu-system[^\"]*|qemu-kvm|kvm)\"|cgroup:\\S*/machine-qemu");
 
   /** Unless they are tuned, systems give their clients the ports from this one on. */
   private static final int FIRST_CLIENT_PORT = 32768;

@@ -218,6 +218,7 @@ final class DiskDependents {
     private Testimony(Predicate<String> counts) {
       this.counts = counts;
       users.followLedger();
+      forwards.followLedger();
       anywhere =
           untraced(
               Stream.concat(unlistedStores(Kind.FAILED), unlistedStores(Kind.HIDDEN)),

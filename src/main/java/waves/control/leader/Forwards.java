@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ final class Forwards {
   private final Map<String, Set<Forward>> byHost = new HashMap<>();
   private final Set<String> heard = new HashSet<>();
   private final Set<String> unsure = new TreeSet<>();
+  private Set<String> off = Set.of();
   private @Nullable SetMultimap<String, String> fronts;
 
   Forwards(Ledger ledger) {
@@ -65,6 +67,15 @@ final class Forwards {
     return byHost.getOrDefault(host, Set.of());
   }
 
+  /** Call it before any look-up. A host that is off forwards nothing. */
+  void followLedger() {
+    Set<String> now = Set.copyOf(Sets.filter(byHost.keySet(), host -> ledger.agent(host).getOff()));
+    if (!now.equals(off)) {
+      off = now;
+      fronts = null;
+    }
+  }
+
   boolean hasHeard(String host) {
     return heard.contains(host);
   }
@@ -87,7 +98,9 @@ final class Forwards {
   private SetMultimap<String, String> fronts() {
     if (fronts == null) {
       SetMultimap<String, String> direct = MultimapBuilder.hashKeys().hashSetValues().build();
-      byHost.values().forEach(own -> own.forEach(one -> direct.put(one.getTo(), one.getAt())));
+      for (String host : Sets.difference(byHost.keySet(), off)) {
+        of(host).forEach(one -> direct.put(one.getTo(), one.getAt()));
+      }
       fronts = MultimapBuilder.treeKeys().treeSetValues().build();
       for (String to : direct.keySet()) {
         fronts.putAll(

@@ -91,6 +91,25 @@ class ProxiesTest {
   }
 
   @Test
+  void orByItsLogin() throws IOException {
+    String table =
+        """
+        tcp ESTAB 0 0 127.0.0.1:7000 127.0.0.1:40000 uid:99 cgroup:/user.slice/session-4.scope <->
+        tcp ESTAB 0 0 10.0.0.1:40001 10.0.0.8:22 uid:99 cgroup:/user.slice/session-4.scope <->
+        """;
+
+    assertThat(behind(table, "127.0.0.1:7000")).containsExactly(Store.BEHIND_LOCAL, "10.0.0.8:22");
+  }
+
+  @Test
+  @KnownBug(value = "server-with-no-agent-leaves-rack-safe", failsWith = "the servers")
+  void anotherUsersServiceMayExportAnotherMachinesFile() throws IOException {
+    String hidesProcess7 = "tcp ESTAB 0 0 10.0.0.1:7000 10.0.0.2:40000 cgroup:/nbd.service <->";
+
+    assertThat(behind(hidesProcess7, "10.0.0.1:7000")).as("the servers").contains("10.0.0.7");
+  }
+
+  @Test
   void aHostServesWhereOthersThanItsAgentHaveClientsFromOutside() {
     var proxies = new Proxies(TABLE, Set.of("10.0.0.1"), Stream::of);
 
