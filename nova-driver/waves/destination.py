@@ -35,6 +35,7 @@ class Destination:
             around(manager.rt, claim, functools.partial(self._claim, claim == 'rebuild_claim'))
         manager.waves_reap = self._reap
         manager.waves_unplug = self._unplug
+        manager.waves_runs = lambda context, instance: manager.driver.runs(instance)
 
     def _claim(self, may_be_forced: bool, claim: Any, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
         """Each build, unshelving, evacuation and resize begins so. Nova tries its other hosts after this refusal."""
@@ -68,12 +69,12 @@ class Destination:
             else:
                 roll_back(context, instance, destroy_disks, migrate_data)
 
-    def _unplug(self, context: Any, instance: Any, migrate_data: Any) -> None:
+    def _unplug(self, context: Any, instance: Any, data: Any) -> None:
         """On shared storage Nova's rollback never comes here, so the switch would keep the ports for good."""
+        driver = self._manager.driver
         with _turn(instance):
-            if not self._has_come_since(context, migrate_data.migration):
-                plugged = [vif.get_dest_vif() for vif in migrate_data.vifs] if 'vifs' in migrate_data else []
-                self._manager.driver.unplug_unless_running(instance, plugged)
+            if 'vifs' in data and not (self._has_come_since(context, data.migration) or driver.runs(instance)):
+                driver.unplug_vifs(instance, [vif.get_dest_vif() for vif in data.vifs])
 
     def _record(self, record: Any, context: Any, instance: Any, block_migration: Any) -> Any:
         """It binds the ports here and may boot the guest, which Nova may have evacuated while this host was down."""

@@ -9,7 +9,7 @@ from nova.virt import event as events
 from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
-from . import disks
+from . import disks, forgotten
 from .destination import GUARD, Destination
 from .hooks import around
 from .offer import Offer, announce, is_from_waves
@@ -102,11 +102,17 @@ class WavesDriver(driver.LibvirtDriver):
                 guest._domain.undefineFlags(driver.libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM)
                 self.unplug_vifs(instance, instance.get_network_info())
 
-    def unplug_unless_running(self, instance: Any, vifs: list[Any]) -> None:
+    def drop_stopped_copy(self, instance: Any) -> None:
         with contextlib.suppress(exception.InstanceNotFound):
-            if self._host.get_guest(instance).get_power_state(self._host) == power_state.RUNNING:
-                return
-        self.unplug_vifs(instance, vifs)
+            guest = self._host.get_guest(instance)
+            if guest.is_active():
+                guest.poweroff()
+        self.forget_if_shut_off(instance)
+
+    def runs(self, instance: Any) -> bool:
+        with contextlib.suppress(exception.InstanceNotFound):
+            return bool(self._host.get_guest(instance).get_power_state(self._host) == power_state.RUNNING)
+        return False
 
     def _ended_with_host(self, instance: Any) -> bool:
         """libvirt gives a reason for each end that it has seen, such as a guest's own shutdown."""
@@ -124,6 +130,8 @@ class WavesDriver(driver.LibvirtDriver):
         def to_its_end() -> None:
             while offer.is_under_way() and not (offer.has_landed() or offer.is_unwanted() and offer.withdraw()):
                 time.sleep(POLL_S)
+                if offer.is_forgotten():
+                    forgotten.end_if_moved(self._manager, offer)
             landed = offer.has_landed()
             LOG.info('waves: %s %s', 'landed' if landed else 'withdrew', offer.domain)
             Records(self._manager, migration, landed, offer.domain in self._to_boot).settle(context)

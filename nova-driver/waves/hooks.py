@@ -9,6 +9,6 @@ def around(owner: Any, name: str, step: Callable[..., Any]) -> None:
     setattr(owner, name, functools.partial(step, getattr(owner, name)))
 
 
-def cast(manager: Any, context: Any, host: str, step: str, **arguments: Any) -> None:
-    """Sends an order for a step that the driver has added to that host's manager, and does not wait."""
-    manager.compute_rpcapi.router.client(context).prepare(server=host).cast(context, step, **arguments)
+def peer(manager: Any, context: Any, host: str) -> Any:
+    """A client for the steps that the driver has added to that host's manager."""
+    return manager.compute_rpcapi.router.client(context).prepare(server=host)

@@ -81,6 +81,13 @@ class Offer:
             self._rename('open', 'withdrawn')
         return self._path('withdrawn').exists()
 
+    def is_forgotten(self) -> bool:
+        return self._path('forgotten').exists()
+
+    def mark_landed(self) -> None:
+        for taken in (FOLDER / self.domain).glob('taken-*'):
+            self._rename(taken.name, 'landed')
+
     def has_landed(self) -> bool:
         return self._path('landed').exists()
 

@@ -10,7 +10,7 @@ from nova.compute import power_state, rpcapi, task_states, vm_states
 from nova.objects.base import NovaObject
 from oslo_log import log
 
-from .hooks import cast
+from .hooks import peer
 
 LOG = log.getLogger(__name__)
 RETRY_S = 2
@@ -118,7 +118,7 @@ class Records:
         if 'server' in self._saved:  # An earlier release did not save it.
             server = NovaObject.obj_from_primitive(self._saved['server'], context)
             for host in (dest, self._manager.host):
-                cast(self._manager, context, host, 'waves_reap', instance=server)
+                peer(self._manager, context, host).cast(context, 'waves_reap', instance=server)
         if instance is not None:
             instance.host = dest
             no_volumes = objects.BlockDeviceMappingList(objects=[])

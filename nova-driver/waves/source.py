@@ -13,7 +13,7 @@ from nova.compute import task_states
 from oslo_log import log
 from oslo_messaging import MessagingTimeout
 
-from .hooks import around, cast
+from .hooks import around, peer
 from .offer import Offer, is_from_waves
 from .records import FAILED, later_migrations, repeat, set_migrating
 
@@ -110,7 +110,7 @@ class Source:
             self._manager._set_migration_status(migrate_data.migration, migration_status)
         cleans_up, _ = self._manager._live_migration_cleanup_flags(migrate_data)
         if not cleans_up and (is_from_waves(context) or Offer(instance.name).is_under_way()):
-            cast(self._manager, context, dest, 'waves_unplug', instance=instance, migrate_data=migrate_data)
+            peer(self._manager, context, dest).cast(context, 'waves_unplug', instance=instance, data=migrate_data)
 
     def _drop_claim(self, context: Any, instance: Any, dest: str, migrate_data: Any) -> None:
         """Takes over the one step of Nova's rollback that fails without the destination, which may be gone for good.

@@ -28,7 +28,8 @@ import waves.site.Json;
  * who has it. The driver makes its {@code draft} {@code open}, and rolls back only once it has
  * renamed that to {@code withdrawn}. An attempt renames it to {@code taken-ATTEMPT}, and its
  * outcome renames that back, or to {@code landed}. So no move that can still commit is ever rolled
- * back.
+ * back. If the log has lost that outcome, the agent makes {@code forgotten}, and the driver looks
+ * for the guest at the destination.
  */
 record Offer(Path folder) {
   /** What the driver knows of a booking. */
@@ -70,6 +71,12 @@ record Offer(Path folder) {
   void askBack() throws IOException {
     if (!isUnwanted()) {
       Folders.save(folder.resolve("unwanted"), "");
+    }
+  }
+
+  void markForgotten() throws IOException {
+    if (!has("forgotten")) {
+      Folders.save(folder.resolve("forgotten"), "");
     }
   }
 

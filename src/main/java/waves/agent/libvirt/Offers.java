@@ -64,8 +64,12 @@ record Offers(Path folder) {
       return true;
     }
     offer.askBack();
-    if (offer.taken().isPresent() && atRest.test(vm)) {
-      offer.release();
+    if (offer.taken().isPresent()) {
+      if (atRest.test(vm)) {
+        offer.release();
+      } else {
+        offer.markForgotten();
+      }
     }
     return false;
   }

@@ -79,6 +79,7 @@ class OffersTest {
 
     assertThat(offers.keep(List.of(next), _ -> false)).containsOnlyKeys(Bookings.FORGOTTEN);
     assertThat(file("open")).doesNotExist();
+    assertThat(file("forgotten")).exists();
     assertThat(keep(next)).containsOnlyKeys(Bookings.FORGOTTEN);
     assertThat(List.of(file("open"), file("unwanted"))).allMatch(Files::exists);
 
