@@ -110,6 +110,8 @@ class Records:
             return self._try(context)  # A deletion that the API took just before the record changed still comes here.
         if self._to_boot:
             manager._resume_guests_state(context, instance, instance.get_network_info())
+            # Nova ignores events during a task, and after a host's reboot boots only what it has recorded as running.
+            instance.power_state = manager._get_power_state(instance)
         manager._rollback_live_migration(context, instance, dest, data, 'cancelled', source_bdms=volumes)
 
     def _pass_deletion_on(self, context: Any, instance: Any) -> None:
