@@ -33,11 +33,11 @@ Model-run tests of the connector had left these.
 | Another's migration to the booked host is offered, or finds its images removed | Fixed, as both now go by the request's id. One ran beside a booking with local disks, and took Nova's path |
 | A server is copied with no task, so Nova takes any action | Fixed: `checks/nova early-restart` |
 | Nova's cache deletes the backing file of an image that is set aside | [It showed, and is fixed](bugs/cache-drops-backing-file-of-set-aside-image.md) |
-| A deletion that is passed on leaves dead taps | The driver now passes the saved ports on too. `checks/nova archive` counts the taps, and found none left. A deletion in the switchover was not counted |
+| A deletion that is passed on leaves dead taps | The driver now passes the saved ports on too. `checks/nova archive` counts the taps, and found only [a rollback's](bugs/rollback-leaves-a-port-at-the-destination.md). A deletion in the switchover was not counted |
 | A new leader never sees a soft-deleted server end | It showed against the mock cloud. Fixed: `CloudInventoryTest` |
 | A cordoned host is called empty while Nova builds there, and one that somebody enables stays open for 30 s | The cloud is asked about every vacant host, every 2 s |
-| The driver's repeats lack a token for Cinder | By reading, Nova's rollback then keeps the destination's connection for the next boot. The driver now restores the source's. It was not run and has no test, as the lab has no Cinder |
-| A request that is cancelled in the queue keeps its NUMA claim | The driver now drops it. No NUMA server was tried |
+| The driver's repeats lack a token for Cinder | By reading, Nova's rollback then keeps the destination's connection for the next boot. The driver now restores the source's. `checks/nova volumes` runs Nova's rollback with a stand-in for Cinder, which the lab lacks |
+| A request that is cancelled in the queue keeps its NUMA claim | The driver now drops it: `checks/nova queued-claim` |
 | A destination dies for good before the record | [It showed, and is fixed](bugs/late-record-boots-an-evacuated-guest.md) |
 | An evacuation to the booking's destination stays `rebuilding` | [It showed, and is fixed](bugs/evacuation-to-a-bookings-destination-stalls.md) |
 | A destination that reboots before the record never boots its guest | [Fixed](bugs/rebooted-destination-leaves-server-shut-off.md) |

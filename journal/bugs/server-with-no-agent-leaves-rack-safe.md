@@ -28,12 +28,19 @@ It also found three more faults, each now fixed:
 A note beside "safe", as for a host that is declared off, was rejected: scripts go by the state.
 
 **Hosts that forward.** Each agent lists what its host's servers have dialled or have open, by port, and the leader follows that from each guest's files.
-Addresses alone would have tied every disk to whatever an ssh session dials. The lists are not logged, so a new leader calls no host empty while one that it has yet to hear
-could be the forwarder. Another user's proxy is followed by its service's cgroup, which the kernel tells anybody. A host's link-local addresses now count as its own.
+Addresses alone would have tied every disk to whatever an ssh session dials. No host is called empty while a silent one
+could be the forwarder, and the lists [are logged](failover-forgets-what-a-host-forwards.md). Another user's proxy is followed by the cgroup of its service or login, which the kernel tells anybody. A host's link-local addresses now count as its own.
 All this was tested on made-up tables and in the simulator only. Each listing runs `ss` once more.
 
 **Still open.** That attempt sees nothing of a kernel's NAT or re-export, which has no process, or of two processes that a pipe joins. Following pipes would take in whatever
 shares a server's log. `ProxiesTest.aProxyMayBeTwoEndsOfAPipe` is expected to fail.
+
+Nor does the agent see which files another user's process has open, so it misses a remote file that one exports again. The kernel shows those only with `CAP_SYS_PTRACE`, with which
+the agent could take over any process. To count every remote mount instead would keep a filer occupied for good by any host that has both a disk server and a mounted home.
+`ProxiesTest.anotherUsersServiceMayExportAnotherMachinesFile` is expected to fail.
+
+A local server that cannot be followed still holds up no single host's drain. To let it was tried, as told above, and blocked every drain of a site with one such guest.
+A login's tunnel is now followed too, which leaves the processes that have no cgroup of their own, and containers' networks.
 
 **Tests.** `ServedDisksTest`, `ProxiesTest`, `BlockDevicesTest` and `EmptiedHostsTest.aSilentHostsStray…`.
 

@@ -6,4 +6,4 @@
 
 **Fix.** A disconnected host counts as unheard, as it does after a failover. Drains then wait for it while some disk's server is unaccounted for.
 
-**Test.** `ServedDisksTest.norIsASilentHostKnownToForwardNothingNew`. It was not run without the fix, and the case was not rerun on real processes.
+**Test.** `ServedDisksTest.norIsASilentHostKnownToForwardNothingNew`. It fails without the fix, and the case's script exits with 0 on real processes.
