@@ -106,7 +106,7 @@ final class Proxies {
 
   /** The ports that this host's kernel gives to clients. */
   static Range<Integer> clientPorts() throws IOException {
-    try (var file = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))) {
+    try (var file = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), UTF_8)) {
       return Range.closed(file.nextInt(), file.nextInt());
     }
   }
