@@ -226,10 +226,10 @@ class DrainReachTest {
   @Test
   void aNightThatWasScheduledBesideADrainRefusesNoLaterOne() {
     log.give(
-        "drain { hosts: 'a1' }",
-        "evacuate { start_epoch_ms: 100000 }",
-        "drain { hosts: 'a2' }",
-        "evacuate {}");
+        "drain { hosts: 'a1' }", "evacuate { start_epoch_ms: 100000 }", "drain { hosts: 'a2' }");
+    assertThat(log.boundFor("spare")).containsExactly("b");
+
+    log.give("evacuate {}");
     assertThat(log.boundFor("lone")).containsExactly("a");
     assertThat(log.boundFor("spare")).containsExactly("b");
 

@@ -327,7 +327,8 @@ class NovaTest {
       failOver();
     }
 
-    assertThat(during(100, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(during(failsOver ? 100 : 10, plane -> plane.withdraw(booking, inherited)))
+        .isEqualTo(Standing.DONE);
     assertThat(mock.bindings).as("the bindings").isEmpty();
     assertThat(mock.portOwner).isEmpty();
   }
