@@ -57,10 +57,7 @@ Each of these came once or twice in some 80,000 seeds.
   of a group that was found split. Each copy took 57 s, of a limit of 150. A failed node excuses its own time, but not the copy that it wasted. Taking the
   found member back instead was tried, and did not help: no host may take it, since the other member's host counts as left once a commit from it was reverted.
   Nothing else is left to try. A copy dies with its destination, so no order of moves keeps the limit against a fault at each switchover.
-- **A burst after a short cut** (348440 of b8cc76ee). A slow destination had let a link's allowances grow to 80 ms of its rate. They landed at once when a cut of
-  0.46 s ended, 28 MB over the room in a quarter of a second. The budget held. That commit was rebased away, and the seed passes on 4e95343a.
-  1,740 scripted nights at c2331c94 cut the halls during or after a slow destination, with round trips up to 46 ms, and none passed its room. So there is nothing
-  to test a fix on. Paying the bytes back afterwards would not do, since they have landed by then. A like case was traced and mended (277 of 38e7eef4):
+- **A burst after a short cut** (348440 of b8cc76ee) has [since been traced and mended](short-cut-lands-two-allowances.md). A like case was traced and mended (277 of 38e7eef4):
   the burst that tenants must bear was reckoned from a budget that the operator had raised to the whole link. It now goes by the site's.
 
 | commit | seeds | failed |

@@ -7,6 +7,7 @@ import static waves.simulation.Drill.ofLargeGuests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,13 +15,19 @@ import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Inventories;
+import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
+import waves.planner.Directives;
+import waves.planner.Dispatcher;
+import waves.planner.Pace;
 import waves.scheduler.view.StatusReader;
+import waves.site.GivenPath;
 import waves.site.Limits;
+import waves.site.Link;
 import waves.site.Site;
 import waves.site.Units;
 import waves.world.Fault;
@@ -255,6 +262,71 @@ class LinkLimitsTest {
     drill.until(() -> carriedGbps(drill, 0.01) > 1);
     assertThat(carriedGbps(drill.pass(0.02), 0.05)).isLessThan(4.1);
     assertThat(carriedGbps(drill.pass(2), 2)).isGreaterThan(7.5);
+  }
+
+  /** Three moves hand the room to three others, while a cut holds what they have sent. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.46, 0.7})
+  void ratesThatChangeHandsInAShortCutLandNoMoreThanTenantsMustBear(double cutS) {
+    var second = new AtomicBoolean();
+    Parts inTurns =
+        cluster ->
+            Tap.on(
+                Dispatcher.class,
+                Policies.fixed(6, Order.GRAPH).dispatcher(cluster),
+                (_, _, passOn) -> {
+                  Object answer = passOn.get();
+                  if (answer instanceof Directives given) {
+                    given.paces.replaceAll((attempt, even) -> {
+                      double share = attempt % 2 == 0 == second.get() ? 1.96 : 0.04;
+                      return new Pace(share * even.bytesPerS(), 0, even.stopBelowBytes());
+                    });
+                  }
+                  return answer;
+                });
+    var tenants = Steps.constant(new LinkLoad(40 * Units.GBPS, 16 * Units.GBPS));
+    Site site = ofLargeGuests(6).site();
+    var world = new World(site, Map.of(), Map.of("link", tenants), List.of(), List.of());
+    Drill drill = new Drill(world, inTurns, 0.045).evacuate().pass(10);
+
+    drill.ledger().attempts().all().stream()
+        .map(Attempt::getDestination)
+        .distinct()
+        .forEach(host -> drill.fault(Fault.Action.CUT, host, cutS));
+    second.set(true);
+
+    double landedBytes = 0.25 * Units.GBPS * carriedGbps(drill.pass(cutS - 0.002), 0.25);
+    assertThat(landedBytes).isBetween(0.1 * 24 * Units.GBPS, (0.25 * 24 + 0.02 * 28) * Units.GBPS);
+    assertThat(carriedGbps(drill.pass(1), 1)).isGreaterThan(22);
+  }
+
+  @Test
+  @KnownBug(value = "misrouted-link-passes-its-budget", failsWith = "what the first link carries")
+  void aLinkKeepsItsBudgetThoughRoutesSendAnothersAddressOverIt() {
+    Site site = ofLargeGuests(6).site();
+    Site stated =
+        site.withLinks(
+                List.of(
+                    new Link("link", "a", "core", 40 * Units.GBPS, 0),
+                    new Link("other", "a", "core", 40 * Units.GBPS, 0),
+                    new Link("trunk", "core", "b", 400 * Units.GBPS, 0)))
+            .withPaths(List.of(over("one", "link"), over("two", "other")));
+    Site routed = stated.withPaths(List.of(over("one", "link"), over("two", "link")));
+    var drill = new Drill(World.asGuessed(routed));
+    drill.simulation.begin(
+        Command.newBuilder()
+            .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(stated))));
+
+    Wire first = drill.pass(10).simulation.halls.links.wire("link", false);
+    double beforeBytes = first.carriedBytes();
+    drill.pass(5);
+    assertThat((first.carriedBytes() - beforeBytes) / 5 / Units.GBPS)
+        .as("what the first link carries")
+        .isLessThanOrEqualTo(28);
+  }
+
+  private static GivenPath over(String name, String link) {
+    return new GivenPath(name, List.of(link, "trunk"));
   }
 
   private static Drill emptied(int vms) {

@@ -261,6 +261,7 @@ final class Leases {
   private void sizeAllowances(double nowS) {
     for (LinkAccount account : accounts.links()) {
       account.wantedAllowanceBytes = 0;
+      account.neededAllowanceBytes = 0;
       account.strandedBytes = 0;
       account.sendingBytesPerS = 0;
       account.repliesBytesPerS = 0;
@@ -294,6 +295,7 @@ final class Leases {
           link.sendingBytesPerS += sentBytes;
           accounts.otherWay(link).repliesBytesPerS += repliesBytesPerS;
           link.strandedBytes += stranded ? excessBytes : 0;
+          link.neededAllowanceBytes += lane.wantedAllowanceBytes;
           link.wantedAllowanceBytes +=
               lane.wantedAllowanceBytes + (flight.able() ? 0 : excessBytes);
         }

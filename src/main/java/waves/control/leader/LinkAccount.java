@@ -49,6 +49,9 @@ final class LinkAccount extends Gauge {
   long heldAllowanceBytes;
   long wantedAllowanceBytes;
 
+  /** The part of that which the lanes' targets need. The rest is what silent hosts still hold. */
+  long neededAllowanceBytes;
+
   /** What lanes that have lost their rate may still land, when a cut heals or a host wakes. */
   long strandedBytes;
 
@@ -79,6 +82,10 @@ final class LinkAccount extends Gauge {
   double carriedBytes;
 
   private boolean clogged;
+
+  /** How much more than is needed tenants could bear at once, as of the last review. */
+  private long overhangBytes;
+
   private long unsparedBytesPerS;
 
   /** The budget less the spare share and the replies, as of the last review. */
@@ -117,10 +124,14 @@ final class LinkAccount extends Gauge {
     repliesPeak.note(sendingBytesPerS > 0 ? repliesBytesPerS : 0);
     unsparedBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
     ceilingBytesPerS = unsparedBytesPerS - Math.ceilDiv(repliesPeak.value(), step) * step;
-    double madeWayBytesPerS = wayForStrandedBytesPerS(roomBytesPerS);
+    double spareBurstBytes = spareBurstBytes(roomBytesPerS, marginS);
+    double madeWayBytesPerS = wayForStrandedBytesPerS(roomBytesPerS, spareBurstBytes);
     clogged = roomBytesPerS > 0 && madeWayBytesPerS >= MOST_STRANDED_SHARE * roomBytesPerS;
-    long room = (long) (roomBytesPerS * (1 - burstShare(marginS)) - madeWayBytesPerS);
-    long limit = Math.max(0, Math.min(room, ceilingBytesPerS - reserve));
+    double room = roomBytesPerS * (1 - burstShare(marginS));
+    long limit =
+        Math.max(0, Math.min((long) (room - madeWayBytesPerS), ceilingBytesPerS - reserve));
+    overhangBytes =
+        Math.max(strandedBytes, (long) (spareBurstBytes + BURST_SPAN_S * (room - limit)));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
     diallingBytesPerS =
@@ -152,13 +163,20 @@ final class LinkAccount extends Gauge {
     return Math.max(0, unsparedBytesPerS - heldPeak.value() - heldBytesPerS - fetchingBytesPerS);
   }
 
+  /** What the lanes' margins leave of the burst that the room need not make way for. */
+  private double spareBurstBytes(double roomBytesPerS, double marginS) {
+    double bytesPerS = (double) Math.min(budgetBytesPerS, usualBudgetBytesPerS);
+    return Tuning.MOST_BURST_S * bytesPerS
+        - Math.min(marginS, Tuning.MOST_BURST_S) * Math.min(roomBytesPerS, bytesPerS);
+  }
+
   /**
    * Stranded bytes may never land, so their burst shuts a link only where they would not fit in a
    * whole second of its room.
    */
-  private double wayForStrandedBytesPerS(double roomBytesPerS) {
-    double bytesPerS = (double) Math.min(budgetBytesPerS, usualBudgetBytesPerS);
-    double forBurst = bytesPerS * burstShare(strandedBytes / Math.max(1, bytesPerS));
+  private double wayForStrandedBytesPerS(double roomBytesPerS, double spareBurstBytes) {
+    long excessBytes = Math.max(strandedBytes, heldAllowanceBytes - neededAllowanceBytes);
+    double forBurst = Math.max(0, excessBytes - spareBurstBytes) / BURST_SPAN_S;
     return Math.min(
         forBurst, Math.max(MOST_STRANDED_SHARE * roomBytesPerS, (double) strandedBytes));
   }
@@ -194,6 +212,9 @@ final class LinkAccount extends Gauge {
    * How much more allowance may be taken, as far as the limit has made way for it and the rates
    * have followed. Short of all, that is only what keeps the sum within what is wanted: the sum
    * would otherwise fill the reserve at each handover, and the reserve would never shrink.
+   *
+   * <p>A cut may hold what one lane has yet to release, and land it with all that the next has been
+   * given. So the sum also stays within what tenants can bear at once.
    */
   long reservable(long bytes) {
     long mostBytes =
@@ -203,7 +224,7 @@ final class LinkAccount extends Gauge {
         heldAllowanceBytes + bytes <= mostBytes
             ? bytes
             : Math.min(mostBytes, wantedAllowanceBytes) - heldAllowanceBytes;
-    return Math.max(0, taken);
+    return Math.max(0, Math.min(taken, neededAllowanceBytes - heldAllowanceBytes + overhangBytes));
   }
 
   void holdAllowance(long moreBytes) {

@@ -28,6 +28,7 @@ class AllowancePeakTest {
   void holdAQuarterAndLetItGo() {
     link.budgetBytesPerS = BUDGET;
     link.heldAllowanceBytes = BUDGET / 4;
+    link.neededAllowanceBytes = BUDGET / 4;
     limitAfter(1, 0.1);
     link.heldAllowanceBytes = 0;
   }

@@ -18,12 +18,13 @@ class LinkAccountTest {
         new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
     account.budgetBytesPerS = 7000;
     account.heldAllowanceBytes = 50;
+    account.neededAllowanceBytes = 50;
     account.review(roomBytesPerS, Tuning.LEAST_MARGIN_S, Tuning.forScale(1).sparing(spareShare), 0);
     assertThat(account.limitBytesPerS).isEqualTo(limitBytesPerS);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.017, 119, 5000", "0.027, 0, 4800", "0.005, 189, 4720"})
+  @CsvSource({"0.017, 34, 5000", "0.017, 119, 4660", "0.027, 0, 4800", "0.005, 189, 4620"})
   void theRoomMakesWayForBurstsBeyondTheUsual(
       double marginS, long strandedBytes, long limitBytesPerS) {
     var account =
@@ -32,6 +33,23 @@ class LinkAccountTest {
     account.strandedBytes = strandedBytes;
     account.review(5000, marginS, Tuning.forScale(1), 0);
     assertThat(account.limitBytesPerS).isBetween(limitBytesPerS - 1, limitBytesPerS);
+  }
+
+  @Test
+  void whatOneLaneHasYetToReleaseGoesToNoOtherUntilTheRoomHasMadeWay() {
+    var account =
+        new LinkAccount(new Hop(new Link("link", "a", "b", 10_000, 0), "a"), new Outages());
+    account.budgetBytesPerS = 7000;
+    account.wantedAllowanceBytes = 300;
+    account.neededAllowanceBytes = 300;
+    account.holdAllowance(300);
+    account.review(5000, Tuning.MOST_BURST_S, Tuning.forScale(1), 0);
+    assertThat(account.reservable(100)).isEqualTo(34);
+
+    account.strandedBytes = 100;
+    account.review(5000, Tuning.MOST_BURST_S, Tuning.forScale(1), 0.1);
+    assertThat(account.reservable(100)).isEqualTo(100);
+    assertThat(account.limitBytesPerS).isBetween(4735L, 4736L);
   }
 
   @Test
@@ -68,6 +86,6 @@ class LinkAccountTest {
     account.budgetBytesPerS = 10_000;
     account.strandedBytes = 189;
     account.review(5000, Tuning.LEAST_MARGIN_S, Tuning.forScale(1), 0);
-    assertThat(account.limitBytesPerS).isBetween(4719L, 4720L);
+    assertThat(account.limitBytesPerS).isBetween(4619L, 4620L);
   }
 }
