@@ -2,7 +2,7 @@ package waves.agent.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Queues;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
@@ -38,6 +41,7 @@ final class DiskReceiver implements Inflow {
   /** Other guests' thin disks may grow on the same file system, so a copy never fills it. */
   private static final long MOST_SPARE_BYTES = 4L << 30;
 
+  private static final Duration REST_AFTER = Duration.ofSeconds(2);
   private static final double SPARE_SHARE = 0.02;
   private static final long LOOK_EVERY_BYTES = 4 << 20;
 
@@ -57,7 +61,10 @@ final class DiskReceiver implements Inflow {
   final long transfer;
   final long attempt;
 
-  /** When the copies were last written, once nothing of this stream can write them. */
+  /**
+   * When the copies were last written, once nothing of this stream can write them. It is empty if
+   * that was by somebody else.
+   */
   final CompletableFuture<List<FileTime>> closedAt = new CompletableFuture<>();
 
   private final Consumer<CopyState> onState;
@@ -68,6 +75,11 @@ final class DiskReceiver implements Inflow {
   private final CopyState.Builder state = CopyState.newBuilder();
   private final BitSet differing = new BitSet();
   private final AtomicLong cachedBytes = new AtomicLong();
+  private final OwnWrites own;
+
+  /** Its holder may use the copies' writers. */
+  private final Lock writing = new ReentrantLock();
+
   private int hashes;
   private long unlookedBytes = LOOK_EVERY_BYTES;
   private volatile @Nullable WritableByteChannel memory;
@@ -85,11 +97,12 @@ final class DiskReceiver implements Inflow {
     this.transfer = transfer.getId();
     this.attempt = attempt;
     this.onState = onState;
+    own = new OwnWrites(seed);
     var started = new CompletableFuture<Boolean>();
     Workers.start(
         "disk-flusher",
         () -> {
-          try (var _ = new Pulse(seed.lentTo() == 0 ? List.of() : seed.pulses());
+          try (own;
               Closeable _ = () -> closeCopies(seed, file)) {
             openCopies(seed, labels);
 
@@ -128,11 +141,10 @@ final class DiskReceiver implements Inflow {
 
   private void flushAll(Seed first, Path file) throws IOException {
     Seed seed = first;
-    while (Uninterruptibles.takeUninterruptibly(flushes).point instanceof Checkpoint point) {
+    while (nextFlush().point instanceof Checkpoint point) {
       long flushedBytes = cachedBytes.get();
-      for (Copy copy : copies) {
-        copy.server.flusher.flush();
-      }
+      claim();
+      flushCopies();
       if (flushedBytes > MOST_CACHED_BYTES) {
         dropCaches(seed);
         cachedBytes.addAndGet(-flushedBytes);
@@ -141,6 +153,7 @@ final class DiskReceiver implements Inflow {
       tell(next -> next.setCheckpoint(point.name()));
     }
     if (open) {
+      claim();
       List<CompletableFuture<Boolean>> all =
           copies.stream()
               .map(copy ->
@@ -155,6 +168,39 @@ final class DiskReceiver implements Inflow {
     }
   }
 
+  private Flush nextFlush() throws IOException {
+    List<Flush> next = new ArrayList<>();
+    for (long claims = own.claims();
+        Queues.drainUninterruptibly(flushes, next, 1, REST_AFTER) == 0;
+        claims = own.claims()) {
+      if (own.mayRest(claims) && writing.tryLock()) {
+        long flushed;
+        try {
+          awaitWrites();
+          claim();
+          flushed = own.claims();
+        } finally {
+          writing.unlock();
+        }
+        flushCopies();
+        own.rest(flushed);
+      }
+    }
+    return next.getFirst();
+  }
+
+  private void flushCopies() throws IOException {
+    for (Copy copy : copies) {
+      copy.server.flusher.flush();
+    }
+  }
+
+  private void claim() throws IOException {
+    if (!own.claim()) {
+      throw new IOException("another program has written the copies of its disks");
+    }
+  }
+
   private static void dropCaches(Seed seed) throws IOException {
     for (Seed.Image image : seed.images()) {
       ImageServer.dropCache(image);
@@ -162,9 +208,19 @@ final class DiskReceiver implements Inflow {
   }
 
   private void closeCopies(Seed seed, Path file) throws IOException {
-    copies.forEach(copy -> copy.server.close());
-    noteFailure(file);
-    closedAt.complete(seed.writtenAt());
+    boolean ours = false;
+    try {
+      ours = own.claim();
+    } finally {
+      for (Copy copy : copies) {
+        if (!ours) {
+          copy.server.kill();
+        }
+        copy.server.close();
+      }
+      noteFailure(file);
+    }
+    closedAt.complete(ours ? seed.writtenAt() : List.of());
   }
 
   /** A write that failed may have damaged more than its own blocks, so no checkpoint holds then. */
@@ -210,6 +266,7 @@ final class DiskReceiver implements Inflow {
       }
       return;
     }
+    writing.lock();
     try {
       if (whole.isDone()) {
         awaitWhole();
@@ -218,6 +275,8 @@ final class DiskReceiver implements Inflow {
       obey(kind, body);
     } catch (IOException e) {
       throw refusal(whole.isCompletedExceptionally() ? whole.exceptionNow() : e);
+    } finally {
+      writing.unlock();
     }
   }
 
@@ -257,6 +316,7 @@ final class DiskReceiver implements Inflow {
       unlookedBytes = 0;
       requireSpace(copy.fileSystem, copy.label);
     }
+    claim();
     copy.server.writer.write(position - copy.base, piece);
   }
 
@@ -279,6 +339,7 @@ final class DiskReceiver implements Inflow {
     for (long at = position - copy.base; at < end; ) {
       Nbd.Status stretch = copy.server.writer.status(at, end);
       for (Extent data : stretch.marked()) {
+        claim();
         copy.server.writer.writeZeroes(data);
       }
       at = stretch.end();

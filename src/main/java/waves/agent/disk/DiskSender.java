@@ -71,6 +71,7 @@ final class DiskSender implements Outflow {
       List<Drive> drives,
       List<OfferedDisk> offered,
       SeedIndexer index,
+      Pulse pulse,
       Closeable release) {}
 
   final long transfer;
@@ -96,7 +97,12 @@ final class DiskSender implements Outflow {
     thread =
         Workers.start(
             "disk-sender",
-            () -> send(opening.run()),
+            () -> {
+              Opened disks = opening.run();
+              try (Pulse _ = disks.pulse) {
+                send(disks);
+              }
+            },
             failure -> {
               offered.completeExceptionally(failure);
               resting.completeExceptionally(failure);
@@ -162,6 +168,7 @@ final class DiskSender implements Outflow {
     private final Exports exports;
     private final Bitmaps bitmaps;
     private final SeedIndexer index;
+    private final Pulse pulse;
     private final long filledTo;
     private final Stopwatch sinceCheckpoint = Stopwatch.createStarted();
     private Checkpoint flushed;
@@ -173,6 +180,7 @@ final class DiskSender implements Outflow {
     Passes(Opened disks, CopyState held) throws IOException {
       drives = disks.drives;
       index = disks.index;
+      pulse = disks.pulse;
       awaitGuestsRequests(disks.qmp);
       exports = Exports.open(disks.qmp, disks.socket);
       filledTo = held.getFilledTo();
@@ -211,6 +219,7 @@ final class DiskSender implements Outflow {
       var _ = look(); // Only now can nobody resize or replace a disk any more.
       beginRound();
       sendPass();
+      pulse.close(); // If the guest lands, any later write is somebody else's.
       stream.put(DiskRecord.END);
       meter.finished();
       // Clearing up would keep the monitor from the last checks of the pause.

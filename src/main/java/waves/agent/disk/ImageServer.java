@@ -202,6 +202,11 @@ final class ImageServer implements Closeable {
     requireSuccess(process);
   }
 
+  /** Ends the server before it can write what it still holds. */
+  void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
   /** What was not flushed may be lost. It returns once nothing more can be written. */
   @Override
   public void close() {

@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -23,21 +24,51 @@ final class Pulse implements Closeable {
   private static final Duration SLACK = Duration.ofSeconds(5);
 
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final Collection<Path> files;
+  private volatile @Nullable Long asleepSinceNanos;
 
   /** Each file holds a JSON object. */
   Pulse(Collection<Path> files) {
+    this.files = files;
+  }
+
+  /** Beats until it is closed, whenever {@code mayWrite} holds. */
+  void start(Workers.Call<Boolean> mayWrite) {
     for (Path file : files) {
-      Workers.start("pulse", () -> beat(file), _ -> {});
+      Workers.start("pulse", () -> beat(file, mayWrite), _ -> {});
     }
   }
 
-  private void beat(Path file) {
+  private void beat(Path file, Workers.Call<Boolean> mayWrite) {
+    asleepSinceNanos = System.nanoTime();
     while (!Uninterruptibles.awaitUninterruptibly(closed, BEAT)) {
       try {
-        Files.write(file, new byte[] {'{'}, StandardOpenOption.WRITE);
+        if (mayWrite.run()) {
+          asleepSinceNanos = null;
+          touch(file);
+        }
       } catch (IOException e) {
-        LoggerFactory.getLogger(Pulse.class).debug("cannot touch {}", file, e);
+        LoggerFactory.getLogger(Pulse.class).debug("cannot tell whether to touch {}", file, e);
       }
+      asleepSinceNanos = System.nanoTime();
+    }
+  }
+
+  /** Whether it has missed beats because the agent stood still, and not because a store did. */
+  boolean hasOverslept() {
+    return asleepSinceNanos instanceof Long since
+        && System.nanoTime() - since > SLACK.minus(BEAT).toNanos();
+  }
+
+  void beatNow() {
+    files.forEach(Pulse::touch);
+  }
+
+  private static void touch(Path file) {
+    try {
+      Files.write(file, new byte[] {'{'}, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Pulse.class).debug("cannot touch {}", file, e);
     }
   }
 

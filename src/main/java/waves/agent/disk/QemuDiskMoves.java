@@ -247,16 +247,9 @@ public final class QemuDiskMoves implements DiskMoves {
             attempt == NO_ATTEMPT
                 ? Set.of()
                 : shelf.notes(vm, attempt, storesOf(transfer)).keySet());
+    pulse.start(() -> true);
     return new DiskSender.Opened(
-        qmp,
-        socket,
-        drives,
-        offered,
-        indexer,
-        () -> {
-          pulse.close();
-          release(vm, qmp);
-        });
+        qmp, socket, drives, offered, indexer, pulse, () -> release(vm, qmp));
   }
 
   private void release(String vm, QemuCommands qmp) throws IOException {
@@ -504,7 +497,7 @@ public final class QemuDiskMoves implements DiskMoves {
   /**
    * Somebody may have booted a guest from the copies while they had its names. Their times show
    * that. An agent that has been restarted since goes by their {@link Pulse}, and has them checked
-   * by hashes.
+   * by hashes. The late writes of a guest that ran on here cannot be told from such a one's.
    */
   private void takeBack(Attempt attempt, boolean mayHaveRun) throws IOException {
     String vm = attempt.getVm();
@@ -524,8 +517,7 @@ public final class QemuDiskMoves implements DiskMoves {
         writtenAt.isPresent() && !missing
             ? !writtenAt.get().equals(seed.writtenAt())
             : seed.hasAny(LentCopy::wasWrittenByOthers);
-    if (isOpenIn(vm, seed)
-        || (written && !mayHaveRun && seed.hasAny(LentCopy::wasWrittenByOthers))) {
+    if (isOpenIn(vm, seed) || (written && seed.hasAny(LentCopy::wasWrittenByOthers))) {
       leaveToOthers(vm, seed, file);
     } else if (seed.hasAny(copy -> ImageLocks.staysOpen(copy.image()))) {
       if (!written) { // It may only be read, as by a backup.

@@ -2,7 +2,9 @@ package waves.agent.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
 import static waves.agent.disk.DiskPair.setAside;
 
 import com.google.common.collect.Iterables;
@@ -27,7 +29,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.hypervisor.Ending;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
@@ -151,18 +153,56 @@ final class DiskIdentityIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDestinationLeavesTheCopiesThatSomebodyHasWrittenSince(boolean restarted)
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void aDestinationLeavesTheCopiesThatSomebodyHasWrittenSince(boolean restarted, boolean mayHaveRun)
       throws IOException {
     pair.copy(2);
     if (restarted) {
       pair.restartAgents();
     }
     writeLater(pair.image("b", 0));
-    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, mayHaveRun);
     pair.destination.end(pair.transfer);
     pair.assertWhole("b");
     assertThat(pair.destination.folders.hidden("")).isEmptyDirectory();
+  }
+
+  @Test
+  void aStreamThatStoodStillGoesOnOnlyIfNobodyElseHasWrittenItsCopies() throws IOException {
+    pair.stream(
+        2,
+        () -> {
+          awaitNoPulse(pair.destination, "*.pulse");
+          pair.write();
+        });
+    pair.assertWhole("b");
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    assertThat(pair.image("b", 0)).doesNotExist();
+
+    Workers.Task copyByHand =
+        () -> {
+          awaitNoPulse(pair.destination, "*.pulse");
+          pair.write();
+          Files.write(pair.image("b", 0), Files.readAllBytes(pair.image("a", 0)));
+          writeLater(pair.image("b", 0));
+        };
+    assertThatIOException().isThrownBy(() -> pair.stream(3, copyByHand));
+    pair.destination.settleDisks(pair.attempt(3), Ending.TURNED_BACK, false);
+    pair.destination.end(pair.transfer);
+    assertThat(pair.image("b", 0)).hasSameBinaryContentAs(pair.image("a", 0));
+  }
+
+  @Test
+  void aSourceVouchesForNoWriteAfterItsLastRound() throws IOException {
+    pair.copy(2);
+    assertThatNoException().isThrownBy(() -> awaitNoPulse(pair.source, "aside-*.json"));
+  }
+
+  private static void awaitNoPulse(QemuDiskMoves host, String glob) throws IOException {
+    Path file = Iterables.getLast(host.folders.hiddenFiles("", glob));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Pulse.hadEndedBy(FileTime.from(Instant.now()), file));
   }
 
   @Test
