@@ -16,7 +16,7 @@ other hosts' locks. `disks --delete` asks so too, and so does the clearing of a 
 | never take a name back after a restart | Each death of an agent would block its VM. |
 | go by definitions | A host does not know those of others. |
 
-**Left.** Somebody's last write within those 5 s passes for the move's own, unless the file is open. NFS was not run.
+**Left.** [A write within those 5 s](write-just-after-a-move-passes-for-its-own.md). NFS was not run.
 
 **Test.** `DiskIdentityIT.aDestinationLeavesTheCopiesThatSomebodyHasWrittenSince`, `aDestinationTakesNoNameFromACopyThatIsOpen` and `aStoreTellsOfLocksWithoutTheKernelsTable`.
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.agent.hypervisor.Ending;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
@@ -190,6 +191,20 @@ final class DiskIdentityIT {
     pair.destination.settleDisks(pair.attempt(3), Ending.TURNED_BACK, false);
     pair.destination.end(pair.transfer);
     assertThat(pair.image("b", 0)).hasSameBinaryContentAs(pair.image("a", 0));
+  }
+
+  @Test
+  @KnownBug("write-just-after-a-move-passes-for-its-own")
+  void aRestartedDestinationLeavesCopiesThatSomebodyWroteJustAfterItsStream() throws IOException {
+    pair.copy(2);
+    pair.restartAgents();
+    for (Path pulse : pair.destination.folders.hiddenFiles("", "*.pulse")) {
+      Files.setLastModifiedTime(pulse, FileTime.from(Instant.now()));
+    }
+    Files.write(pair.image("b", 0), Files.readAllBytes(pair.image("a", 0)));
+    Files.setLastModifiedTime(pair.image("b", 0), FileTime.from(Instant.now().minusSeconds(60)));
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    assertThat(pair.image("b", 0)).exists();
   }
 
   @Test
