@@ -274,6 +274,23 @@ class RestoreTest {
   }
 
   @Test
+  void soItDoesThoughAnotherOfItsMovesHasItsJoinLogged() {
+    drill =
+        restorable(
+            Drill.hall(2, vm -> vm.name().equals(VM) ? vm : vm.on(SOURCE).withMemory(61L << 30)));
+    switchOverWhileSourceIs(Fault.Action.KILL);
+    Map<String, Long> disks = drill.simulation.log.disks;
+    drill
+        .fault(Fault.Action.KILL, destination, 40)
+        .fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 8);
+    drill.simulation.log.restore(backup);
+    drill.simulation.log.disks = disks;
+
+    assertThat(drill.pass(90).runs(VM)).containsExactly(SOURCE, destination);
+    assertThat(stateOn(SOURCE)).isEqualTo(GuestState.ABSENT);
+  }
+
+  @Test
   void aGuestThatIsBootedOnItsDestinationAcrossAFailoverHasNotSwitchedOver() {
     backUpInMidCopy();
     drill

@@ -45,7 +45,7 @@ class UnheardHostsTest {
   }
 
   @Test
-  void aRestartedSourceWaitsNoLongerThanTheRollCallForAnotherMovesDeadDestination() {
+  void aRestartedSourceDoesNotWaitOutTheRollCallForAnotherMovesDeadDestination() {
     World two =
         Drill.hall(2, vm -> vm.name().equals("vm0") ? vm : vm.on("a0").withMemory(61L << 30));
     Drill night = Drill.losingSchedulersAtReady(two, 2).evacuate().untilSeen(Event.Stopped.class);
@@ -53,7 +53,6 @@ class UnheardHostsTest {
     night.pass(0.5).simulation.injector.cutPower(other);
     night.fault(Fault.Action.KILL, "a0", 1).until(() -> night.simulation.ledger() != null);
 
-    assertThat(night.pass(4).runs("vm0")).hasSize(1);
     assertThat(night.pass(2).runs("vm0")).hasSize(2);
   }
 }

@@ -132,7 +132,7 @@ public final class Leader {
     bookings = new BookingTracker(ledger, outbox, registry, prover, effects, nowS);
     rackCheck = new RackCheck(ledger, registry, bookings::witness, effects);
     emptied = new EmptiedHosts(ledger, outbox, rackCheck, nowS);
-    losses = new LossWatch(ledger, registry, prover, disks);
+    losses = new LossWatch(ledger, registry, prover, disks, nowS);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, prover, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, seeder.reads(), budgets, registry.gaps, effects);
@@ -299,7 +299,7 @@ public final class Leader {
     leases.watchClock(nowS);
     switch (message.getBodyCase()) {
       case JOIN -> {
-        if (!losses.holdsJoinOf(host)) {
+        if (!losses.holdsJoinOf(host, nowS)) {
           registry.join(host, message.getJoin(), () -> flights.costsSentBy(host));
         }
       }

@@ -1,5 +1,6 @@
 package waves.control.leader;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Ledger;
@@ -15,14 +16,20 @@ import waves.control.proto.Report;
  * show. An agent hears only what has been committed, so it is wrong to be ahead of a later entry.
  */
 final class LossWatch {
+  /** An agent that is connected has told a new leader what it holds by then. */
+  private static final double LIVE_AGENTS_S = 1;
+
   private final Ledger ledger;
   private final Prover prover;
   private final DiskRecorder disks;
   private final AgentRegistry registry;
   private final long lastInheritedAttempt;
+  private final double electedAtS;
   private int openChecks;
 
-  LossWatch(Ledger ledger, AgentRegistry registry, Prover prover, DiskRecorder disks) {
+  LossWatch(
+      Ledger ledger, AgentRegistry registry, Prover prover, DiskRecorder disks, double electedAtS) {
+    this.electedAtS = electedAtS;
     this.ledger = ledger;
     this.prover = prover;
     this.disks = disks;
@@ -41,10 +48,19 @@ final class LossWatch {
         && (openChecks > 0 || registry.isUnheard(attempt.getDestination()));
   }
 
-  /** A join aborts its host's attempts. The agent repeats one that is not answered. */
-  boolean holdsJoinOf(String host) {
-    return ledger.attempts().awaiting(host).stream()
-        .anyMatch(attempt -> attempt.getSource().equals(host) && awaitsWordOn(attempt));
+  /**
+   * A join aborts its host's attempts, and leaves those in doubt that await a word. But another
+   * guest of that host may stay stopped until then. The agent repeats a join that is not answered.
+   */
+  boolean holdsJoinOf(String host, double nowS) {
+    List<Attempt> sent =
+        ledger.attempts().awaiting(host).stream()
+            .filter(attempt -> attempt.getSource().equals(host))
+            .toList();
+    return sent.stream().anyMatch(this::awaitsWordOn)
+        && (openChecks > 0
+            || nowS < electedAtS + LIVE_AGENTS_S
+            || sent.stream().allMatch(this::awaitsWordOn));
   }
 
   void hear(String host, Ahead claim, double nowS) {
