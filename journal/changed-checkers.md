@@ -70,6 +70,20 @@ Tests are in `DrainsAuditTest` unless another class is named.
 | an unanswered command | It had to act before its client gave up, or never. | The simulator records it again when it is committed later. The audit is unchanged. | `anUnansweredCancel…`, which was expected to fail; `SimulationTest.theEvidenceCovers…` |
 | a store that stays closed | The operator left its guests blocked. | It gives the `cordon --undo` that status advises, and they must then move. The audit is unchanged. | none |
 
+## Replaced after bad2da52
+
+Tests are in `DrainsAuditTest`.
+
+| check | what was wrong | now | the nearest breach |
+| --- | --- | --- | --- |
+| a rolling drain's hosts (disks 9301296) | A host that files invent was not counted, so a drain of three hosts, two at a time, was taken to have its store down. | It counts if files in force invent it, and the first read shows it in that drain. | `aHostThatFilesInventCounts…` |
+| a store that a rolling drain takes down (mixed 9100572) | Later files left the rack no more hosts than `--at-once`, which takes the store down from then on. | Acknowledged files that invent no host count. That lets more blocks stand, and fails more landings. | `laterFilesTakeAStoreDown…` |
+| a move out of a further hall (mixed 9301005) | An acknowledged `move` of a guest that ran there was not taken as a request. | It is, if the guest was in that hall by then. | `soDoesAMoveThatWasTaken…` |
+| the same (mixed 9301605) | Files listed a dead mate in the hall, and its member began to follow it. | That is allowed until the mate's host can have answered those files. | `aMemberFollowsADeadMate…` |
+| `return` (mixed 9100783) | It was taken to ask only for those that had left since the last change of targets. | It may also fetch those that left the same hall before, wherever they are. | `aReturnAfterAChangeOfTargets…` |
+| a retry at the night's end (cloud 9300288, 9200140) | Under a control plane a blocked VM is read as waiting while its retry is booked, so the run did not wait for that retry to end. | There a block of the minute before counts. The wait still ends after a minute, and whatever is open then fails. | none: nothing is excused |
+| the simulated crash (drains 9301072) | A crash that was aimed at an old attempt killed the guest, and its newer stream went on, throttle and all. | The stream breaks. The audit is unchanged. | none |
+
 ## The outside check
 
 | check | what was wrong | now |

@@ -2,7 +2,7 @@ package waves.audit;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -30,6 +30,28 @@ import waves.site.Store;
  * answer, so each question has two forms: what may be so, and what surely is.
  */
 final class DrainHistory {
+  /** How the hosts of one command's inventory differ from the true ones. */
+  private record Files(Request given, Set<String> leftOut, Set<String> invented) {
+    static Stream<Files> among(List<Request> requests) {
+      return requests.stream()
+          .filter(
+              one -> Set.of(Action.HALLS, Action.LEAVE_OUT, Action.INVENT).contains(one.action()))
+          .collect(groupingBy(one -> List.of(one.sentS(), one.atS())))
+          .values()
+          .stream()
+          .map(parts ->
+              new Files(
+                  parts.getFirst(), named(parts, Action.LEAVE_OUT), named(parts, Action.INVENT)));
+    }
+
+    private static Set<String> named(List<Request> parts, Action action) {
+      return parts.stream()
+          .filter(one -> one.action() == action)
+          .flatMap(one -> one.names().stream())
+          .collect(ImmutableSet.toImmutableSet());
+    }
+  }
+
   final Request asked;
   final String name;
   final Set<String> hosts;
@@ -62,12 +84,16 @@ final class DrainHistory {
     name = asked.names().getFirst();
     hosts = ImmutableSet.copyOf(Iterables.skip(asked.names(), 1));
     // A drain of no listed host is refused.
-    List<Set<String>> lacking =
-        perhapsLacking(asked, requests).filter(unlisted -> !unlisted.containsAll(hosts)).toList();
-    perhapsUnlisted = ImmutableSet.copyOf(Iterables.concat(lacking));
+    List<Files> inForce =
+        perhapsInForce(asked, requests).filter(files -> !files.leftOut.containsAll(hosts)).toList();
+    perhapsUnlisted =
+        ImmutableSet.copyOf(Iterables.concat(Iterables.transform(inForce, Files::leftOut)));
+    Set<String> shownFirst = shownFirst();
     mostListed =
-        lacking.stream()
-            .mapToInt(unlisted -> Sets.difference(hosts, unlisted).size())
+        inForce.stream()
+            .mapToInt(files ->
+                Sets.difference(hosts, files.leftOut).size()
+                    + Sets.intersection(files.invented, shownFirst).size())
             .max()
             .orElse(hosts.size());
     atOnce = asked.value() == 0 ? Integer.MAX_VALUE : (int) asked.value();
@@ -196,8 +222,8 @@ final class DrainHistory {
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  /** For each inventory that may have been in force at the request, the hosts that it lacks. */
-  private static Stream<Set<String>> perhapsLacking(Request asked, List<Request> requests) {
+  /** The inventories that may have been in force at the request. */
+  private static Stream<Files> perhapsInForce(Request asked, List<Request> requests) {
     double replacedS =
         requests.stream()
             .filter(files -> files.action() == Action.HALLS && files.atS() < asked.sentS())
@@ -205,20 +231,19 @@ final class DrainHistory {
             .mapToDouble(Request::sentS)
             .max()
             .orElse(Double.NEGATIVE_INFINITY);
-    return requests.stream()
-        .filter(files -> Set.of(Action.HALLS, Action.LEAVE_OUT).contains(files.action()))
-        .filter(files -> files.sentS() <= asked.atS())
-        .filter(files -> files.outcome() == Outcome.UNANSWERED || files.atS() >= replacedS)
-        .collect(groupingBy(files -> List.of(files.sentS(), files.atS())))
-        .values()
-        .stream()
-        .map(DrainHistory::leftOut);
+    return Files.among(requests)
+        .filter(files -> files.given.sentS() <= asked.atS())
+        .filter(
+            files -> files.given.outcome() == Outcome.UNANSWERED || files.given.atS() >= replacedS);
   }
 
-  private static Set<String> leftOut(List<Request> files) {
-    return files.stream()
-        .filter(one -> one.action() == Action.LEAVE_OUT)
-        .flatMap(one -> one.names().stream())
+  /** Its hosts in the first read after the request. The evidence lacks an invented host's rack. */
+  private Set<String> shownFirst() {
+    return reads.stream()
+        .filter(read -> read.sentS() > asked.atS())
+        .flatMap(read -> Stream.ofNullable(in(read)))
+        .limit(1)
+        .flatMap(shown -> Stream.concat(shown.waiting().stream(), out(shown).stream()))
         .collect(ImmutableSet.toImmutableSet());
   }
 
@@ -250,30 +275,42 @@ final class DrainHistory {
                 read -> in(read) instanceof DrainShown shown && shown.waiting().contains(host));
   }
 
-  /** Whether it was asked to have out at once a whole rack in which the store stands. */
-  boolean mayTakeDown(Store store, Site site) {
-    return later.stream()
-            .anyMatch(one ->
+  /**
+   * Whether it surely had out at once a whole rack in which the store stands, and had yet to give
+   * that rack back then.
+   */
+  boolean surelyTakesDown(Store store, Site site, double fromS, double toS) {
+    Request whole =
+        later.stream()
+            .filter(one ->
                 one.action() == Action.DRAIN_WHOLE
-                    && (one.value() == 1 || !store.racks().isEmpty())
                     && one.sentS() == asked.sentS()
                     && isNamedIn(one))
-        && site.hosts().stream()
-            .filter(host -> store.standsIn(host.hall(), host.rack()))
-            .collect(groupingBy(Host::rack, mapping(Host::name, toList())))
-            .values()
-            .stream()
-            .anyMatch(
-                rack -> Math.min(rack.size(), mostListed) <= atOnce && hosts.containsAll(rack));
+            .findAny()
+            .orElse(null);
+    if (whole == null || (whole.value() == 0 && store.racks().isEmpty())) {
+      return false;
+    }
+    return site.hosts().stream()
+        .filter(host -> store.standsIn(host.hall(), host.rack()))
+        .collect(groupingBy(Host::rack, mapping(Host::name, toSet())))
+        .values()
+        .stream()
+        .filter(hosts::containsAll)
+        .flatMap(rack ->
+            atOnce >= mostListed
+                ? rack.stream()
+                : whole.value() == 0 ? leftAsAllOf(rack, fromS) : Stream.empty())
+        .anyMatch(host -> surelyHasOut(host, fromS, toS));
   }
 
-  /** Whether it surely took the store down, and had yet to give all of its racks back then. */
-  boolean surelyTakesDown(Store store, Site site, double fromS, double toS) {
-    return mayTakeDown(store, site)
-        && atOnce >= mostListed
-        && site.hosts().stream()
-            .filter(host -> hosts.contains(host.name()) && store.standsIn(host.hall(), host.rack()))
-            .anyMatch(host -> surelyHasOut(host.name(), fromS, toS));
+  /** The hosts that later files had left as all of the rack, if it may have so many out at once. */
+  private Stream<String> leftAsAllOf(Set<String> rack, double byS) {
+    return Files.among(later)
+        .filter(files -> isSure(files.given) && files.given.atS() < byS && files.invented.isEmpty())
+        .map(files -> Sets.difference(rack, files.leftOut))
+        .filter(listed -> listed.size() <= atOnce)
+        .flatMap(Set::stream);
   }
 
   /** The earliest that the host can have been given back. */

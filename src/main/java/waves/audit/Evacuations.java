@@ -227,12 +227,12 @@ final class Evacuations {
     for (GuestHistory guest : before.guests()) {
       if (!guest.boots.isEmpty()) {
         unsure.add(guest.vm().name());
-      } else if (before.behind(guest.vm().host())
-          || guest.pauses.stream().anyMatch(move -> move.moved() && before.behind(move.from()))) {
+      } else if (wasBehind(before, guest)) {
         sure.add(guest.vm().name());
       } else if (asksFor(lastWayBack, guest, Outcome.ACKNOWLEDGED)) {
         sure.add(guest.vm().name());
-      } else if (asksFor(lastWayBack, guest, Outcome.UNANSWERED)) {
+      } else if (asksFor(lastWayBack, guest, Outcome.UNANSWERED)
+          || leftForOtherTargets(earlier, guest.vm().name())) {
         unsure.add(guest.vm().name());
       }
     }
@@ -242,6 +242,21 @@ final class Evacuations {
             as(back, Action.EVACUATE, unsure, doubtful))
         .filter(request -> !request.names().isEmpty())
         .toList();
+  }
+
+  private static boolean wasBehind(Night night, GuestHistory guest) {
+    return night.behind(guest.vm().host())
+        || guest.pauses.stream().anyMatch(move -> move.moved() && night.behind(move.from()));
+  }
+
+  /** Whether it was in the last evacuation's hall before files changed only the targets. */
+  private static boolean leftForOtherTargets(List<Night> earlier, String vm) {
+    String hall = earlier.getLast().site.evacuation().from();
+    return earlier.reversed().stream()
+        .takeWhile(night -> night.site.evacuation().from().equals(hall))
+        .anyMatch(night ->
+            night.guests().stream()
+                .anyMatch(guest -> guest.vm().name().equals(vm) && wasBehind(night, guest)));
   }
 
   /** Only the evacuations that stand for a `return` name VMs. */

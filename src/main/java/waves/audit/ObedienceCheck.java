@@ -77,7 +77,8 @@ final class ObedienceCheck {
             : out > 0
                 && steering.evacuationPaused().least(fromS, toS) == 0
                 && sources.stream()
-                    .anyMatch(from -> night.behind(from) || mayBeFetched(night, guest, from, toS))
+                    .anyMatch(
+                        from -> night.behind(from) || mayBeFetched(night, guest, from, fromS, toS))
                 && night.site.evacuation().targets().contains(night.hall(to));
     boolean mayTurnRound = !splits.isEmpty();
     if (splits.stream().anyMatch(split -> split.crossingFromS() < toS) || mateCrossed) {
@@ -96,13 +97,44 @@ final class ObedienceCheck {
     return null;
   }
 
-  /** Whether that host is in a further hall, and a move came after a drain into that hall. */
-  private static boolean mayBeFetched(Night night, GuestHistory guest, String from, double byS) {
+  /**
+   * Whether that host is in a further hall, and a move was taken while the guest was there or after
+   * a drain into that hall, or a return asks for it, or it follows a mate that files list.
+   */
+  private static boolean mayBeFetched(
+      Night night, GuestHistory guest, String from, double fromS, double toS) {
     String hall = night.hall(from);
-    return !night.site.evacuation().targets().contains(hall)
-        && night.drains.stream()
+    if (night.site.evacuation().targets().contains(hall)) {
+      return false;
+    }
+    double drainedS =
+        night.drains.stream()
             .filter(drain -> drain.toHalls.contains(hall))
-            .anyMatch(drain -> night.steering.mayHaveAMove(guest.vm(), drain.asked.sentS(), byS));
+            .mapToDouble(drain -> drain.asked.sentS())
+            .reduce(Double.POSITIVE_INFINITY, Math::min);
+    return night
+            .steering
+            .moves(guest.vm())
+            .filter(move -> move.sentS() <= toS)
+            .anyMatch(
+                move -> drainedS <= move.atS() || night.hall(guest.hostAt(move.atS())).equals(hall))
+        || night.requests.stream()
+            // Only the evacuations that stand for a return name VMs.
+            .filter(back -> back.action() == Event.Action.EVACUATE && back.sentS() <= toS)
+            .anyMatch(back -> back.names().contains(guest.vm().name()))
+        || night.named(night.groups.possibleUnit(guest.vm().name(), fromS, toS)).stream()
+            .filter(mate -> night.behind(mate.hostAt(fromS)))
+            .anyMatch(mate -> mayBeRevived(night, mate, fromS, toS));
+  }
+
+  /** Files may list a dead guest, and are believed until its host can have said otherwise. */
+  private static boolean mayBeRevived(Night night, GuestHistory guest, double fromS, double toS) {
+    return guest.wasDead(fromS, toS)
+        && night.requests.stream()
+            .filter(files -> files.action() == Event.Action.HALLS && files.sentS() <= toS)
+            .filter(files -> files.outcome() != Event.Outcome.REFUSED)
+            .anyMatch(files ->
+                fromS <= night.faults.heardByS(guest.hostAt(fromS), files.atS(), Night.REACTION_S));
   }
 
   /** Where it ran in this span. The cluster may know one that was booted by any earlier host. */

@@ -322,11 +322,9 @@ final class Steering {
             .anyMatch(guest -> guest.wasOn(emptying.names(), emptying.atS() + Night.REACTION_S));
   }
 
-  /** Whether a move of the VM, or of a mate, may have been committed in this span. */
-  boolean mayHaveAMove(Vm vm, double fromS, double toS) {
-    return byMember.get(vm.name()).stream()
-        .anyMatch(
-            move -> move.action() == Action.MOVE && fromS <= move.atS() && move.sentS() <= toS);
+  /** The moves of the VM, or of a mate, that may have been committed. */
+  Stream<Request> moves(Vm vm) {
+    return byMember.get(vm.name()).stream().filter(move -> move.action() == Action.MOVE);
   }
 
   /** Whether the VM is to go back into the hall. */

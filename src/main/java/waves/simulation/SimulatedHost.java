@@ -183,23 +183,28 @@ final class SimulatedHost implements HostEffects, Node.Program {
     }
   }
 
-  /** The hypervisor's process for this attempt dies. */
+  /** The hypervisor's process for this attempt's VM dies, whichever attempt is sending it. */
   void crash(Attempt attempt) {
     boolean receiving = hypervisor.condition(attempt.getVm()) == GuestState.INCOMING;
     hypervisor.crash(attempt);
-    if (outgoing(attempt) != null || (receiving && admits(attempt))) {
+    if (receiving && admits(attempt)) {
       closeStream(attempt);
       fail(attempt, "the hypervisor died");
     }
+    breakStreamsOf(attempt.getVm(), "the hypervisor died");
   }
 
   /** As its tenant does, whether or not it is being copied. */
   void shutDown(String vm) {
     hypervisor.delete(vm);
+    breakStreamsOf(vm, "the guest was shut down");
+  }
+
+  private void breakStreamsOf(String vm, String why) {
     for (Stream stream : List.copyOf(outgoing)) {
       if (stream.attempt.getVm().equals(vm)) {
         closeStream(stream.attempt);
-        fail(stream.attempt, "the guest was shut down");
+        fail(stream.attempt, why);
       }
     }
   }

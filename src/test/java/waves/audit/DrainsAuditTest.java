@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
 import waves.audit.evidence.Event.Standing;
@@ -148,6 +150,55 @@ class DrainsAuditTest {
         .ask(30, Action.DRAIN_TO, 0, "patch", "c")
         .move("solo", "a1", "c1", 40, 0.05)
         .add(new Event.Receiving(50, "solo", "b3"));
+  }
+
+  @Test
+  void soDoesAMoveThatWasTakenWhileItRanThere() {
+    String words = "solo began to move at 19";
+    breaks("durable", words, stranded());
+    breaks("durable", words, stranded().ask(2, Action.MOVE, 0, "solo"));
+    breaks("durable", words, stranded().ask(32, Action.MOVE, 0, Event.Outcome.REFUSED, "solo"));
+    breaks("durable", words, stranded().ask(32, Action.MOVE, 0, "web"));
+    assertThat(stranded().ask(32, Action.MOVE, 0, "solo").judge().findings().toString())
+        .doesNotContain("solo began");
+  }
+
+  /** Solo's hall is no longer a target. */
+  private static History stranded() {
+    return retargeted(new History().threeHalls().move("solo", "a1", "c1", 10, 0.05))
+        .add(new Event.Receiving(50, "solo", "b3"));
+  }
+
+  private static History retargeted(History night) {
+    return night.ask(30, Action.HALLS, 0, "a", "b").ask(31, Action.EVACUATE, 0);
+  }
+
+  @Test
+  void aMemberFollowsADeadMateOnlyWhileFilesMayBeBelieved() {
+    String words = "db began to move at 19";
+    breaks("durable", words, widowed());
+    breaks("durable", words, widowed().ask(40, Action.HALLS, 0, "a", "b"));
+    breaks("durable", words, widowed().ask(49.9, Action.HALLS, 0, Event.Outcome.REFUSED, "a", "b"));
+    assertThat(widowed().ask(49.9, Action.HALLS, 0, "a", "b").judge().findings().toString())
+        .doesNotContain(words);
+  }
+
+  private static History widowed() {
+    return retargeted(new History().threeHalls().move("db", "a2", "c1", 10, 0.05))
+        .add(new Event.Deleted(2, "web", "a1"))
+        .add(new Event.Receiving(50, "db", "b3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b1", "c1"})
+  void aReturnAfterAChangeOfTargetsFetchesOnlyThoseThatLeft(String host) {
+    History night =
+        retargeted(new History().threeHalls().move("solo", "a1", host, 10, 0.05))
+            .ask(40, Action.RETURN, 0)
+            .add(new Event.Receiving(50, "solo", "a1"))
+            .add(new Event.Receiving(50, "one", "a2"));
+    breaks("durable", "one began to move", night);
+    assertThat(night.judge().findings().toString()).doesNotContain("solo began");
   }
 
   @Test
@@ -458,6 +509,30 @@ class DrainsAuditTest {
     assertThat(blocked(rolledWithout("c1"))).anyMatch(one -> one.contains("solo could have moved"));
     assertThat(blocked(rolledWithout("b3").ask(2.7, Action.HALLS, 0, "a", "b", "c")))
         .anyMatch(one -> one.contains("solo could have moved"));
+  }
+
+  @Test
+  void aHostThatFilesInventCountsOnlyIfItIsTheDrainsOwn() {
+    String words = "a drain had taken down";
+    breaks("one-host", words, copied(rolledWithout("b3").ask(2.5, Action.INVENT, 0, "ghost")));
+    breaks("one-host", words, copied(rolledWithout("b3").drain(3.2, "ghost", "b2", "")));
+    History invented =
+        rolledWithout("b3").ask(2.5, Action.INVENT, 0, "ghost").drain(3.2, "ghost", "b2", "");
+    assertThat(blocked(invented)).anyMatch(one -> one.contains("solo could have moved"));
+    assertThat(copied(invented).judge().findings().toString()).doesNotContain(words);
+  }
+
+  @Test
+  void laterFilesTakeAStoreDownIfTheyLeaveItsRackNoMoreHostsThanMayBeOut() {
+    assertThat(blocked(relisted())).noneMatch(one -> one.contains("solo"));
+    breaks("one-host", "a drain had taken down", copied(relisted()));
+    assertThat(blocked(relisted().ask(3.7, Action.INVENT, 0, "ghost")))
+        .anyMatch(one -> one.contains("solo could have moved"));
+  }
+
+  /** The later files give the store's rack one host. */
+  private static History relisted() {
+    return rolledWithout("c1").ask(3.7, Action.HALLS, 0, "a", "b", "c");
   }
 
   private static History rolledWithout(String host) {

@@ -257,18 +257,23 @@ final class Ordeal {
     return simulation.scene.nowS() < (booking.getBookedEpochMs() - Scene.EPOCH_MS) / 1e3 + RETRY_S;
   }
 
-  /** The attempts that began in the last minute, for VMs that were then blocked. */
+  /**
+   * The attempts that began in the last minute, for VMs that were then blocked. One that waits for
+   * its control plane is not, so a block of the minute before counts too.
+   */
   private Predicate<Attempt> youngRetries() {
-    Set<String> blocked = new HashSet<>();
+    Map<String, Double> blockedUntilS = new HashMap<>();
     Map<String, Double> untilS = new HashMap<>();
     for (Event event : simulation.evidence()) {
       if (event instanceof Event.StatusRead read && read.standing() == Event.Standing.BLOCKED) {
-        blocked.add(read.vm());
+        blockedUntilS.put(read.vm(), Double.POSITIVE_INFINITY);
       } else if (event instanceof Event.StatusRead read) {
-        blocked.remove(read.vm());
+        double lapsesS = read.atS() + (kind == Kind.CLOUD ? RETRY_S : 0);
+        blockedUntilS.computeIfPresent(read.vm(), (_, soFarS) -> Math.min(soFarS, lapsesS));
       } else if (event instanceof Event.Running running) {
-        blocked.remove(running.vm());
-      } else if (event instanceof Event.Receiving start && blocked.contains(start.vm())) {
+        blockedUntilS.remove(running.vm());
+      } else if (event instanceof Event.Receiving start
+          && start.atS() < blockedUntilS.getOrDefault(start.vm(), 0.0)) {
         untilS.put(start.vm(), start.atS() + RETRY_S);
       }
     }
