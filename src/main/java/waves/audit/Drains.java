@@ -131,6 +131,21 @@ record Drains(Night night) {
                 || drain.mayHold(mate.hostAt(toS), fromS, toS));
   }
 
+  /**
+   * Whether a mate runs in that hall, and had stopped on a host that a drain was emptying into it.
+   */
+  boolean mayHaveSentAMateCold(String vm, String hall, double fromS, double toS) {
+    return night.named(night.groups.possibleUnit(vm, fromS, toS)).stream()
+        .filter(mate -> night.hall(mate.hostAt(toS)).equals(hall))
+        .flatMap(mate -> mate.stays.stream())
+        .filter(stay -> stay.lost && stay.toS <= toS && !night.hall(stay.host).equals(hall))
+        .anyMatch(stay ->
+            night.drains.stream()
+                .anyMatch(drain ->
+                    drain.mayHold(stay.host, stay.toS, stay.toS)
+                        && possibleHalls(drain, night.hall(stay.host), stay.toS).contains(hall)));
+  }
+
   /** Those that surely still want the guest off its host, as the records end. */
   List<DrainHistory> stillAsk(GuestHistory guest) {
     double endS = night.endS;

@@ -70,7 +70,9 @@ final class ObedienceCheck {
         sources.stream()
                 .anyMatch(from -> drains.mayAsk(guest, from, to, fromS, toS).findAny().isPresent())
             || drains.mayUndo(guest, to, fromS, toS)
-            || (!splits.isEmpty() && drains.mayHoldAMate(vm.name(), fromS, toS));
+            || (!splits.isEmpty()
+                && (drains.mayHoldAMate(vm.name(), fromS, toS)
+                    || drains.mayHaveSentAMateCold(vm.name(), night.hall(to), fromS, toS)));
     boolean asked =
         night.behind(to)
             ? back > 0 && !sources.stream().allMatch(night::behind)

@@ -202,6 +202,28 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aGroupFollowsOnlyAMemberThatLeftADrainedHostColdForTheDrainsHall() {
+    String words = "db began to move at 49";
+    breaks("durable", words, leftCold(12, "b"));
+    breaks("durable", words, leftCold(22, "c"));
+    assertThat(leftCold(22, "b").judge().findings().toString()).doesNotContain(words);
+  }
+
+  /** Web stops at 20 s, and is booted in hall b. */
+  private static History leftCold(double drainEndsS, String drainedTo) {
+    return new History()
+        .threeHalls()
+        .ask(2, Action.CANCEL, 0)
+        .ask(10, Action.DRAIN, 0, "patch", "a1")
+        .ask(10, Action.DRAIN_TO, 0, "patch", drainedTo)
+        .ask(drainEndsS, Action.END_DRAIN, 0, "patch")
+        .add(new Event.Deleted(20, "web", "a1"))
+        .add(new Event.Created(21, "web", "b3", 1 << 20, 1, 0))
+        .add(new Event.Running(21, "web", "b3", 0, 0))
+        .add(new Event.Receiving(50, "db", "b3"));
+  }
+
+  @Test
   void anAcceptedDrainWasNotReadWithFilesThatLackAllItsHosts() {
     History night =
         History.withGroupMoved()

@@ -173,9 +173,7 @@ class FoundSplitTest {
     assertThat(drill.pass(3 * LIMIT_S).runs("vm1")).hasSize(2);
   }
 
-  /** The product is right here, and the audit knows of no request for the mate's move. */
   @Test
-  @KnownBug(value = "untraced-seeds", failsWith = "never asked for")
   void theAuditLetsAGroupFollowAMemberThatLeftADrainedHostCold() {
     Site site = site(UnaryOperator.identity());
     Vm cold = site.vms().getFirst().on("a0");
