@@ -48,6 +48,23 @@ class FoundSplitTest {
     assertThat(drill.pass(LIMIT_S).runs("vm0")).containsExactly("b0", "a1");
   }
 
+  @Test
+  void noMemberGoesToAndFroIfTheRoundTripIsTooLongForOneOnEachSide() {
+    Site site = Drill.hall(3, Drill::inGroup).site().withStaging();
+    List<Vm> vms = site.vms();
+    World world =
+        World.asGuessed(
+            site.withLimits(site.limits().withMaxSplit(LIMIT_S))
+                .withVms(
+                    List.of(
+                        vms.get(0).on("b0").withLimits(0.12, 0.99),
+                        vms.get(1).withLimits(0.12, 0.99),
+                        vms.get(2))));
+    Drill drill = new Drill(world, Policies.waves(Order.GRAPH), 0.047).evacuate();
+
+    assertThat(drill.pass(10 * LIMIT_S).runs("vm2")).hasSizeLessThanOrEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"window", "spread", "pause"})
   void noSafeMemberIsTurnedIntoTheHallInVain(String hindrance) {

@@ -217,7 +217,11 @@ final class SplitGuard {
     }
     double limitS = cluster.inventory().limits().maxSplitS();
     double leftS = leftS(each);
-    double backS = ways.backS(back.now(), identity());
+    // The round trip is the same either way, and only the way on has streams to measure it.
+    double backS =
+        on.length.isTooLongFor(ways.ahead())
+            ? Double.POSITIVE_INFINITY
+            : ways.backS(back.now(), identity());
     double onS = ways.onS(on.now(), identity());
     boolean stalled = ways.isStalled();
     // A member that was lost in the commit can split a group at any time in its window.
