@@ -83,7 +83,9 @@ final class ObedienceCheck {
                         from -> night.behind(from) || mayBeFetched(night, guest, from, fromS, toS))
                 && night.site.evacuation().targets().contains(night.hall(to));
     boolean mayTurnRound = !splits.isEmpty();
-    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS) || mateCrossed) {
+    if (splits.stream().anyMatch(split -> split.crossingFromS() < toS)
+        || mateCrossed
+        || (!splits.isEmpty() && Splits.awaitsACrossedMate(night, guest, fromS, toS))) {
       return null;
     } else if (drains.surelyCloses(to, fromS, toS)) {
       return "a drain had its destination out";

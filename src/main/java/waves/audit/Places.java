@@ -16,7 +16,7 @@ import waves.audit.evidence.Event.Request;
  */
 final class Places {
   /** For how long a VM that has stopped may only be rebooting. */
-  private static final double KEPT_S = 120;
+  static final double KEPT_S = 120;
 
   /**
    * One guest's place on one host.

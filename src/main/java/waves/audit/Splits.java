@@ -128,6 +128,20 @@ final class Splits {
     return during(night, guest, fromS, toS, List.of(Reading.values()));
   }
 
+  /**
+   * Whether a split that moves had made was ended by a mate's death, and that mate may still be
+   * awaited. The group then counts as crossing.
+   */
+  static boolean awaitsACrossedMate(Night night, GuestHistory guest, double fromS, double toS) {
+    return during(night, guest, night.startS, toS, List.of(Reading.TRUE))
+        .filter(split -> split.crossingFromS < toS && split.toS < toS)
+        .anyMatch(split ->
+            night.unitOf(guest, fromS, toS).stream()
+                .filter(mate -> mate.diedAt(split.toS) && mate.wasDead(fromS, toS))
+                .map(mate -> night.faults.heardByS(mate.hostAt(split.toS), split.toS, 0))
+                .anyMatch(heardS -> fromS < heardS + Places.KEPT_S));
+  }
+
   private static Stream<Split> during(
       Night night, GuestHistory guest, double fromS, double toS, List<Reading> readings) {
     return night.groups.of(guest.vm().name(), fromS, toS).stream()

@@ -224,6 +224,24 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aGroupGoesOnBeforeTheStartOnlyWhileAMemberThatCrossedIsAwaited() {
+    String words = "the start time had not come";
+    assertThat(splitAgain(true, 50).judge().findings().toString()).doesNotContain(words);
+    breaks("durable", words, splitAgain(true, 150));
+    breaks("durable", words, splitAgain(false, 50));
+  }
+
+  /** Web dies at 20 s, and files then give db a mate that runs in hall b. */
+  private static History splitAgain(boolean crossed, double copyS) {
+    History night = new History().threeHalls();
+    return (crossed ? night.move("web", "a1", "b1", 10, 0.05) : night)
+        .add(new Event.Deleted(20, "web", crossed ? "b1" : "a1"))
+        .ask(30, Action.START, 1000)
+        .ask(40, Action.REGROUP, 0, "shop", "one")
+        .add(new Event.Receiving(copyS, "db", "b3"));
+  }
+
+  @Test
   void anAcceptedDrainWasNotReadWithFilesThatLackAllItsHosts() {
     History night =
         History.withGroupMoved()
