@@ -36,12 +36,12 @@ final class Like {
           "Keep the order and hosts of an earlier `plan --json`, wherever they still hold.")
   @Nullable Path file;
 
-  /** A request with the plan's moves of this site's VMs, and nothing else. */
+  /** A request with the plan's moves, and nothing else. */
   Evacuate request(Site files) throws IOException {
     return request(files, null);
   }
 
-  /** The same, with the VMs where a cluster has them. */
+  /** The same. Where a cluster has the VMs changes only what is said, so a repeat is the same. */
   Evacuate request(Site files, @Nullable WhatIf cluster) throws IOException {
     if (file == null) {
       return Evacuate.getDefaultInstance();
@@ -53,10 +53,15 @@ final class Like {
     site.hosts().stream()
         .filter(host -> site.evacuation().targets().contains(host.hall()))
         .forEach(host -> hosts.add(host.name()));
+    Set<String> listed = new HashSet<>();
+    site.vms().forEach(vm -> listed.add(vm.name()));
+    List<PublishedMove> all = read(file);
     List<PublishedMove> moves =
-        read(file).stream().filter(move -> leaving.contains(move.getVm())).toList();
+        all.stream().filter(move -> leaving.contains(move.getVm())).toList();
     long kept = moves.stream().filter(move -> hosts.contains(move.getHost())).count();
-    if (kept == 0 && !leaving.isEmpty()) {
+    if (!leaving.isEmpty()
+        && all.stream()
+            .noneMatch(move -> listed.contains(move.getVm()) && hosts.contains(move.getHost()))) {
       throw new BadInput(
           "%s moves no VM of this site to %s"
               .formatted(file, String.join(" or ", site.evacuation().targets())));
@@ -67,7 +72,7 @@ final class Like {
             "%s has a time for %,d of the %,d VMs, and a host for %,d.%n",
             file, moves.size(), leaving.size(), kept)
         .flush();
-    return Evacuate.newBuilder().addAllLike(moves).build();
+    return Evacuate.newBuilder().addAllLike(all).build();
   }
 
   /** With no cluster to apply the request, the same work after the plan that it names. */

@@ -376,6 +376,21 @@ class OperatorIT {
   }
 
   @Test
+  void aRepeatOfAnEvacuateLikeAPlanIsTakenThoughOneOfItsVmsHasLeft() throws IOException {
+    Path plan = folder.resolve("plan.json");
+    String printed = ok("plan", SITE, "--json");
+    Files.writeString(plan, printed.substring(printed.indexOf('{'), printed.lastIndexOf('}') + 1));
+    ok("evacuate", SITE, "--like", plan.toString(), "--anyway", "--id", "night");
+    List<Vm> vms =
+        site.vms().stream().map(vm -> vm.name().equals("mail") ? vm.on("b-1") : vm).toList();
+    String later = written("later", site.withVms(vms));
+    run("survey", later, "--for", "0s");
+
+    assertThat(ok("evacuate", later, "--like", plan.toString(), "--anyway", "--id", "night"))
+        .contains("13 of the 13 VMs");
+  }
+
+  @Test
   void aColdVmPagesOnlyOnceAnEvacuateHasAskedForItsHost() throws Exception {
     String files =
         written(
