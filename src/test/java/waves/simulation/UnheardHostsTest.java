@@ -2,10 +2,16 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.site.Site;
+import waves.site.Store;
+import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.world.Fault;
 import waves.world.World;
 
@@ -26,6 +32,27 @@ class UnheardHostsTest {
 
     drill.until(() -> drill.simulation.scene.nowS() > healedS);
     assertThat(drill.lookAtRacks().status().racks().safe()).doesNotContain("r0");
+  }
+
+  @Test
+  @KnownBug(
+      value = "guest-booted-on-a-silent-host-leaves-its-store-safe",
+      failsWith = "after the boot")
+  void aStoreIsNotSafeOnceAGuestOfItIsBootedOnACutOffHost() {
+    Site site = Drill.hall(1, vm -> vm.withDisks(new VmDisks("nfs", 1L << 30, 0.0))).site();
+    Vm vm = site.vms().getFirst().on("b0");
+    var store = new Store("nfs", "a", List.of("r1"), 0, "");
+    var night = new Drill(World.asGuessed(site.withVms(List.of(vm)).withStores(List.of(store))));
+    assertThat(night.evacuate().pass(5).lookAtRacks().status().racks().safe()).hasSize(1);
+    night.simulation.halls.host("b0").shutDown("vm0");
+    assertThat(night.pass(150).lookAtRacks().status().racks().safe()).hasSize(2);
+
+    night.fault(Fault.Action.CUT, "b1", 60).pass(10);
+    night.simulation.halls.host("b1").hypervisor.boot(vm);
+
+    assertThat(night.pass(10).lookAtRacksAndDisks().status().racks().safe())
+        .as("safe after the boot")
+        .doesNotContain("r1");
   }
 
   @Test
