@@ -12,8 +12,11 @@ on the disk, and refuses a job on a disk that has been given up. See [the design
 
 **A job on a lower image** that began between the last check and that command was still given up under. On 10.0.2 it ran on, and by QEMU's
 source it skips its writes meanwhile. A latch on each lower image did not keep it out. So the agent gives nothing up once it has heard of a job,
-and afterwards cancels any that it finds, which costs one more command in the pause. Only a job that both begins and ends within those two commands is left.
+and afterwards cancels any that it finds, which costs one more command in the pause.
+
+**One that also ended** before that cancel still killed the guest: 10.0.2 aborted in `bdrv_co_write_req_prepare`, in 2 of 2 runs with the cancel held back. Each lower image now gets an unused `blkdebug`
+filter that shares no writes, so QEMU refuses the job. That costs one command for each before the stop, and one after an abort. If QEMU refuses a filter, as for an image that has a writer, only the cancel is left.
 
 **Before QEMU 10.0** nothing keeps a job out, and the agent cancels the copy. That has been run on 10.0.2 with the disks not given up, but on no older QEMU.
 
-**Tests.** `QemuHazardsIT.aBlockJobIsKeptOutOfThePause`, and the two after it.
+**Tests.** `QemuHazardsIT.aBlockJobIsKeptOutOfThePause`, and the four after it.

@@ -7,11 +7,11 @@
 
 **Fix.** `Disks` opens each inactive qcow2 image a second time, read-only, and the resume is refused until that works. A
 final copy that is given up is drained to its end if the guest has such a disk. What is left is storage that fails
-between the probe and the `cont`, or is away when the agent dies in a final copy. The guest then stays stopped, with the
-cause in status.
+between the probe and the `cont`, or is away when the agent dies in a final copy. The agent then
+[opens the image again](source-loses-disk-while-storage-is-away.md), and the drop itself cannot be prevented.
 
 **Test.** `QemuHazardsIT.aSourceWaitsForItsStorageBeforeItTakesItsDiskBack` and
-`aFinalCopyThatIsGivenUpWhileTheStorageIsAwayCostsNoDisk`.
+`aFinalCopyThatIsGivenUpWhileTheStorageIsAwayCostsNoDisk`. `aFinalCopyThatLosesAllOfItsAgentWhileTheStorageIsAwayDropsNoDisk` is expected to fail.
 
 **Cost.** An aborted switchover of a guest with qcow2 disks is longer by the probe and the local drain. The guest waits
 for as long as its storage is away.

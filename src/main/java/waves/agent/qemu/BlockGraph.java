@@ -57,6 +57,13 @@ public final class BlockGraph {
     return children.getOrDefault(parent, Map.of()).values();
   }
 
+  /** The backing images beneath a node, at any depth. */
+  Stream<String> backingsOf(String node) {
+    return Stream.concat(
+        Stream.ofNullable(child(node, "backing")),
+        childrenOf(node).stream().flatMap(this::backingsOf));
+  }
+
   /** The nodes above one, and then itself. Each comes after all that rest on it, and may recur. */
   Stream<String> downTo(String node) {
     return Stream.concat(

@@ -44,7 +44,38 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
             .toList();
     var graph = new BlockGraph(qmp);
     add(qmp, image, PREFIX, disks, active);
+    if (!active) {
+      forbidWrites(qmp, disks.stream().flatMap(graph::backingsOf).distinct().toList());
+    }
     return new DiskLatches(qmp, disks, graph);
+  }
+
+  /**
+   * No overlay keeps a job from a lower image, and QEMU aborts if that job ends once the image has
+   * been given up. An unused filter that shares no writes does keep it out.
+   */
+  private static void forbidWrites(QemuCommands qmp, List<String> images) throws IOException {
+    for (int i = 0; i < images.size(); i++) {
+      try {
+        qmp.call(
+            "blockdev-add",
+            Map.of(
+                "driver",
+                "blkdebug",
+                "node-name",
+                PREFIX + "lower-" + i,
+                "read-only",
+                true,
+                "active",
+                false,
+                "image",
+                images.get(i),
+                "unshare-child-perms",
+                List.of("write", "write-unchanged")));
+      } catch (QemuCommands.Refusal refusal) {
+        // The image has a writer, or this QEMU is older than 10.0. Its job is cancelled later.
+      }
+    }
   }
 
   /** Latches one disk for a pass of its copy. The latch is removed with the holders of bitmaps. */
@@ -87,8 +118,8 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
    * its filter, whereas a migration would give it up under the job. The nodes that already lay
    * above a disk, such as another disk that it backs, go before it.
    *
-   * <p>It does give up a lower image under a job, which then skips its writes and would leave that
-   * image with holes. So such a job is cancelled. No other can begin from then on.
+   * <p>It does give up a lower image under a job that began before the latches. That job skips its
+   * writes, and would leave the image with holes, so it is cancelled.
    */
   public void deactivateDisks() throws IOException {
     for (String node : disks.stream().flatMap(graph::downTo).distinct().toList()) {

@@ -179,6 +179,13 @@ final class QemuHazardsIT extends OrdinaryQemus {
 
   @Test
   void aFinalCopyThatBreaksWhileTheStorageIsAwayCostsNoDisk() throws IOException {
+    breakFinalCopyWhileTheStorageIsAway();
+    flipDisk();
+    source.resume(VM, 1);
+    assertRunsWithItsDisk();
+  }
+
+  private void breakFinalCopyWhileTheStorageIsAway() throws IOException {
     boot(
         withDisk() + "[device \"b\"]\ndriver = \"virtio-blk-device\"\ndrive = \"d\"\n", 2048 * MIB);
     source.expectThrottle(VM);
@@ -191,9 +198,6 @@ final class QemuHazardsIT extends OrdinaryQemus {
     watchdog().orElseThrow().destroyForcibly();
     source.cancel(VM);
     assertRefusesToResume(source, "once the storage is back");
-    flipDisk();
-    source.resume(VM, 1);
-    assertRunsWithItsDisk();
   }
 
   /** The owner's stop stands for a disk error's. QEMU must not give the disk up. */
@@ -289,6 +293,14 @@ final class QemuHazardsIT extends OrdinaryQemus {
     Disks.requireUsable(commands());
     flipDisk();
     var _ = catchThrowable(() -> monitor("cont", Map.of()));
+    flipDisk();
+    assertThat(Disks.anyIsDropped(commands())).as("a dropped disk").isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "source-cont-with-dead-disk", failsWith = "a dropped disk")
+  void aFinalCopyThatLosesAllOfItsAgentWhileTheStorageIsAwayDropsNoDisk() throws IOException {
+    breakFinalCopyWhileTheStorageIsAway();
     flipDisk();
     assertThat(Disks.anyIsDropped(commands())).as("a dropped disk").isFalse();
   }
@@ -432,21 +444,44 @@ final class QemuHazardsIT extends OrdinaryQemus {
   /** Such a job skips its writes, and would then drop the image that has their data. */
   @Test
   void aJobOnALowerImageThatBeginsAtTheStopIsCancelled() throws IOException {
-    run("qemu-img", "create", "-fqcow2", root + "/base", "8M");
-    run("qemu-io", "-cwrite -P 7 0 8M", root + "/base");
-    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bbase", root + "/middle");
-    String config = withDisk() + "backing.node-name = \"middle\"\n";
-    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bmiddle", root + "/disk");
-    boot(config, 64 * MIB);
+    bootWithThreeImages();
+    monitor("block-stream", Map.of("job-id", "j", "device", "middle", "speed", 1));
     var latches = DiskLatches.close(commands(), root.resolve("latch"), false);
     monitor("stop", Map.of());
-    monitor("block-stream", Map.of("job-id", "j", "device", "middle", "speed", 1));
     assertThatIOException().isThrownBy(latches::deactivateDisks).withMessageContaining("job j");
     await().until(() -> monitor("query-block-jobs", Map.of()).isEmpty());
     DiskLatches.open(commands());
     monitor("cont", Map.of());
     run("qemu-io", "-rU", "-cread -P 7 0 8M", root + "/disk");
     assertThat(runState("a")).isEqualTo("running");
+  }
+
+  /** QEMU would abort if it ended before the agent had cancelled it. */
+  @Test
+  void aJobOnALowerImageIsKeptOutOnceTheDisksAreLatched() throws IOException {
+    bootWithThreeImages();
+    Map<String, ?> job = Map.of("job-id", "j", "device", "middle");
+    var latches = DiskLatches.close(commands(), root.resolve("latch"), false);
+    monitor("stop", Map.of());
+    assertThatIOException().isThrownBy(() -> monitor("block-stream", job));
+    latches.deactivateDisks();
+    assertThat(monitor("query-named-block-nodes", Map.of()))
+        .filteredOn(node -> node.path("active").asBoolean())
+        .allMatch(node -> node.path("file").asText().endsWith("/latch"));
+    DiskLatches.open(commands());
+    monitor("cont", Map.of());
+    monitor("block-stream", job);
+    await().atMost(LIMIT).until(() -> monitor("query-block-jobs", Map.of()).isEmpty());
+    run("qemu-io", "-rU", "-cread -P 7 0 8M", root + "/disk");
+  }
+
+  private void bootWithThreeImages() throws IOException {
+    run("qemu-img", "create", "-fqcow2", root + "/base", "8M");
+    run("qemu-io", "-cwrite -P 7 0 8M", root + "/base");
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bbase", root + "/middle");
+    String config = withDisk() + "backing.node-name = \"middle\"\n";
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bmiddle", root + "/disk");
+    boot(config, 64 * MIB);
   }
 
   /** QEMU before 10.0 cannot give its disks up at the stop, which is so left out here. */
