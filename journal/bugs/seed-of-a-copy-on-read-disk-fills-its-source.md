@@ -15,6 +15,6 @@ If so, it latches the disk, and reads all such blocks at the backing image's own
 | the same under a latch | No owner of an overlay could take a snapshot in a first pass. |
 | **try a sector, and latch only then** | Built. |
 
-**Test.** `SeedHazardsIT.aDriveThatCopiesOnReadIsNotFilledWithItsBackingImage`, and the test after it.
+**Test.** `SeedHazardsIT.aDriveThatCopiesOnReadIsNotFilledWithItsBackingImage`, and the test after it. `aDriveThatCopiesOnReadTakesASnapshotInItsFirstPass` is expected to fail.
 
 **Cost.** Such a drive grows by a cluster for each stream, and QEMU refuses to snapshot, commit or mirror it during the first pass.

@@ -74,7 +74,7 @@ final class Bitmaps {
 
   private static boolean isMarked(JsonNode node, List<Drive> drives, Drive drive) {
     return find(node, mark(drives, drive))
-        .filter(mark -> mark.path("count").asLong() > 0)
+        .filter(mark -> mark.path("count").asLong() > 0 || drive.sizeBytes() == 0)
         .isPresent();
   }
 
@@ -96,7 +96,9 @@ final class Bitmaps {
         qmp,
         "add",
         Map.of("node", empty, "name", mark, "granularity", granularityBytes(drive) / 2));
-    exports.writeLastByte(empty, drive);
+    if (drive.sizeBytes() > 0) {
+      exports.writeLastByte(empty, drive);
+    }
     copy(qmp, mark, drive, empty, drive.node());
     qmp.call("blockdev-del", Map.of("node-name", empty));
   }

@@ -13,6 +13,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -44,12 +45,13 @@ final class Nbd implements Closeable {
   /** The context that marks what the top image of a chain has itself. */
   static final String OWN_BLOCKS = "qemu:allocation-depth";
 
-  private static final int ASKED_BYTES = 2 * PIECE_BYTES;
+  private static final int MOST_ASKED_BYTES = 2 * PIECE_BYTES;
+  private static final int PAGE_BYTES = 4096;
   private static final int MOST_READS = 12;
   private static final int MOST_WRITES = 64;
 
   /** A reply takes 8 bytes for each extent, and an extent is rarely under 4 KiB. */
-  private static final long STATUS_BYTES = 32 << 20;
+  private static final long DESCRIBED_PER_ASKED_BYTE = 256;
 
   private static final long MOST_REQUEST_BYTES = 0xffff0000L;
   private static final long OPTION_MAGIC = 0x49484156454f5054L;
@@ -104,6 +106,7 @@ final class Nbd implements Closeable {
   }
 
   private final SocketChannel socket;
+  private final int mostAskedBytes;
   private final String label;
   private final boolean ofAllocation;
   private final DataInputStream in;
@@ -122,9 +125,16 @@ final class Nbd implements Closeable {
    * @param label names the disk in errors
    */
   Nbd(Path path, String export, String context, String label) throws IOException {
+    this(SocketChannel.open(UnixDomainSocketAddress.of(path)), export, context, label);
+  }
+
+  Nbd(SocketChannel socket, String export, String context, String label) throws IOException {
+    this.socket = socket;
     this.label = label;
     ofAllocation = context.equals(ALLOCATION);
-    socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    // QEMU's end has the same default. Java gives half of it, and five eighths of it are safe.
+    long safeBytes = socket.getOption(StandardSocketOptions.SO_SNDBUF) * 5L / 4;
+    mostAskedBytes = Math.clamp(safeBytes / PAGE_BYTES * PAGE_BYTES, PAGE_BYTES, MOST_ASKED_BYTES);
     in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket)));
     out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(socket)));
     try {
@@ -172,7 +182,8 @@ final class Nbd implements Closeable {
     long start = first.marked.isEmpty() ? first.end : from;
     return start == Math.min(to, from + MOST_REQUEST_BYTES)
         ? first
-        : status(BLOCK_STATUS, start, Math.min(to, start + STATUS_BYTES));
+        : status(
+            BLOCK_STATUS, start, Math.min(to, start + mostAskedBytes * DESCRIBED_PER_ASKED_BYTE));
   }
 
   private Status status(int command, long from, long to) throws IOException {
@@ -203,10 +214,11 @@ final class Nbd implements Closeable {
     awaitWrites(0);
     Map<Long, ByteBuffer> asked = new HashMap<>();
     int askedBytes = 0;
+    int pieceBytes = Math.min(PIECE_BYTES, mostAskedBytes);
     for (Extent extent : extents) {
-      for (long offset = extent.offset; offset < extent.end(); offset += PIECE_BYTES) {
-        int length = (int) Math.min(PIECE_BYTES, extent.end() - offset);
-        while (askedBytes + length > ASKED_BYTES || asked.size() == MOST_READS) {
+      for (long offset = extent.offset; offset < extent.end(); offset += pieceBytes) {
+        int length = (int) Math.min(pieceBytes, extent.end() - offset);
+        while (askedBytes + length > mostAskedBytes || asked.size() == MOST_READS) {
           askedBytes -= awaitRead(asked, reader);
         }
         byte[] bytes = spare.isEmpty() ? new byte[PIECE_BYTES] : spare.pop();

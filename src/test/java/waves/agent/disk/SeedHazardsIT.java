@@ -2,13 +2,18 @@ package waves.agent.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
 import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
@@ -70,21 +77,103 @@ final class SeedHazardsIT {
   @Test
   void aDriveThatCopiesOnReadTakesNoSnapshotUntilItsFirstPassIsOver() throws IOException {
     bootWithDrive(overlay() + ",copy-on-read=on");
-    var snapshot = Map.of("device", "virtio0", "snapshot-file", folder + "/a/snapshot");
     var sender = (DiskSender) pair.source.send(pair.transfer, DiskMoves.NO_ATTEMPT);
     try (sender;
-        var receiver =
-            pair.destination.receive(
-                pair.transfer, DiskMoves.NO_ATTEMPT, sender.offer(), sender::heard)) {
+        var receiver = receiveSeed(sender)) {
       relay(sender, receiver, 1 << 20);
-      assertThatIOException()
-          .isThrownBy(() -> pair.qmp().call("blockdev-snapshot-sync", snapshot))
-          .withMessageContaining("busy");
+      assertThatIOException().isThrownBy(this::snapshot).withMessageContaining("busy");
       assertThat(new DiskRisks(false).obstacle(pair.qmp())).isEmpty();
       relay(sender, receiver, Long.MAX_VALUE);
-      pair.qmp().call("blockdev-snapshot-sync", snapshot);
+      snapshot();
     }
     sender.end();
+  }
+
+  @Test
+  @KnownBug(value = "seed-of-a-copy-on-read-disk-fills-its-source", failsWith = "is busy")
+  void aDriveThatCopiesOnReadTakesASnapshotInItsFirstPass() throws IOException {
+    bootWithDrive(overlay() + ",copy-on-read=on");
+    var sender = (DiskSender) pair.source.send(pair.transfer, DiskMoves.NO_ATTEMPT);
+    try (Closeable _ = sender::end;
+        var receiver = receiveSeed(sender)) {
+      relay(sender, receiver, 1 << 20);
+      assertThatNoException().isThrownBy(this::snapshot);
+    }
+  }
+
+  private DiskMoves.Inflow receiveSeed(DiskSender sender) throws IOException {
+    return pair.destination.receive(
+        pair.transfer, DiskMoves.NO_ATTEMPT, sender.offer(), sender::heard);
+  }
+
+  private void snapshot() throws IOException {
+    pair.qmp()
+        .call(
+            "blockdev-snapshot-sync",
+            Map.of("device", "virtio0", "snapshot-file", folder + "/a/snapshot"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raw", "qcow2"})
+  void aDiskOfNoLengthMovesWithTheOthers(String format) throws IOException {
+    Path empty = folder.resolve("a/empty");
+    DiskPair.run("qemu-img create -f", format, empty, 0);
+    pair.kill();
+    pair.boot("-drive if=virtio,format=%s,file=%s".formatted(format, empty));
+    pair.transfer =
+        pair.transfer.toBuilder().addDisks(1, DiskCopy.newBuilder().setName("virtio0")).build();
+    pair.seed();
+    pair.write();
+    pair.copy(2);
+    pair.assertWhole("b");
+    assertThat(DiskPair.run("qemu-img info -f", format, folder.resolve("b/empty")))
+        .contains("virtual size: 0 B");
+  }
+
+  /** A reply that QEMU could not send to a frozen agent would hold up the guest's next drain. */
+  @Test
+  void noMoreIsAskedForThanASmallSocketHolds() throws IOException {
+    Path path = Exports.open(pair.qmp(), folder.resolve("nbd")).socket();
+    pair.qmp().call("block-export-add", Map.of("type", "nbd", "id", "e", "node-name", "node1"));
+    SocketChannel socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    socket.setOption(StandardSocketOptions.SO_SNDBUF, 16 << 10); // Linux doubles it.
+    var disk = ByteBuffer.allocate(DiskPair.DISK_BYTES);
+    try (var nbd = new Nbd(socket, "node1", Nbd.ALLOCATION, "disk1")) {
+      nbd.read(
+          List.of(new Nbd.Extent(0, disk.capacity())),
+          (offset, piece) -> {
+            assertThat(piece.remaining()).isLessThan(24 << 10);
+            disk.position((int) offset).put(piece);
+          });
+    }
+    assertThat(pair.image("a", 1)).hasBinaryContent(disk.array());
+  }
+
+  @Test
+  @KnownBug(value = "hung-read-holds-up-a-cancel", failsWith = "the end of the seed")
+  void aSeedEndsThoughAReadOfItHangs() throws IOException {
+    Path trace = Files.createFile(folder.resolve("trace"));
+    DiskPair.run("qemu-img create -f qcow2", folder.resolve("a/top"), "1M");
+    DiskPair.run("qemu-io -c", "write 0 512", folder.resolve("a/top")); // QEMU reads it at once.
+    bootWithDrive(
+        "%s/a/top,backing.driver=null-co,backing.latency-ns=%d -trace nbd_co_receive_* -D %s"
+            .formatted(folder, Duration.ofDays(1).toNanos(), trace));
+    pair.transfer = pair.transfer.toBuilder().removeDisks(0).removeDisks(0).build();
+    Thread seed = Workers.start("seed", pair::seed, _ -> {});
+    try {
+      // The first request is for the top image's own cluster.
+      await().forever().until(() -> Files.readString(trace).matches("(?s)(.*\\(read\\)){2}.*"));
+      assertThat(
+              Workers.begin(() -> {
+                pair.source.end(pair.transfer);
+                return true;
+              }))
+          .as("the end of the seed")
+          .succeedsWithin(Duration.ofSeconds(2));
+    } finally {
+      pair.kill();
+      Uninterruptibles.joinUninterruptibly(seed);
+    }
   }
 
   @Test
@@ -166,14 +255,9 @@ final class SeedHazardsIT {
     bootWithDrive(overlay + ",node-name=image");
     var sender = (DiskSender) pair.source.send(pair.transfer, DiskMoves.NO_ATTEMPT);
     try (sender;
-        var receiver =
-            pair.destination.receive(
-                pair.transfer, DiskMoves.NO_ATTEMPT, sender.offer(), sender::heard)) {
+        var receiver = receiveSeed(sender)) {
       relay(sender, receiver, 1 << 20);
-      pair.qmp()
-          .call(
-              "blockdev-snapshot-sync",
-              Map.of("device", "virtio0", "snapshot-file", folder + "/a/snapshot"));
+      snapshot();
       relay(sender, receiver, 16 << 20);
       pair.qmp().call("block-commit", Map.of("device", "virtio0", "base-node", "image"));
       await().forever().until(() -> pair.qmp().call("query-block-jobs").at("/0/ready").asBoolean());
