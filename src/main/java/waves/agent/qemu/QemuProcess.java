@@ -100,9 +100,13 @@ public record QemuProcess(long pid, List<String> words) {
     return new QemuProcess(thread, List.of(commandLine(thread).split("\0", -1)));
   }
 
-  /** The folders that it shares with its guest, and the files of its consoles and its memory. */
+  /**
+   * The folders that it shares with its guest, and the files of its consoles, its memory and its
+   * direct boot.
+   */
   public Stream<String> namedFiles() {
-    return Stream.of("fsdev", "virtfs", "chardev", "serial", "mem-path")
+    return Stream.of(
+            "fsdev", "virtfs", "chardev", "serial", "mem-path", "kernel", "initrd", "shim", "dtb")
         .flatMap(this::parts)
         .map(part -> part.replaceFirst("^(path=|logfile=|file:)", ""))
         .filter(path -> path.startsWith("/"));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,5 +25,12 @@ class QemuProcessTest {
     Path link =
         Files.createSymbolicLink(root.resolve(name), Files.createFile(root.resolve(target)));
     assertThat(QemuProcess.isSystemQemu(link.toString(), root.toString())).isEqualTo(passes);
+  }
+
+  @Test
+  void aKernelAndItsInitrdAreAmongAGuestsFiles() {
+    String line = "qemu -kernel /store/vmlinuz -initrd /store/initrd -append /quiet";
+    assertThat(new QemuProcess(1, List.of(line.split(" "))).namedFiles())
+        .containsExactlyInAnyOrder("/store/vmlinuz", "/store/initrd");
   }
 }
