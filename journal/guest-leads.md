@@ -19,7 +19,7 @@ These come from model-run readings of the agent. A name in the second column is 
 | A stuck `qemu-nbd` holds a move, or writes late. | Fixed: `hung-destination-disk-holds-a-move-for-ever`, `paused-image-server-overwrites-newer-writes`. |
 | A store has no hard links. | Refused before the seed: `aCopyThatCouldNotBeGivenItsNameIsNotSeeded`. |
 | A share that a btrfs hides counts as mounted. | Showed on a made-up table, and fixed: `aShareThatABtrfsHidesDoesNotCount`. |
-| With small socket buffers, a frozen agent holds up its guest. | Not run, since `net.core.wmem_default` is the whole machine's. It would have to be lowered from 208 KiB to about 128. |
+| With small socket buffers, a frozen agent holds up its guest. | Showed at 96 KiB and below, and fixed: `frozen-agent-holds-up-a-guest-with-small-buffers`. |
 | A copy gets `qemu-img`'s defaults. | Fixed: `copy-loses-its-qcow2-options`. |
 | A disk that grows just before the stop arrives short. | Fixed: `disk-grown-in-a-move-fails-writes-after-it`. |
 | A raw disk with an offset arrives shifted. | Showed, and fixed: the destination checks the size that its QEMU opened. |
@@ -29,13 +29,13 @@ These come from model-run readings of the agent. A name in the second column is 
 | A seed stalls a guest behind another disk, or an idle CD. | Fixed but for disks without virtio: `seed-freezes-guest-while-another-disk-stalls`, `agent-freezes-guest-whose-idle-cd-is-on-a-hung-store`. |
 | A backup deletes the seed. A device's name silences its host. A deleted socket blocks a guest. | Fixed: `backup-job-deletes-the-seed`, `device-named-as-its-node-silences-its-host`, `deleted-socket-file-blocks-a-guest-for-good`. |
 | A bad sector at the source gets a wrong reason. | Showed, and fixed: `aBadSectorAtTheSourceIsCalledAnIoError`. |
-| A seed stops a vhost disk under libvirt. | Run under system libvirt with vhost-user, and the guest went on writing. vhost-scsi was not run. The agent asks only about the queues of two other types. |
+| A seed stops a vhost disk under libvirt. | Run under system libvirt with vhost-user, and the guest went on writing. vhost-scsi cannot be run on a kernel with no `/dev/vhost-scsi`. The agent asks only about the queues of two other types. |
 | UEFI variables are lost under the other drivers. | Fixed for all: `uefi-variables-written-in-the-copy-are-lost`. |
 | One copied disk turns off libvirt's check of the others. | Fixed: `unsafe-flag-lets-an-abort-lock-a-guest-out`. |
 | A lost guest's NVRAM is still the template. | Fixed: `lost-guest-is-left-where-its-nvram-never-came`. |
-| The sync of an NVRAM fails after the resume. | Not run. The state is now stored before the confirmation, so nothing rests on that sync alone. |
+| The sync of an NVRAM fails after the resume. | The guest runs on. Its definition then dropped the variables too early, which is fixed: `variables-are-dropped-before-their-file-is-synced`. |
 | libvirt's `auto_shutdown_restore` boots a source's copy. | Showed, and fixed: `libvirt-restores-a-guest-that-has-left`. |
-| `libvirt-guests` boots a guest whose LUN or RBD disk has no lock. | No such disk was run. The drop-in goes by the label alone, and its test has a guest with no lock at all. |
+| `libvirt-guests` boots a guest whose LUN or RBD disk has no lock. | No such disk was run, for want of an iSCSI target or a Ceph cluster. The drop-in goes by the label alone, and its test has a guest with no lock at all. |
 | The helper that takes shared files ignores a guest's own DAC label. | Fixed: `dead-transient-copy-takes-the-shared-disk`. |
 | A new VM inherits an NVRAM. | Fixed: `new-vm-inherits-a-departed-vms-nvram`. |
 | A copy overwrites or empties shared main memory. | Fixed: `noCopyIsMadeIntoTheFileInWhichTheGuestRuns`. |
@@ -43,7 +43,13 @@ These come from model-run readings of the agent. A name in the second column is 
 | A final copy that overruns is drained whole, which passes the pause limit. | One run with a burst of 1.5 GiB held. To break that copy instead can cost the guest a disk. |
 | A copy's `<source>` loses `seclabel` and `startupPolicy`. | True, by reading. The copy is a new file, which libvirt must label, and which exists. |
 | A guest that was silent before its move gets only one second to answer. | True, by reading. It is then unchecked, and never failed or passed. |
-| A hung read at the source holds up a cancel. Indexes and digests read too much, or are made again. References use too many threads or cores. Compression stays off. `resume` leaves the night paused. | Not run. By reading they cost time, and harm no guest. |
+| A hung read at the source holds up a cancel. | Showed, and is open: `hung-read-holds-up-a-cancel`. |
+| A disk has no length. A bare guest's kernel is on a store. A next boot needs another bridge. | Each showed, and is fixed: `disk-of-no-length-blocks-its-guest`, `bare-guests-kernel-does-not-count-for-its-rack`, `next-boot-lacks-what-only-its-stored-definition-names`. |
+| A `lazy_refcounts` seed stands still after its destination's agent restarts. | It did not in six kills of the servers in a seed of 400 MiB. Each stream went on within 2 s, and the copies were whole. |
+| `shared_filesystems` is demanded where `dynamic_ownership` is off. | It is not, if the agent can read `qemu.conf`: `libvirtMustKnowThatADiskWhichStaysIsShared`. |
+| `Ownership` ignores a guest's own sVirt label. It, `ImageLocks` and `--delete-all` may go wrong on NFS. | Neither can be run on a kernel without SELinux, AppArmor or NFS. By reading, the helper would leave its own label on a store that keeps labels. |
+| An NVDIMM's whole file is synced in the pause. | Not run. By reading it costs attempts, and no data. |
+| Indexes and digests read too much, or are made again. References use too many threads or cores. Compression stays off. `resume` leaves the night paused. | Not run. By reading they cost time, and harm no guest. |
 
 ## The sweep of file operations
 

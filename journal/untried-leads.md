@@ -9,10 +9,8 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | groups | `FullHalls` ignores disk space, and a change of room may make it throw seeds away. `SplitCheck.ofFiles` does not look at stores, and `SplitWays` counts no disks. |
 | plans | "Fits" prints a drain's blocked VM. A drain's chatter may refuse an unrelated night. Neither showed in four small simulated halls. |
 | slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. Neither showed in the simulator, so try real processes. |
-| libvirt | `Ownership` ignores a guest's own sVirt label. Neither it nor `ImageLocks` was run on NFS. An NVDIMM's whole file is synced in the pause, which can cost attempts. `shared_filesystems` is demanded even where `dynamic_ownership` is off. |
 | the outside check | `checks/promises --scenario disks --seed 207171` failed `recovers` twice on three crowded cores. |
 | requests | `cancel VM` holds it against every open drain, even one whose host it reaches later. `drain --end evacuation` once said "none was due" beside a pending move. A return from a further hall may split a group if one landing settles late. A drain's commit that is reverted after `evacuate` may leave its VM with no request. A split group that only a drain wants is not joined while a member is blocked. |
 | answers | A rolling drain counts moves as VMs. With a member's agent dead in a further hall, a plan fitted and the rack stayed reserved. A survey does not probe paths from a further hall. A block by the round trip is summed up as "writes too fast to copy". |
-| disks | A zero-length disk blocked its VM. `--delete-all` cannot see another host's locks on NFS. A `lazy_refcounts` seed once stood still for 90 s after its destination's agent restarted. Destinations check bridges and secrets only for the live definition. Under bare QEMU a kernel or initrd on a store may not count for its rack. |
 | credentials | After an upgrade, a host that was down while its signer was revoked may be refused a plain rejoin. |
 | sFlow | A forwarder that opens a socket for each datagram may have its samples dropped. |

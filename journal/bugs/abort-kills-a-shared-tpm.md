@@ -11,6 +11,6 @@
 **Fix.** Such a guest is listed for a cold move, as it already was with swtpm 0.7. With local state it moves live. No order of steps avoids the first harm: the destination
 must load the state before the commit, and a source must be able to resume until then without reaching it.
 
-**Test.** `SharedFilesTest.aSharedTpmKeepsAGuestFromMovingLive`.
+**Test.** `SharedFilesTest.aSharedTpmKeepsAGuestFromMovingLive`. `aGuestWithASharedTpmMovesLive` is expected to fail.
 
 **Cost.** Those guests no longer move live.

@@ -32,5 +32,5 @@ So no fix exists without a new input that says whose each disk and name is. Take
 given the guest that disk, or one of that name and content, and the agent is honest. Every other process gets the same messages and finds the same files in both. The second move must be made, so the first is too.
 To let the destination name each copy would stop only the choice of names. It would break Nova and every start program, which expect the source's path.
 
- `LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused` and
+`LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused`, `anImageWhoseHeaderIsPointedAtAHostsOwnFileIsRefused` and
 `SeedHazardsIT.aSourceCannotMakeAFileUnderAnotherGuestsName` are expected to fail.

@@ -12,4 +12,8 @@ A next boot that needs the image beneath an overlay is refused as the attempt be
 **Test.** `LibvirtDiskMovesIT.aDiskThatTheNextBootNamesOtherwiseIsDefinedAsItsCopy` and `anImageThatTheNextBootRestsOnIsNotLeftBehind`. The second failed once in its own
 clean-up, which had not ended its attempt.
 
-**Cost.** A listing reads a guest's definitions a few more times. An edit that is made at the source after the handover, and brings a new name for the image, still arrives as it was typed.
+**An edit after the handover** that brought a new name for the image arrived as it was typed. With a hard link on shared storage, the next boot would have used the stale image.
+The destination cannot tell what such a name means at the source, so it refuses any late edit that names a new image of a guest whose disks have moved (`Landing`).
+`aLateEditDoesNotPointTheNextBootAtTheOldImage` shows it. The test after it first failed because `ScriptedLeader` settled both hosts together, unlike a real leader.
+
+**Cost.** A listing reads a guest's definitions a few more times. A disk that is rightly added to the stored definition in such a pause stays at the source, like any [refused edit](late-edit-stays-at-source.md).

@@ -67,7 +67,8 @@ final class Attachment implements Closeable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
-    nvramFiles = new NvramFiles(notes, stateFiles);
+    nvramFiles =
+        new NvramFiles(notes, stateFiles, Places.root(folder).resolve("var/lib/waves-agent"));
     offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);

@@ -224,14 +224,16 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
       new Definitions(libvirt).drop(domain, attempt);
     } else if (domain != null) {
       boolean own = note != null && domain.isActive() && owns(domain, attempt);
+      if (own && ending == Ending.ARRIVED) {
+        // The agent that resumed it may not have come so far, and the label has its variables.
+        BootFiles.sync(libvirt.monitor(domain));
+      }
       keepDefinition(domain, attempt, note, own);
       if (note != null && own) {
         if (ending == Ending.STAYED) { // One that it never stopped may have lost a disk too.
           requireNoJob(domain);
           correctCrashedState(domain, attempt);
           resume(domain, attempt, () -> {});
-        } else { // The agent that resumed it may not have come so far.
-          BootFiles.sync(libvirt.monitor(domain));
         }
         tidy(domain, note);
       }

@@ -1,7 +1,9 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import java.util.List;
 import org.w3c.dom.Element;
+import waves.agent.storage.Disk;
 
 /**
  * The stored definition of a guest that has just arrived, which its source may still replace.
@@ -26,9 +28,16 @@ record Landing(long attempt, Domain domain, String digest) {
       throw new IOException("it is the definition of another guest");
     } else if (digest.isEmpty() || !equals(of(attempt, domain, libvirt))) {
       throw new IOException("the definition has been changed here too");
+    } else if (!relocation.copies().isEmpty()
+        && !images(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))).containsAll(images(xml))) {
+      throw new IOException("it names a new image, which may be one that the move has left behind");
     }
     fitting.apply(xml);
     new Definitions(libvirt).takeEdit(domain, xml, edit.autostart());
     return of(attempt, domain, libvirt);
+  }
+
+  private static List<Disk> images(Element definition) {
+    return DomainDisks.of(definition).stream().map(Disk::writable).toList();
   }
 }

@@ -797,8 +797,8 @@ final class LibvirtGuest implements DrivenGuest {
           && active() == null) {
         attachment.ownership.restoreAfter(note, client());
       }
-      if (notes.read(vm).isEmpty() && client().find(vm).orElse(null) instanceof Domain domain) {
-        attachment.nvramFiles.recallDeparture(domain, attempt, attachment, client());
+      if (notes.read(vm).isEmpty()) {
+        attachment.nvramFiles.recallDeparture(vm, attempt, attachment, client());
       }
       custody().settle(attempt, ending);
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());

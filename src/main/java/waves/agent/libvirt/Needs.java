@@ -38,6 +38,9 @@ record Needs(Need.Host source, Domain domain) {
     if (files.onlyLock().orElse(null) instanceof Disk file) {
       needs.add(SameVolume.of(file, source));
     }
+    if (offered.isEmpty()) {
+      needs.addAll(ofNextBoot(definitions));
+    }
     return needs.stream()
         .map(need ->
             need instanceof SameVolume(Disk disk, Volume volume)
@@ -81,11 +84,24 @@ record Needs(Need.Host source, Domain domain) {
       var _ = check.admit(Xml.print(definition));
     }
     needs.addAll(Resource.of(definitions.getFirst()));
+    needs.addAll(ofNextBoot(definitions));
     Optional.of(Allotment.of(definitions.getFirst()).withoutPlainMemory())
         .filter(Allotment::holdsAny)
         .ifPresent(needs::add);
     needs.addAll(known(definitions, true, movable));
     return needs;
+  }
+
+  /** What only the stored definition names. A guest loses nothing that it lacks here too. */
+  private List<Resource> ofNextBoot(List<Element> definitions) throws IOException {
+    List<Resource> present = new ArrayList<>();
+    for (Resource resource :
+        Sets.difference(Resource.of(definitions.getLast()), Resource.of(definitions.getFirst()))) {
+      if (resource.objection(source).isEmpty()) {
+        present.add(resource);
+      }
+    }
+    return present;
   }
 
   private List<Need> known(List<Element> definitions, boolean byFolder, Set<Disk> skipped)

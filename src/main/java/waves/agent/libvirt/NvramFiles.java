@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
+import waves.agent.disk.Folders;
 import waves.agent.disk.Nvram;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.reference.ImageChain.Image;
@@ -19,8 +20,12 @@ import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.site.Json;
 
-/** Changes the NVRAM files of guests that do not run. Only libvirt may write those. */
-record NvramFiles(Notes notes, StateFiles stateFiles) {
+/**
+ * Changes the NVRAM files of guests that do not run. Only libvirt may write those.
+ *
+ * @param lasting a folder that outlasts a reboot, which is made when it is first needed
+ */
+record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
   /** The name of a domain that never starts. */
   static final String HELPER = "waves-nvram-helper";
 
@@ -51,7 +56,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles) {
 
   /**
    * At a source. {@code theirs} is what {@link #ifLocal} says at its destination. The note outlasts
-   * the definition, and the mark a reboot.
+   * the definition, and its copy a reboot.
    */
   void expectDeparture(Domain domain, long attempt, Need.Host host, List<String> theirs)
       throws IOException {
@@ -70,38 +75,57 @@ record NvramFiles(Notes notes, StateFiles stateFiles) {
       Json.write(note(domain.name()), spare);
       if (libvirt.isStored(domain)) {
         Mark.NVRAM.write(libvirt, domain, spare.pack());
+      } else {
+        keepForReboot(domain.name(), spare);
       }
     }
+  }
+
+  /** libvirt forgets a transient domain at a reboot, with all its marks. */
+  private void keepForReboot(String vm, Spare spare) {
+    try {
+      Files.createDirectories(lasting);
+      Folders.save(lastingNote(vm), spare);
+    } catch (IOException e) {
+      LOG.warn("a power cut would leave the NVRAM of vm={} cause=\"{}\"", vm, e.toString());
+    }
+  }
+
+  private Path lastingNote(String vm) {
+    return lasting.resolve(note(vm).getFileName());
   }
 
   private Path note(String vm) {
     return notes.file(vm, "nvram");
   }
 
-  private @Nullable Spare noted(String vm) throws IOException {
-    return Files.exists(note(vm))
-        ? Json.MAPPER.readValue(Files.readAllBytes(note(vm)), Spare.class)
-        : null;
+  private static @Nullable Spare read(Path note) throws IOException {
+    return Files.exists(note) ? Json.MAPPER.readValue(Files.readAllBytes(note), Spare.class) : null;
   }
 
   /**
    * Precedes the settling of a source that has rebooted. No file's identity outlasts that, so the
    * file need only still be this host's own.
    */
-  void recallDeparture(Domain domain, long attempt, Attachment attachment, Libvirt libvirt) {
+  void recallDeparture(String vm, long attempt, Attachment attachment, Libvirt libvirt) {
     try {
-      if (libvirt.isStored(domain)
-          && Mark.NVRAM.read(libvirt, domain).orElse(null) instanceof String text) {
-        Spare spare = Spare.unpack(text);
+      if (keptOverReboot(vm, libvirt) instanceof Spare spare && spare.attempt == attempt) {
         List<String> ours = ifLocal(spare.file, attachment.host(libvirt).places());
-        if (spare.attempt == attempt && !ours.isEmpty()) {
-          Json.write(
-              note(domain.name()), new Spare(attempt, spare.file, ours.getFirst(), spare.template));
+        if (!ours.isEmpty()) {
+          Json.write(note(vm), new Spare(attempt, spare.file, ours.getFirst(), spare.template));
         }
       }
     } catch (IOException | IllegalArgumentException e) {
-      warn(domain.name(), e);
+      warn(vm, e);
     }
+  }
+
+  private @Nullable Spare keptOverReboot(String vm, Libvirt libvirt) throws IOException {
+    return libvirt.find(vm).orElse(null) instanceof Domain domain
+            && libvirt.isStored(domain)
+            && Mark.NVRAM.read(libvirt, domain).orElse(null) instanceof String text
+        ? Spare.unpack(text)
+        : read(lastingNote(vm));
   }
 
   private static void warn(String vm, Exception cause) {
@@ -115,12 +139,15 @@ record NvramFiles(Notes notes, StateFiles stateFiles) {
    */
   void settleDeparture(String vm, long attempt, boolean left, Libvirt libvirt) {
     try {
-      if (noted(vm) instanceof Spare spare && spare.attempt == attempt) {
+      if (read(note(vm)) instanceof Spare spare && spare.attempt == attempt) {
         Domain domain = libvirt.find(vm).orElse(null);
         if (domain != null && libvirt.isStored(domain)) {
           Mark.NVRAM.write(libvirt, domain, null);
         } else if (left && domain == null) {
           stateFiles.unlessNamed(spare.file, vm, libvirt, () -> setAside(spare, libvirt));
+        }
+        if (Files.deleteIfExists(lastingNote(vm))) {
+          Folders.sync(lasting);
         }
         Files.delete(note(vm));
       }

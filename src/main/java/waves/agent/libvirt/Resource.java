@@ -40,7 +40,7 @@ record Resource(Kind kind, String name) implements Need {
     }
   }
 
-  /** All that a live definition names. */
+  /** All that a definition names. */
   static Set<Resource> of(Element domain) {
     Set<Resource> all = new LinkedHashSet<>();
     for (Element card : children(child(domain, "devices"), "interface")) {

@@ -14,8 +14,18 @@ import java.nio.file.Path;
  * @param visible the nearest part of it that exists, and that the agent can see
  */
 public record RealPath(Path path, Path visible) {
-  /** Throws if a link dangles, or if the path goes up where the agent cannot follow. */
+  /** As many as Linux follows. */
+  private static final int MOST_LINKS = 40;
+
+  /** Throws if a link dangles or loops, or if the path goes up where the agent cannot follow. */
   public static RealPath of(String absolute) throws IOException {
+    return of(absolute, 0);
+  }
+
+  private static RealPath of(String absolute, int links) throws IOException {
+    if (links > MOST_LINKS) {
+      throw new IOException(absolute + " is in a loop of links");
+    }
     Path given = parse(absolute);
     Path seen = given;
     while (!Files.exists(seen, LinkOption.NOFOLLOW_LINKS) && seen.getParent() instanceof Path up) {
@@ -29,7 +39,7 @@ public record RealPath(Path path, Path visible) {
       }
     }
     if (Files.isSymbolicLink(seen) && !Files.exists(seen) && !Files.notExists(seen)) {
-      return of(text(seen.resolveSibling(Files.readSymbolicLink(seen)).resolve(rest)));
+      return of(text(seen.resolveSibling(Files.readSymbolicLink(seen)).resolve(rest)), links + 1);
     }
     Path visible = seen.toRealPath();
     return new RealPath(visible.resolve(rest).normalize(), visible);

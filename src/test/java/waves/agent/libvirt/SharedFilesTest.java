@@ -10,10 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.agent.storage.Mounts;
 
 final class SharedFilesTest {
   private static final String DISK = "<disk type='file'><source file='STORE/disk'/></disk>";
+  private static final String TPM = "<tpm><backend><source path='STORE/tpm'/></backend></tpm>";
 
   @TempDir Path root;
 
@@ -50,9 +52,14 @@ final class SharedFilesTest {
 
   @Test
   void aSharedTpmKeepsAGuestFromMovingLive() throws IOException {
-    String tpm = DISK + "<tpm><backend><source path='STORE/tpm'/></backend></tpm>";
-    assertThat(of("nfs4", "", tpm).obstacle().orElse("")).contains("on local storage");
-    assertThat(of("ext4", "", tpm).obstacle()).isEmpty();
+    assertThat(of("nfs4", "", DISK + TPM).obstacle().orElse("")).contains("on local storage");
+    assertThat(of("ext4", "", DISK + TPM).obstacle()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "abort-kills-a-shared-tpm", failsWith = "its obstacle")
+  void aGuestWithASharedTpmMovesLive() throws IOException {
+    assertThat(of("nfs4", "", DISK + TPM).obstacle()).as("its obstacle").isEmpty();
   }
 
   private SharedFiles of(String type, String setting, String devices) throws IOException {

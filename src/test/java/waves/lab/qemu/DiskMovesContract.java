@@ -497,6 +497,16 @@ abstract class DiskMovesContract {
     endTransfer();
   }
 
+  /** A destination takes late edits only once it has settled. */
+  void landDestinationFirst(Attempt attempt) {
+    leader.log(attempt, Outcome.COMMITTED);
+    awaitStep(attempt.getDestination(), attempt, Step.DONE);
+    leader.settleAt(attempt.getDestination(), attempt.getId());
+    leader.log(attempt, Outcome.LANDED);
+    leader.settle(attempt.getId());
+    endTransfer();
+  }
+
   void end(Attempt attempt, Outcome outcome) {
     leader.log(attempt, outcome);
     until(

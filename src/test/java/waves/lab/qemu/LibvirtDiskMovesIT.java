@@ -168,6 +168,32 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   @Test
+  void aLateEditDoesNotPointTheNextBootAtTheOldImage() throws IOException {
+    Path shared = Files.createDirectories(folder.resolve("shared"));
+    Path link = Files.createLink(shared.resolve(vm), image("a", "raw"));
+    var attempt = ready();
+    edit(image("a", "raw") + "'", link + "'");
+    landDestinationFirst(attempt);
+    assertThat(storedXml("b")).contains(image("b", "raw") + "'").doesNotContain(link.toString());
+    assertThat(storedXml("a")).contains(link.toString());
+  }
+
+  @Test
+  void anyOtherLateEditFollowsTheDisks() throws IOException {
+    var attempt = ready();
+    edit("</name>", "</name><title>late</title>");
+    landDestinationFirst(attempt);
+    assertThat(until(() -> storedXml("b"), xml -> xml.contains("<title>late")))
+        .contains(image("b", "raw") + "'");
+  }
+
+  private String storedXml(String host) throws IOException {
+    try (Libvirt libvirt = connect(host)) {
+      return libvirt.xml(libvirt.find(vm).orElseThrow(), Libvirt.XML_INACTIVE);
+    }
+  }
+
+  @Test
   void anImageThatTheNextBootRestsOnIsNotLeftBehind() throws IOException {
     Path raw = image("a", "raw");
     run("qemu-img create -f qcow2 -F raw -u -b", raw, folder.resolve("overlay"), "1M");
@@ -181,9 +207,9 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   private void edit(String part, String replacement) throws IOException {
+    String xml = storedXml("a");
+    assertThat(xml).contains(part);
     try (Libvirt libvirt = connect("a")) {
-      String xml = libvirt.xml(libvirt.find(vm).orElseThrow(), Libvirt.XML_INACTIVE);
-      assertThat(xml).contains(part);
       var _ = libvirt.define(xml.replace(part, replacement));
     }
   }

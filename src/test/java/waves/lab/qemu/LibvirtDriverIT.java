@@ -342,6 +342,27 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(nvram).hasBinaryContent(variables(7));
   }
 
+  /** A link to itself fails the agent's sync, and not QEMU, which has the file open. */
+  @Test
+  @Execution(CONCURRENT)
+  void theDefinitionKeepsTheVariablesUntilTheirFileIsSynced(@TempDir Path local)
+      throws IOException {
+    var _ = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    Files.delete(local.resolve("own"));
+    Files.createSymbolicLink(local.resolve("own"), local.resolve("own"));
+    assertThatIOException()
+        .isThrownBy(() -> destination.resume(VM, 1))
+        .isNotInstanceOf(ResumeRefusedException.class);
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+    assertThatIOException().isThrownBy(() -> destination.settle(VM, 1, Ending.ARRIVED));
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).contains("\"flash\":");
+    actAs(DESTINATION, local);
+    destination.settle(VM, 1, Ending.ARRIVED);
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).doesNotContain("urn:waves");
+    assertThat(definition(DESTINATION)).isEqualTo("autostart");
+  }
+
   @Test
   @Execution(CONCURRENT)
   void aGuestLeavesItsVariablesToNoNamesake(@TempDir Path local) throws IOException {
@@ -381,13 +402,24 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(value = "source-power-cut-leaves-nvram-to-the-next-vm", failsWith = "source's NVRAM")
   void aSourceThatRebootsLeavesNoVariablesOfATransientGuest(@TempDir Path local)
       throws IOException {
-    Path nvram = copyWithLocalNvram(local);
+    Path nvram = copyWithLocalNvram(local, Libvirt::undefine);
     destination.awaitFullState(VM);
-    administer(SOURCE, Libvirt::undefine);
     assertResetAfterAReboot(nvram, local);
+    assertThat(hosts.daemon(SOURCE).home.resolve("var/lib/waves-agent")).isEmptyDirectory();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aTransientGuestThatStaysKeepsItsVariablesThroughAReboot(@TempDir Path local)
+      throws IOException {
+    Path nvram = copyWithLocalNvram(local, Libvirt::undefine);
+    actAs(SOURCE, local);
+    source = reboot(SOURCE);
+    source.settle(VM, 1, Ending.STAYED);
+    source.settle(VM, 1, Ending.LEFT); // Wiped schedulers count attempts from 1 again.
+    assertThat(nvram).hasBinaryContent(variables(7));
   }
 
   private void assertResetAfterAReboot(Path nvram, Path local) throws IOException {
@@ -404,10 +436,15 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   private Path copyWithLocalNvram(Path local) throws IOException {
+    return copyWithLocalNvram(local, (_, _) -> {});
+  }
+
+  private Path copyWithLocalNvram(Path local, Administration first) throws IOException {
     allow(local);
     Path nvram = local.resolve("own/nvram");
     actAs(SOURCE, local);
     restartWithNvram(Files.write(nvram, variables(7)));
+    administer(SOURCE, first);
     byte[] description = handshake(source).describe(VM);
     actAs(DESTINATION, local);
     Files.write(nvram, variables(0));

@@ -127,6 +127,42 @@ final class LibvirtFitIT {
   }
 
   @Test
+  @KnownBug(value = "destination-starts-any-definition", failsWith = "the arrival")
+  void anImageWhoseHeaderIsPointedAtAHostsOwnFileIsRefused(@TempDir Path local) throws IOException {
+    Path image = root.resolve("pointed");
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", image.toString(), "1M"));
+    boot("pointer", DEVICES, DISK.formatted("qcow2", image, ""));
+    byte[] description = handshake(source).describe("pointer");
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      libvirt.destroy(libvirt.find("pointer").orElseThrow());
+    }
+    Path own = Files.write(local.resolve("own"), new byte[512]);
+    Programs.run(List.of("qemu-img", "rebase", "-uFraw", "-b" + own, image.toString()));
+    Throwable refusal =
+        catchThrowable(() -> handshake(destination).prepare("pointer", ++attempt, description));
+    turnBack("pointer");
+    assertThat(refusal).as("the arrival's refusal").isNotNull();
+  }
+
+  /** The hosts share all paths here, so the file goes once the source has been asked. */
+  @Test
+  void whatOnlyTheNextBootNeedsIsAskedForIfItsSourceHasIt() throws IOException {
+    Path kernel = image("kernel");
+    boot("upgraded", "", "");
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      String xml = libvirt.xml(libvirt.find("upgraded").orElseThrow(), Libvirt.XML_INACTIVE);
+      var _ = libvirt.define(xml.replace("</os>", "<kernel>%s</kernel></os>".formatted(kernel)));
+    }
+    assertTaken("upgraded");
+    List<String> terms = terms("upgraded");
+    byte[] description = handshake(source).describe("upgraded");
+    Files.delete(kernel);
+    assertThat(objections(terms)).containsExactly("it has no file " + kernel);
+    assertRefused("upgraded", description, "it has no file " + kernel);
+    assertTaken("upgraded");
+  }
+
+  @Test
   void aFileThatIsNotAllowedOrNotThereIsForeseen(@TempDir Path local) throws IOException {
     Path iso = Files.write(local.resolve("seed"), new byte[512]);
     boot("seeded", DEVICES, DISK.formatted("raw", iso, "<readonly/>").replace("vda", "vdb"));

@@ -3,6 +3,7 @@ package waves.lab.qemu;
 import static java.util.Objects.requireNonNull;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -66,6 +67,7 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
   private long seq;
 
   private static final class Host {
+    final Set<Long> settled = ConcurrentHashMap.newKeySet();
     final URI hypervisor;
     @Nullable Thread thread;
     @Nullable Connection<ToAgent> connection;
@@ -203,18 +205,20 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
           until(
               () -> host(name).report,
               _ ->
-                  attempt(name, id).getStep() == Step.DONE
+                  host(name).settled.contains(id)
+                      || attempt(name, id).getStep() == Step.DONE
                       || transfer(name, id).getStage() == Stage.CLEARED);
     }
     synchronized (this) {
       List.of(transfers, attempts, orders).forEach(table -> table.remove(id));
-      hosts
-          .values()
-          .forEach(host ->
-              send(
-                  host,
-                  ToAgent.newBuilder().setAssignments(Assignments.newBuilder().addSettled(id))));
+      hosts.keySet().forEach(name -> settleAt(name, id));
     }
+  }
+
+  /** Has one host forget it, as a real leader does as soon as that one is done. */
+  synchronized void settleAt(String name, long id) {
+    host(name).settled.add(id);
+    send(host(name), ToAgent.newBuilder().setAssignments(Assignments.newBuilder().addSettled(id)));
   }
 
   /** The order is repeated in every grant. A rate of 0 takes the lane away. */
@@ -302,11 +306,11 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
   }
 
   private void tellAll() {
-    var news =
-        Assignments.newBuilder()
-            .addAllAttempts(attempts.values())
-            .addAllTransfers(transfers.values());
     for (Host host : hosts.values()) {
+      var news =
+          Assignments.newBuilder()
+              .addAllAttempts(Maps.filterKeys(attempts, id -> !host.settled.contains(id)).values())
+              .addAllTransfers(transfers.values());
       send(host, ToAgent.newBuilder().setAssignments(news));
       grant(host);
     }
