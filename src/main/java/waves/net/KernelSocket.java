@@ -28,8 +28,12 @@ import org.jspecify.annotations.Nullable;
  * What Linux knows of a TCP socket and the JDK does not pass on. Use it only while that is open.
  */
 public final class KernelSocket {
-  /** Linux before 4.19 counts no bytes. */
-  public record Sent(long bytes, long retransmittedBytes) {}
+  /**
+   * Linux before 4.19 counts no bytes.
+   *
+   * @param segmentBytes the most that it now puts in one packet, without headers
+   */
+  public record Sent(long bytes, long retransmittedBytes, int segmentBytes) {}
 
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
@@ -44,6 +48,7 @@ public final class KernelSocket {
   private static final int TCP_USER_TIMEOUT = 18;
 
   // Offsets in struct tcp_info, which only ever grows at its end.
+  private static final int SND_MSS = 16;
   private static final int MIN_RTT = 148;
   private static final int BYTES_SENT = 200;
   private static final int BYTES_RETRANS = 208;
@@ -82,7 +87,10 @@ public final class KernelSocket {
   /** Since it was opened. Retransmitted bytes count in both figures. */
   public Sent sent() throws IOException {
     requireInfo();
-    return new Sent(buffer.get(JAVA_LONG, BYTES_SENT), buffer.get(JAVA_LONG, BYTES_RETRANS));
+    return new Sent(
+        buffer.get(JAVA_LONG, BYTES_SENT),
+        buffer.get(JAVA_LONG, BYTES_RETRANS),
+        buffer.get(JAVA_INT, SND_MSS));
   }
 
   /** The quickest that the peer's kernel has acknowledged a packet, from the SYN on. */

@@ -40,7 +40,9 @@ final class Lane {
   final OutgoingStream stream;
   final Route route;
   final Pacer pacer;
-  final WireCost cost;
+
+  /** It changes only under the lock. */
+  volatile WireCost cost;
 
   private final Condition changed;
   private final List<Strand> strands = new ArrayList<>();
@@ -86,6 +88,12 @@ final class Lane {
   void connected(double roundTripS) {
     pathS = roundTripS;
     openStrands();
+  }
+
+  /** From now on it pays for packets of this size, which is less than its route states. */
+  void fitPackets(int mtu) {
+    cost = new WireCost(cost.scale(), Math.min(mtu, cost.mtu()));
+    fullPayloadBytes = cost.fullPayloadBytes(pacer.marginBytes(), pacer.bytesPerS());
   }
 
   /** A frame that was sent at this time has been answered. */

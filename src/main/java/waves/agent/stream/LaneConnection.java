@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Outbox.Piece;
 import waves.net.KernelSocket;
 import waves.site.Framing;
+import waves.site.Link;
 
 /**
  * One TLS connection of a lane. A thread of its own dials it. Then a pump writes its frames as
@@ -186,7 +187,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
     if (readable || stream.settings.nowS() >= unanswered.sinceS() + DEAD_S) {
       channel.read(reader);
     }
-    chargeRetransmissions();
+    followKernel();
     for (int writes = 0; writes < MOST_WRITES_A_TURN; writes++) {
       if (!channel.hasUnsent()) {
         unsealed = unsealedBytes() > 0 ? unsealed : nextFrame(seat, tick && writes == 0);
@@ -238,12 +239,20 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
     }
   }
 
-  /** The kernel sends them unasked, so they are paid for afterwards, out of the frames to come. */
-  private void chargeRetransmissions() throws IOException {
+  /**
+   * The kernel retransmits unasked, so that is paid for afterwards, out of the frames to come. It
+   * also knows of a path whose packets are smaller than the site says.
+   */
+  private void followKernel() throws IOException {
     double nowS = stream.settings.nowS();
     if (kernel != null && nowS >= kernelReadAtS + KERNEL_READ_EVERY_S) {
       kernelReadAtS = nowS;
-      long moreBytes = kernel.sent().retransmittedBytes() - retransmittedBytes;
+      KernelSocket.Sent sent = kernel.sent();
+      int mtu = sent.segmentBytes() + Link.IP_HEADER_BYTES;
+      if (sent.segmentBytes() > 0 && mtu < lane.cost.mtu()) {
+        locked(() -> lane.fitPackets(mtu));
+      }
+      long moreBytes = sent.retransmittedBytes() - retransmittedBytes;
       if (moreBytes > 0) {
         retransmittedBytes += moreBytes;
         locked(() -> pacer.owe(lane.cost.ofWrite(Ints.saturatedCast(moreBytes))));

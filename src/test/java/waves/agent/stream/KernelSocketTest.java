@@ -24,7 +24,7 @@ class KernelSocketTest {
       busy.write(ByteBuffer.allocate(1234));
       KernelSocket.Sent sent = of(busy).sent();
       assertThat(sent.bytes() - sent.retransmittedBytes()).isEqualTo(1234);
-      assertThat(of(idle).sent()).isEqualTo(new KernelSocket.Sent(0, 0));
+      assertThat(of(idle).sent()).extracting("bytes", "retransmittedBytes").containsOnly(0L);
     }
   }
 

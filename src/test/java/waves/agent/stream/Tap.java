@@ -29,6 +29,12 @@ final class Tap implements Closeable {
     Thread.startVirtualThread(() -> accept(destinationPort));
   }
 
+  /** Its connections offer the source no larger a window. */
+  Tap(int destinationPort, int windowBytes) throws IOException {
+    this(destinationPort);
+    server.setReceiveBufferSize(windowBytes);
+  }
+
   Route route(String link, int mtu) {
     return new Route(link, new Address("127.0.0.1", server.getLocalPort()), mtu);
   }
