@@ -11,6 +11,6 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | slow hosts | With one source and one destination, the wrong one is called slow. A guest that may not be throttled stayed on a slow destination beside a sound one. Neither showed in the simulator, so try real processes. |
 | the outside check | `checks/promises --scenario disks --seed 207171` failed `recovers` twice on three crowded cores. |
 | requests | `cancel VM` holds it against every open drain, even one whose host it reaches later. `drain --end evacuation` once said "none was due" beside a pending move. A return from a further hall may split a group if one landing settles late. A drain's commit that is reverted after `evacuate` may leave its VM with no request. A split group that only a drain wants is not joined while a member is blocked. |
-| answers | A rolling drain counts moves as VMs. With a member's agent dead in a further hall, a plan fitted and the rack stayed reserved. A survey does not probe paths from a further hall. A block by the round trip is summed up as "writes too fast to copy". |
+| answers | `plan` on a cluster fits though a source's agent is dead, in any hall. Only `survey` and `status` name that host. |
 | credentials | After an upgrade, a host that was down while its signer was revoked may be refused a plain rejoin. |
 | sFlow | A forwarder that opens a socket for each datagram may have its samples dropped. |

@@ -4,11 +4,13 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -21,6 +23,7 @@ import waves.control.proto.Probe;
 import waves.control.proto.Probed;
 import waves.control.proto.ToAgent;
 import waves.scheduler.api.Paths;
+import waves.site.Evacuation;
 import waves.site.LinkPath;
 import waves.site.Site;
 
@@ -109,18 +112,28 @@ final class PathCheck {
       LeaderView view, int mostPairs, Predicate<LinkPath> wanted) {
     Map<String, List<Path>> bySource = new LinkedHashMap<>();
     if (view.ledger().hasInventory()) {
-      ways(view.ledger().fleet().site())
+      ways(view.ledger().fleet().site(), view.ledger().fleet().scattered().values())
           .forEach((from, to) -> addPaths(view, from, to, mostPairs, wanted, bySource));
     }
     bySource.values().removeIf(List::isEmpty);
     return bySource;
   }
 
-  /** By hall, those that its hosts try. */
-  static Multimap<String, String> ways(Site site) {
+  /**
+   * By hall, those that its hosts try.
+   *
+   * @param scattered the halls of each group that runs in several. The night fetches its members
+   */
+  static Multimap<String, String> ways(Site site, Collection<Set<String>> scattered) {
     Multimap<String, String> ways = LinkedHashMultimap.create();
     if (site.hasEvacuation()) {
-      ways.putAll(site.evacuation().from(), site.evacuation().targets());
+      Evacuation night = site.evacuation();
+      ways.putAll(night.from(), night.targets());
+      scattered.stream()
+          .filter(halls -> halls.contains(night.from()))
+          .flatMap(Set::stream)
+          .filter(hall -> !night.targets().contains(hall))
+          .forEach(hall -> ways.putAll(hall, night.targets()));
     } else {
       site.halls().forEach(hall -> ways.put(hall, hall));
       for (LinkPath path : site.allPaths()) {

@@ -20,6 +20,7 @@ import waves.planner.Backlog;
 import waves.planner.Forecast;
 import waves.planner.Planner;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusReader;
 import waves.site.Link;
 import waves.site.Units;
@@ -106,6 +107,17 @@ class LongPathTest {
   private static Forecast planned(World world, double roundTripMs) {
     Backlog backlog = Backlog.of(world.site(), 0).apart(roundTripMs / 1000);
     return Planner.plan(backlog, Map.of(), Map.of()).forecast();
+  }
+
+  @Test
+  void aPlanBlamesSuchABlockOnThePauseLimitAndNotOnWrites() {
+    World world = Drill.hall(1, vm -> vm.withLimits(0.12, 0.99));
+    WhatIf near = new Drill(world).evacuate().whatIf();
+
+    assertThat(
+            new WhatIf(near.copy(), near.measurements(), null, 0.05).ofHall(world.site()).binds())
+        .anyMatch(words -> words.contains("a pause limit that cannot be kept"))
+        .noneMatch(words -> words.contains("too fast"));
   }
 
   @Test

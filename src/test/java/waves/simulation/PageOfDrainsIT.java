@@ -29,8 +29,10 @@ import waves.report.ReportFiles;
 import waves.scheduler.view.NightReport;
 import waves.scheduler.view.PastNights;
 import waves.scheduler.view.StatusSnapshot;
+import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.HostDisks;
+import waves.site.Site;
 import waves.site.VmDisks;
 import waves.world.Fault;
 import waves.world.World;
@@ -137,6 +139,22 @@ final class PageOfDrainsIT {
         .endsWith("back: a0, a1");
   }
 
+  @Test
+  void aVmThatARollingDrainMovesTwiceCountsOnce() throws IOException {
+    World world = Drill.hall(2);
+    List<Host> hosts = world.site().hosts().subList(0, 2);
+    Site site = world.site().withHosts(hosts).withLinks(List.of()).withEvacuation(Evacuation.NONE);
+    Drill drill =
+        drain(
+            surveyed(world.withSite(site)),
+            AskDrain.newBuilder().addHosts("a0").addHosts("a1").setAtOnce(1));
+    open(steer(drill.pass(60), SteerDrain.newBuilder().setDone("a0")).pass(60));
+
+    assertThat(drill.runs("vm0")).containsExactly("a0", "a1", "a0");
+    assertThat(browser.texts(STATS)).contains("VMs moved2 of 2");
+    assertThat(drill.lookAtRacks().reportOfDrain(DRAIN).heading().dueVms()).isEqualTo(2);
+  }
+
   private static Drill rolling() {
     return drain(
         surveyed(Drill.ofLargeGuests(2)),
@@ -150,6 +168,14 @@ final class PageOfDrainsIT {
 
     assertThat(browser.texts(NOTICES)).anyMatch(one -> one.startsWith("not emptya0"));
     assertThat(browser.texts(DRAIN_CELLS)).startsWith(DRAIN, "running", "1", "0", "");
+  }
+
+  @Test
+  void aBlockedDrainNeedsAttention() throws IOException {
+    World world = Drill.hall(1, vm -> vm.withColdMoveReason("it has a GPU"));
+    open(drain(surveyed(world), "a0").pass(20));
+
+    assertThat(browser.texts(NOTICES)).anyMatch(one -> one.contains("It is blocked: vm0"));
   }
 
   @Test
@@ -209,6 +235,7 @@ final class PageOfDrainsIT {
 
     assertThat(browser.texts("h1.WARNING"))
         .containsExactly("Preparing; 1 VM that cannot be prepared");
+    assertThat(drill.lookAtRacks().status().verdict().headline()).isEqualTo("Preparing");
     assertThat(browser.texts("#notices code")).contains("waves disks");
     assertThat(browser.texts(STATS)).anyMatch(one -> one.startsWith("Seeded in"));
   }

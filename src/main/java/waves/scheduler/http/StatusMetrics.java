@@ -143,7 +143,11 @@ final class StatusMetrics {
 
   private void drain(DrainStatus drain) {
     String[] tag = {"drain", drain.name()};
-    gauge("drain.moved.vms", "VMs that an open drain has moved", drain.moved(), tag);
+    gauge(
+        "drain.moved.vms",
+        "VMs that an open drain has moved, once for each move",
+        drain.moved(),
+        tag);
     gauge("drain.left.vms", "VMs that it has yet to move", drain.left(), tag);
 
     gauge("drain.finish.timestamp.seconds", "Its forecast", seconds(drain.forecastEpochMs()), tag);

@@ -94,6 +94,7 @@ public final class NightReport {
   private Report reportOf(DrainStatus drain) {
     List<VmRow> vms = night.drained().stream().map(vm -> row(vm, "", false)).toList();
     Report.Drain line = line(drain);
+    Count count = count(List.of(drain));
     var heading =
         new Heading(
             Source.CLUSTER,
@@ -108,8 +109,8 @@ public final class NightReport {
             drain.reason() != null && drain.left() == 0 ? null : line.finishS(),
             null,
             line.deadlineS(),
-            due(drain),
-            drain.moved(),
+            count.due(),
+            count.moved(),
             drain.blocked(),
             VmRow.blockedBytes(vms),
             status.leader());
@@ -129,8 +130,18 @@ public final class NightReport {
         seeds(night.drained()));
   }
 
-  private static int due(DrainStatus drain) {
-    return drain.moved() + drain.left() + drain.givenUp();
+  private record Count(int moved, int due) {}
+
+  /** Drains count moves. Where a rolling one moves a VM more than once, the rows count instead. */
+  private Count count(List<DrainStatus> drains) {
+    int moved = drains.stream().mapToInt(DrainStatus::moved).sum();
+    int due = moved + drains.stream().mapToInt(DrainStatus::left).sum();
+    List<VmStatus> rows = night.drained();
+    if (rows.size() < due && drains.stream().anyMatch(one -> one.atOnce() > 0)) {
+      long through = rows.stream().filter(vm -> vm.state() == VmStatus.State.MOVED).count();
+      return new Count((int) through, rows.size());
+    }
+    return new Count(moved, due + drains.stream().mapToInt(DrainStatus::givenUp).sum());
   }
 
   private static String targets(List<DrainStatus> drains) {
@@ -272,6 +283,7 @@ public final class NightReport {
         drains.stream().map(NightReport::finishEpochMs).filter(Objects::nonNull).toList();
     Report.Drain last = line(drains.getLast());
     boolean ended = status.drains().isEmpty();
+    Count count = count(drains);
     return new Heading(
         Source.CLUSTER,
         status.fromHall().isEmpty() ? names : status.fromHall(),
@@ -289,8 +301,8 @@ public final class NightReport {
         undone || finishes.size() < drains.size() ? null : since(Collections.max(finishes)),
         null,
         drains.size() == 1 ? last.deadlineS() : null,
-        drains.stream().mapToInt(NightReport::due).sum(),
-        drains.stream().mapToInt(DrainStatus::moved).sum(),
+        count.due(),
+        count.moved(),
         drains.stream().mapToInt(DrainStatus::blocked).sum(),
         VmRow.blockedBytes(vms),
         status.leader());
