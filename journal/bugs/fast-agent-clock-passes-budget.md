@@ -25,3 +25,6 @@ made the clock gain 25% for 2 s at a time, and the fullest second held 112.8% an
 
 **Cost.** A host whose reports were all held up for seconds is leased less for a second after that ends. While only the source's clock is fast, both
 corrections apply, so at 25% its lanes carry 80% of their share.
+
+**Still open: both clocks at once.** The fullest second then holds 124.5% (`LaneClockTest.noSecondHoldsMoreThanItsLeaseAsBothClocks…`, expected to fail). Two hosts whose hardware gains alike cannot tell, and the leader learns of it only afterwards.
+A third clock would fail in the same way with three. Only sparing the whole drift would do, at a fifth of every night.

@@ -15,3 +15,6 @@ limit leaves that free. A rate is raised only as far as the other direction has 
 
 **Cost.** None while moves go one way. While both directions are full, each loses about 5% on a real link, and a tenth in a lab under a low budget.
 Plans do not count that.
+
+**Still open: the estimate can be short.** The answers to pings come to 3,080 bytes a second, with room for 2,500. A path that reorders draws an ack for every packet, 77 MB for each GB, with room for 52. Both tests in `ReplyRateTest` are expected to fail.
+They go by sums, and no run has shown either. The destination's kernel sends acks unasked, so no lease can hold them, and only a larger reserve could. That would cost another 2.5% of every night that goes both ways, and was not tried.

@@ -29,3 +29,19 @@ sender with the pacer's rule, a rate of 2 MB/s and an allowance of 40 kB, for 20
 No run passed the bound, so neither could be shown to mend anything, and neither was built into the agent. The kernel's pacing would forbid the bursts by which a lane makes up for stalls, and half an
 allowance halves the rate of a long path. The kernel at hand had no `netem`, so long paths, where more is unacknowledged, were not measured.
 `PacerTest.aSecondHoldsTheRetransmissionsAtItsEndToo` shows the gap in the rule, and is expected to fail.
+
+## The same two, built into the agent
+
+Both were then built, and a real stream ran through a tun device that counted each packet and then delayed or dropped it: 2 MB/s, an allowance of 60 kB, a round trip of 20 ms and an MTU of 9,000.
+The worst case was aimed at. Every 2 s, for 24 s, the path stalled for 40 ms, and just under a second later lost 70% of its packets for 25 ms. One run each.
+
+| | worst second, under BBR and Reno | rate reached under BBR, with and without those faults |
+| --- | --- | --- |
+| as now | 95.9%, 95.8% | 94%, 98% |
+| `SO_MAX_PACING_RATE` | 95.3%, 96.1% | 94%, 98% |
+| half the allowance | 65.2% | 63%, 65% |
+
+At an MTU of 1,500, with 40% lost for 150 ms, the worst seconds were 91.4%, 90.2% and 61.2%. So again no run passed the bound: TCP slows down as it retransmits, and the allowance is full meanwhile.
+
+Neither was kept. Half an allowance costs a third of the rate, and still covers only one repeat of each byte. The kernel's pacing made no difference that could be measured. It is the only true bound, but each of a lane's connections would need
+a fixed share of its rate, and it would pace a stopped guest's last bytes twice. Those costs were not measured at real rates. The gap in the rule stays.

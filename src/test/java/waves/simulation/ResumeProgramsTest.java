@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.host.HostEffects;
 import waves.control.proto.EventRecord;
 import waves.control.proto.GuestState;
@@ -60,6 +61,19 @@ class ResumeProgramsTest implements Parts {
     drill.fault(Fault.Action.KILL, started.getFirst().host(), 1).pass(10);
     assertThat(started).hasSize(1);
     assertThat(failed()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "program-runs-again-after-a-kill", failsWith = "its runs")
+  void aRunThatEndedJustBeforeItsAgentIsNotRepeated() {
+    drill.evacuate().finish();
+    String host = started.getFirst().host();
+    drill.fault(Fault.Action.CUT, host, 4);
+    end("");
+
+    drill.fault(Fault.Action.KILL, host, 3).pass(20);
+
+    assertThat(started).as("its runs").hasSize(1);
   }
 
   @Test

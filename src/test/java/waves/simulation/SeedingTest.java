@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -251,6 +252,20 @@ final class SeedingTest {
                 List.of(
                     new Store("old", "a", List.of("r0"), leavingBytesPerS, movesTo),
                     new Store("new", "b", List.of(), 0, ""))));
+  }
+
+  @Test
+  @KnownBug(value = "late-writes-pass-a-stores-limit", failsWith = "the store's reads")
+  void theWritesThatAMoveCarriesKeepToTheStoresLimit() {
+    double limitBytesPerS = 50 * Units.MB;
+    World world = Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 2L << 30, 20 * Units.MB)));
+    Drill drill = new Drill(onStores(world, limitBytesPerS, "new")).evacuate();
+    drill.finish();
+
+    Event.DiskSent late = drill.events(Event.DiskSent.class).getLast();
+    assertThat(late.wireBytes() / (late.atS() - late.openedS()))
+        .as("the store's reads")
+        .isLessThanOrEqualTo(limitBytesPerS);
   }
 
   private static World withHostDisks(World world, Function<Host, HostDisks> disks) {

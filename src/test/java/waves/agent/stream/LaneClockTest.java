@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.Tuning;
 
 /** One lane between two hosts whose clocks err, judged by true time. */
@@ -40,6 +41,14 @@ class LaneClockTest {
     assertThat(carry(TRUE, TRUE, roundTripMs, 0).mean()).isBetween(0.995, 1.0);
     assertThat(carry(SPELLS, TRUE, roundTripMs, 0).mean()).isBetween(0.99, 1.0);
     assertThat(carry(TRUE, SPELLS, roundTripMs, 0).mean()).isBetween(0.99, 1.0);
+  }
+
+  @Test
+  @KnownBug(value = "fast-agent-clock-passes-budget", failsWith = "the fullest second")
+  void noSecondHoldsMoreThanItsLeaseAsBothClocksBeginToGain() {
+    assertThat(carry(SPELLS, SPELLS, 1, 0).fullest())
+        .as("the fullest second")
+        .isLessThanOrEqualTo(1);
   }
 
   @Test
