@@ -7,6 +7,7 @@ from nova import exception, objects, utils
 from oslo_concurrency import lockutils
 from oslo_log import log
 
+from . import leftovers
 from .hooks import around
 from .ports import bind_anew
 from .records import FAILED, later_migrations, migrations_of
@@ -28,6 +29,7 @@ class Destination:
         self._manager = manager
         around(manager, 'pre_live_migration', self._prepare)
         around(manager, 'rollback_live_migration_at_destination', self._roll_back)
+        around(manager.driver, 'rollback_live_migration_at_destination', _clean_up)
         around(manager, 'post_live_migration_at_destination', self._record)
         around(manager.network_api, 'setup_instance_network_on_host', bind_anew)
         around(manager.driver, 'check_can_live_migrate_destination', self._check)
@@ -42,6 +44,7 @@ class Destination:
         if instance.host != self._manager.host and self._is_closed(context, may_be_forced):
             raise exception.ComputeResourcesUnavailable(reason=REFUSAL)
         with _turn(instance):
+            leftovers.unmark(instance.uuid)
             return claim(context, instance, *args, **kwargs)
 
     def _check(self, check: Any, context: Any, *args: Any, **kwargs: Any) -> Any:
@@ -68,6 +71,7 @@ class Destination:
                             instance=instance)
             else:
                 roll_back(context, instance, destroy_disks, migrate_data)
+                LOG.info('waves: rolled back %s', instance.name)
 
     def _unplug(self, context: Any, instance: Any, data: Any) -> None:
         """On shared storage Nova's rollback never comes here, so the switch would keep the ports for good."""
@@ -92,14 +96,33 @@ class Destination:
     def _has_come_since(self, context: Any, migration: Any) -> bool:
         """Whether the server is on this host, or a later move may have brought some of it."""
         here = self._manager.host
-        return _host_of(context, migration.instance_uuid) == here or any(
-            later.dest_compute == here and later.status not in ('accepted', 'queued', 'cancelled')
-            for later in later_migrations(context, migration))
+        return _host_of(context, migration.instance_uuid) == here or here in _later_destinations(context, migration)
 
     def _reap(self, context: Any, instance: Any) -> None:
         """Removes what is left here of a server that was deleted in its move. Nova no longer knows its ports."""
         instance.save = lambda: None  # This copy is outdated, and its row may be gone.
         utils.synchronized(instance.uuid)(self._manager.driver.destroy)(context, instance, instance.get_network_info())
+
+
+def _clean_up(clean_up: Any, context: Any, instance: Any, *args: Any, destroy_disks: bool, migrate_data: Any) -> None:
+    """Nova is told that the folder is the source's too, so that it leaves it alone."""
+    def has_moved_on() -> bool:
+        return (_host_of(context, instance.uuid) not in (migration.source_compute, None)
+                or bool(_later_destinations(context, migration)))
+
+    migration, as_if_shared = migrate_data.migration, migrate_data.obj_clone()
+    as_if_shared.is_shared_instance_path = True
+    try:
+        clean_up(context, instance, *args, destroy_disks=False, migrate_data=as_if_shared)
+    finally:
+        if not migrate_data.is_shared_instance_path:
+            leftovers.remove(migration, has_moved_on)
+
+
+def _later_destinations(context: Any, migration: Any) -> set[str | None]:
+    """Those of the later moves that may have brought some of the server."""
+    return {later.dest_compute for later in later_migrations(context, migration)
+            if later.status not in ('accepted', 'queued', 'cancelled')}
 
 
 def _turn(instance: Any) -> Any:

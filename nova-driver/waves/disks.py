@@ -16,7 +16,7 @@ from .offer import FOLDER
 
 
 def share_all(uuids: list[str]) -> None:
-    _folder('.waves').mkdir(mode=0o770, exist_ok=True)
+    folder_of('.waves').mkdir(mode=0o770, exist_ok=True)
     for name in ['.waves', *uuids]:
         share(name)
 
@@ -24,8 +24,8 @@ def share_all(uuids: list[str]) -> None:
 def share(name: str) -> None:
     """Lets the agent write a folder. Where that fails, the agent says so if it ever needs to."""
     with contextlib.suppress(OSError):
-        os.chown(_folder(name), -1, FOLDER.stat().st_gid)
-        _folder(name).chmod(_folder(name).stat().st_mode | stat.S_IRWXG)
+        os.chown(folder_of(name), -1, FOLDER.stat().st_gid)
+        folder_of(name).chmod(folder_of(name).stat().st_mode | stat.S_IRWXG)
 
 
 def mark(disk_info: str, destination: str | None) -> str:
@@ -36,13 +36,13 @@ def make_way(instance: Any, disk_info: str, host: str) -> None:
     """Removes the empty images that Nova has just made in a new folder, since an agent replaces no file."""
     for disk in json.loads(disk_info):
         if disk.get('waves_destination') == host:
-            (_folder(instance.uuid) / os.path.basename(disk['path'])).unlink()
+            (folder_of(instance.uuid) / os.path.basename(disk['path'])).unlink()
             share(instance.uuid)
 
 
 def make_readable(uuid: str) -> None:
     """Gives an agent's copies the mode of Nova's own images, which Nova reads while QEMU owns them."""
-    for image in _folder(uuid).glob('disk*'):
+    for image in folder_of(uuid).glob('disk*'):
         if not os.access(image, os.R_OK):
             with contextlib.suppress(nova.exception.FileNotFound):  # An abort takes the copy away.
                 nova.privsep.path.chmod(str(image), 0o644)
@@ -55,7 +55,7 @@ def remove_unless_needed(remove: Any, cached: str, *args: Any, **kwargs: Any) ->
 
 
 def _backing_files_set_aside() -> Iterator[str]:
-    for folder in _folder('.waves').iterdir():
+    for folder in folder_of('.waves').iterdir():
         if not folder.is_symlink():
             nova.privsep.path.chown(str(folder), gid=FOLDER.stat().st_gid)
         for image in folder.glob('aside-*[0-9+]'):
@@ -63,5 +63,5 @@ def _backing_files_set_aside() -> Iterator[str]:
                 yield nova.virt.libvirt.utils.get_disk_backing_file(str(image), format='qcow2')
 
 
-def _folder(name: str) -> pathlib.Path:
+def folder_of(name: str) -> pathlib.Path:
     return pathlib.Path(nova.conf.CONF.instances_path, name)

@@ -9,7 +9,7 @@ from nova.virt import event as events
 from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
-from . import disks, forgotten
+from . import disks, forgotten, leftovers
 from .destination import GUARD, Destination
 from .hooks import around
 from .offer import Offer, announce, is_from_waves
@@ -79,6 +79,8 @@ class WavesDriver(driver.LibvirtDriver):
     def pre_live_migration(self, context: Any, instance: Any, block_device_info: Any, network_info: Any,
                            disk_info: str | None, migrate_data: Any) -> Any:
         data = super().pre_live_migration(context, instance, block_device_info, network_info, disk_info, migrate_data)
+        if 'migration' in data and not data.is_shared_instance_path:
+            leftovers.mark(data.migration)
         if disk_info and not data.is_on_shared_storage():
             disks.make_way(instance, disk_info, self._manager.host)
         return data

@@ -74,6 +74,7 @@ class Source:
         self._preparing.destination = dest if is_from_waves(context) else None
         try:
             if self.may_go_on(context, instance, migration):
+                migrate_data.migration = migration  # Nova would tell the destination only in a rollback.
                 prepare(context, dest, instance, block_migration, migration, migrate_data)
             else:
                 self._cancel_unprepared(context, instance, migration, migrate_data)
