@@ -152,6 +152,9 @@ record Relocation(Map<Disk, MovedDisk> copies) {
       return check.admit(definition);
     }
     Element domain = Xml.parse(definition);
+    if (Offer.isNeededFor(domain)) {
+      requireSamePaths();
+    }
     List<@Nullable MovedDisk> inOrder = new ArrayList<>();
     for (Element disk : DomainDisks.elements(domain)) {
       inOrder.add(
@@ -179,6 +182,17 @@ record Relocation(Map<Disk, MovedDisk> copies) {
       }
     }
     return admitted;
+  }
+
+  /** Nova writes a new definition at every hard reboot, with the paths that the old one had. */
+  private void requireSamePaths() throws GuestRefusedException {
+    for (var copy : copies.entrySet()) {
+      if (!isFile(copy.getKey(), copy.getValue().to().toString())) {
+        throw new GuestRefusedException(
+            "its disk would go to %s, but Nova would look for it at %s. Mount the store to which it moves at Nova's folder of instances"
+                .formatted(copy.getValue().to(), copy.getKey().name()));
+      }
+    }
   }
 
   boolean isCopy(Disk image) {
