@@ -17,6 +17,8 @@ import waves.audit.evidence.Event;
 import waves.control.ledger.Eras;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
+import waves.control.proto.EventRecord;
+import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
@@ -318,6 +320,27 @@ class RestoreTest {
     drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().setEverything(true)));
 
     assertThat(drill.pass(90).runs(VM)).containsExactly(SOURCE, destination);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theEventsTellOfADoubtedAbortOnlyOnceItStands(boolean wasCommitted) {
+    if (wasCommitted) {
+      switchOverWhileSourceIs(Fault.Action.KILL);
+    } else {
+      backUpInMidCopy();
+      drill.fault(Fault.Action.KILL, SOURCE, 8);
+    }
+    drill.fault(Fault.Action.KILL, destination, 40);
+    restoreUnnoticed();
+
+    assertThat(drill.pass(90).ledger().events().after(0, 99))
+        .filteredOn(event -> event.getAttempt() == 1)
+        .extracting(EventRecord::getKind)
+        .isEqualTo(
+            wasCommitted
+                ? List.of(Kind.ADMITTED, Kind.SWITCHOVER, Kind.RESUMED)
+                : List.of(Kind.ADMITTED, Kind.ABORTED));
   }
 
   @Test

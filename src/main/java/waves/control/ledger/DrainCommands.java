@@ -445,8 +445,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Set<String> now = new TreeSet<>(next.getOutList());
     boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
-    if (ends && HostDrains.emptiesAll(HostDrains.inEffect(next), asked.getHall())) {
-      // Other drains of that hall no longer send their guests after this one's.
+    if ((ends || (old.getBackCount() == 0 && next.getBackCount() > 0 && !ledger.isFormat4()))
+        && HostDrains.emptiesAll(HostDrains.inEffect(next), asked.getHall())) {
+      // Its guests may now stay in that hall, or other drains' no longer follow them.
       ledger.fleet().refreshOn(drains().out());
     }
     var told = new EventRecords(ledger, epochMs);

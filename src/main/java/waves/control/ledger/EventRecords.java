@@ -46,7 +46,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
     }
     for (Attempt attempt : ledger.attempts().all()) {
       boolean committed = attempt.getOutcome() == Outcome.COMMITTED;
-      if (committed || attempt.getOutcome() == Outcome.UNDECIDED) {
+      if (committed || attempt.getOutcome() == Outcome.UNDECIDED || attempt.getDoubted()) {
         open.add(about(Kind.ADMITTED, attempt).setHost(attempt.getSource()));
       }
       if (committed) {

@@ -36,7 +36,7 @@ import waves.site.Vm;
  */
 public final class Fleet {
   private final Drains drains = new Drains();
-  private final HostDrains hostDrains = new HostDrains(drains);
+  private final HostDrains hostDrains = new HostDrains(drains, this::isFormat4);
   private final CloudRows cloud = new CloudRows();
   private final Splits splits = new Splits(this);
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());

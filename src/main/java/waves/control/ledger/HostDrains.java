@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class HostDrains {
   }
 
   private final Drains evacuation;
+  private final BooleanSupplier isFormat4;
   private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
   private final Map<String, Long> byName = new HashMap<>();
   private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
@@ -75,8 +77,9 @@ public final class HostDrains {
   /** Whether the evacuation's start lay ahead at the last entry. */
   boolean beforeStart;
 
-  HostDrains(Drains evacuation) {
+  HostDrains(Drains evacuation, BooleanSupplier isFormat4) {
     this.evacuation = evacuation;
+    this.isFormat4 = isFormat4;
   }
 
   /** Its own name, or else that of the first thing that it empties, with a count of the rest. */
@@ -164,6 +167,8 @@ public final class HostDrains {
   /** Where the drain sends the guests of a hall. */
   List<String> halls(HostDrainOrBuilder drain, String hall) {
     AskDrain asked = inEffect(drain);
+    boolean isAllOut =
+        emptiesAll(asked, hall) && (drain.getBackCount() == 0 || isFormat4.getAsBoolean());
     Stream<List<String>> others =
         byId.values().stream()
             .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(inEffect(other), hall))
@@ -172,7 +177,7 @@ public final class HostDrains {
             Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
         .map(halls ->
             halls.stream()
-                .filter(to -> halls.size() == 1 || !to.equals(hall) || !emptiesAll(asked, hall))
+                .filter(to -> halls.size() == 1 || !to.equals(hall) || !isAllOut)
                 .toList())
         .filter(halls -> !halls.isEmpty())
         .findFirst()

@@ -301,6 +301,11 @@ record MoveRecords(
     boolean committed = attempt.getOutcome() == Outcome.COMMITTED;
     if (committed == ruling.getAtDestination()) {
       put(attempt.toBuilder().clearDoubted());
+      if (!committed && !ledger.isFormat4()) {
+        VmState vm = ledger.fleet().get(attempt.getVm());
+        Journey journey = attempt.getDrainsOnly() ? vm.observed().getDrainJourney() : vm.journey();
+        told.ofMove(Kind.ABORTED, attempt, journey.getLastFailure());
+      }
     } else if (committed) {
       revert(attempt, false, "it was found running at its source after a restore");
     } else if (ledger.attempts().ofVm(attempt.getVm()).stream().noneMatch(Attempts::isLive)) {
@@ -395,7 +400,9 @@ record MoveRecords(
       attempt.setDoubted(true).setUnconfirmed(true);
     }
     put(attempt.setOutcome(Outcome.ABORTED));
-    told.ofMove(Kind.ABORTED, changed.getLast(), reason);
+    if (!attempt.getDoubted() || ledger.isFormat4()) {
+      told.ofMove(Kind.ABORTED, changed.getLast(), reason);
+    }
     String brief = Ascii.truncate(reason, MOST_REASON_CHARS, "...");
     ledger.fleet().changeJourney(attempt.build(), journey -> journey.setLastFailure(brief));
   }

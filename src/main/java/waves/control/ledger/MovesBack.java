@@ -297,7 +297,8 @@ record MovesBack(Ledger ledger, Fleet fleet) {
         // Its mates may have yet to land, and it must not leave without them.
         Newcomers.joinFetch(fleet, fleet.withMates(List.of(fleet.get(name))));
       } else if (vm.askedHall().equals(fleet.files().fromHall())
-          && !vm.assignment().getCancelled()) {
+          && !vm.assignment().getCancelled()
+          && !Requests.isFetchedByAMove(vm)) {
         fetch(vm, vm.askedHall());
       }
     }

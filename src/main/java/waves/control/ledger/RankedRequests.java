@@ -52,11 +52,16 @@ record RankedRequests(
     return List.copyOf(ranked);
   }
 
-  /** Whether the evacuation's move waits for its start, as it does unless a drain needs it. */
+  /**
+   * Whether the evacuation's move waits for its start, as it does unless a drain needs it. No drain
+   * needs a move back that outranks it.
+   */
   boolean awaitsStart() {
     return fleet.hostDrains().beforeStart
         && group.isFree()
-        && claims.stream().noneMatch(claim -> claim.active() && claim.crosses());
+        && claims.stream()
+            .filter(claim -> claim.active() && claim.crosses())
+            .allMatch(claim -> !fleet.isFormat4() && isAskedBackAfter(claim));
   }
 
   private boolean isAskedBackAfter(Claim claim) {
