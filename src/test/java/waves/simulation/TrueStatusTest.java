@@ -416,6 +416,33 @@ class TrueStatusTest {
     assertThat(status(drill.pass(5)).late()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"back, true", "back, false", "schedule, true"})
+  void andOneWhoseLateVmIsAskedBackOrThatIsScheduledAgain(String next, boolean leaves) {
+    World world =
+        Drill.hall(
+            2,
+            vm ->
+                vm.name().equals("vm1")
+                    ? vm.withRules(vm.rules().withWindow(Moment.after(leaves ? 50 : 900), null))
+                    : vm);
+    Drill drill = new Drill(world).evacuate().pass(30);
+    long nowEpochMs = status(drill).epochMs();
+    drill.ask(
+        Command.newBuilder()
+            .setSetSchedule(SetSchedule.newBuilder().setDeadlineEpochMs(nowEpochMs + 1_000)));
+    drill.pass(60);
+    drill.ask(
+        next.equals("back")
+            ? Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1").setBack(true))
+            : Command.newBuilder()
+                .setSetSchedule(SetSchedule.newBuilder().setStartEpochMs(nowEpochMs + 9_000_000)));
+
+    Status after = status(drill.pass(150));
+    assertThat(after.late()).isTrue();
+    assertThat(after.deadlineEpochMs()).isEqualTo(nowEpochMs + 1_000);
+  }
+
   @Test
   void aReturnIsGivenUpThoughItsCancelledVmIsInAFurtherHall() {
     Site two = Drill.hall(2).site();

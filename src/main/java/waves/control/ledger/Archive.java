@@ -44,6 +44,7 @@ public final class Archive {
         .clearFlowFrom()
         .clearFlowTo()
         .clearFlowBytesPerS();
+    FinishedTimes.restore(record.getRequestedBuilder().getSettingsBuilder());
     for (Action action : ledger.history().actions()) {
       if (action.getReply().getEpochMs() >= ledger.settings().getOpenedEpochMs()) {
         record.addActions(action);

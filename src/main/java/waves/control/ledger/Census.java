@@ -163,7 +163,8 @@ public final class Census {
         if (known != null && isLarger(guest, known.listed())) {
           bytes = saturatedAdd(bytes, guest.getMemoryBytes() - known.listed().memoryBytes());
         }
-      } else if (isAtRest(ledger, guest.getVm(), host)) {
+      } else if (ledger.attempts().ofVm(guest.getVm()).stream()
+          .noneMatch(one -> Attempts.awaits(one, host))) {
         bytes = saturatedAdd(bytes, Math.max(0, guest.getMemoryBytes()));
       }
     }

@@ -38,6 +38,12 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     boolean goesOn = stock == null || stock.goesOn();
     boolean adds =
         !goesOn || addsVms(next, stock == null ? List.of() : stock.difference().rows(), scope);
+    if (goesOn && adds && isSwappedReturnOver(scope)) {
+      stock =
+          new InventoryChange(
+              ledger, files != null ? files : new Intake(next.inventory()), true, epochMs);
+      goesOn = false;
+    }
     boolean idle = !goesOn || ledger.fleet().vmsLeft() == 0;
     Long start = request.hasStartEpochMs() ? request.getStartEpochMs() : null;
 
@@ -89,14 +95,49 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /** Whether no move of this return is due or open, and no VM has left the hall again during it. */
   private boolean isAtRest() {
-    Fleet fleet = ledger.fleet();
-    return fleet.vmsLeft() == 0
-        && OffHosts.underWay(ledger).isEmpty()
-        && fleet.groups().open().isEmpty()
-        && fleet.all().stream()
+    return isStill() && ledger.fleet().all().stream().noneMatch(this::hasLeft);
+  }
+
+  /**
+   * Whether a return from one hall has taken all its VMs home, and no other has left that hall. The
+   * request of one that is absent or excluded must not be lost, so it must be on one of these
+   * hosts.
+   */
+  private boolean isSwappedReturnOver(Set<String> scope) {
+    return isSwappedReturn()
+        && isStill()
+        && ledger.fleet().all().stream()
+            .noneMatch(vm -> vm.pending() && !scope.contains(vm.host().name()))
+        && ledger.fleet().all().stream()
             .noneMatch(vm ->
-                vm.journey().getSwitchedEpochMs() != 0
-                    && !fleet.files().isBeingEmptied(vm.host().name()));
+                vm.assignment().hasOriginalHost()
+                    ? vm.cancelled() && vm.present() && !vm.excluded()
+                    : hasLeft(vm));
+  }
+
+  /** Whether an {@code evacuate} that came during such a return has taken other VMs out too. */
+  private boolean hasOutgrownReturn() {
+    Fleet fleet = ledger.fleet();
+    return isSwappedReturn()
+        && fleet.drains().all().stream().anyMatch(Drain::getEvacuates)
+        && fleet.all().stream().anyMatch(vm -> !vm.assignment().hasOriginalHost() && hasLeft(vm));
+  }
+
+  private boolean isSwappedReturn() {
+    return !ledger.isFormat4()
+        && ledger.fleet().isReturning()
+        && !ledger.fleet().returnsUnswapped();
+  }
+
+  private boolean isStill() {
+    return ledger.fleet().vmsLeft() == 0
+        && OffHosts.underWay(ledger).isEmpty()
+        && ledger.fleet().groups().open().isEmpty();
+  }
+
+  private boolean hasLeft(VmState vm) {
+    return vm.journey().getSwitchedEpochMs() != 0
+        && !ledger.fleet().files().isBeingEmptied(vm.host().name());
   }
 
   /**
@@ -174,7 +215,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
   private Reply.Builder goBack(Evacuate request) throws Refusal {
-    boolean begins = !ledger.fleet().isReturning();
+    boolean begins = !ledger.fleet().isReturning() || hasOutgrownReturn();
     boolean idle = ledger.fleet().vmsLeft() == 0;
     boolean adds =
         begins
@@ -379,6 +420,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     if (!ledger.isFormat4()) {
       SplitCheck.requireStart(ledger, clock.startEpochMs(), epochMs);
     }
+    FinishedTimes.keep(ledger, epochMs);
     ledger.setClock(clock);
   }
 }

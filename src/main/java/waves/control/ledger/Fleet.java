@@ -403,10 +403,10 @@ public final class Fleet {
    * earlier drains.
    */
   void keepEmptied() {
-    if (!isFormat4() && !drains.isOpenUntilStart()) {
+    if (!isFormat4()) {
       drains.keepEmpty(
           drains.emptiedAfter(0, files).stream()
-              .filter(host -> residents(host).isEmpty())
+              .filter(host -> residents(host).isEmpty() && drains.isEvacuating(host(host)))
               .toList());
     }
   }

@@ -215,6 +215,7 @@ public final class Ledger {
       revise();
       moves.abortUnwanted("its group is no longer to move that way");
     }
+    FinishedTimes.review(this);
     if (rankedForMs != nightDeadlineEpochMs() && !controls.drains().isEmpty()) {
       followDrains();
     }

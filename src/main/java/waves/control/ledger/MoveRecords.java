@@ -202,6 +202,9 @@ record MoveRecords(
         fleet.files().isBeingEmptied(attempt.getSource())
             && fleet.groups().of(vm.group()).retreatsTo() == null
             && (ledger.isFormat4() || !new MovesBack(ledger).meets(attempt));
+    if (!isInHall(fleet, attempt)) {
+      Dropouts.noteIfFirstLate(ledger, vm, epochMs);
+    }
     fleet.changeJourney(
         attempt,
         journey -> {
@@ -301,11 +304,7 @@ record MoveRecords(
     boolean committed = attempt.getOutcome() == Outcome.COMMITTED;
     if (committed == ruling.getAtDestination()) {
       put(attempt.toBuilder().clearDoubted());
-      if (!committed && !ledger.isFormat4()) {
-        VmState vm = ledger.fleet().get(attempt.getVm());
-        Journey journey = attempt.getDrainsOnly() ? vm.observed().getDrainJourney() : vm.journey();
-        told.ofMove(Kind.ABORTED, attempt, journey.getLastFailure());
-      }
+      tellIfDoubtedAbort(attempt);
     } else if (committed) {
       revert(attempt, false, "it was found running at its source after a restore");
     } else if (ledger.attempts().ofVm(attempt.getVm()).stream().noneMatch(Attempts::isLive)) {
@@ -316,6 +315,17 @@ record MoveRecords(
       review(fleet.get(attempt.getVm()).group(), attempt);
       followScope(attempt);
       ledger.revise();
+    }
+  }
+
+  /** Such an abort is told only once no ruling can undo it. */
+  private void tellIfDoubtedAbort(Attempt attempt) {
+    if (attempt.getDoubted()
+        && attempt.getOutcome() == Outcome.ABORTED
+        && !ledger.isFormat4()
+        && ledger.fleet().find(attempt.getVm()) instanceof VmState vm) {
+      Journey journey = attempt.getDrainsOnly() ? vm.observed().getDrainJourney() : vm.journey();
+      told.ofMove(Kind.ABORTED, attempt, journey.getLastFailure());
     }
   }
 
@@ -546,6 +556,7 @@ record MoveRecords(
   /** Nobody will be told of the attempt again. */
   void forget(Attempt attempt) {
     put(attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true));
+    tellIfDoubtedAbort(attempt);
   }
 
   void retreat(String group) {

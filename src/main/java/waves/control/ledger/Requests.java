@@ -177,6 +177,11 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     if (undoes) {
       return movesBack.ask(named);
     }
+    for (VmState vm : fleet.withMates(named)) {
+      if (!halls.contains(vm.askedHall())) {
+        Dropouts.note(ledger, vm, epochMs);
+      }
+    }
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
     named.forEach(vm -> fleet.groups().endRetreat(vm.group()));

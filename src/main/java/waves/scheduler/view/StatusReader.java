@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
 import waves.control.ledger.FailedChecks;
+import waves.control.ledger.FinishedTimes;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
@@ -92,7 +93,7 @@ public final class StatusReader {
         new StatusSnapshot.Facts(
             leader,
             stocked ? ledger.fleet().site() : null,
-            ledger.settings(),
+            FinishedTimes.shown(ledger.settings()),
             ledger.emptying(),
             ledger.fleet().returnsUnswapped(),
             vms,

@@ -167,6 +167,18 @@ class DrainReachTest {
     assertThat(log.boundFor("db1")).containsExactly("b");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"steer_drain { name: 'evacuation' end: true }", "cancel { everything: true }"})
+  void itsEndOpensNoHostThatWasEvacuatedMeanwhile(String end) {
+    log.give(
+        "drain { hosts: 'a1' }", "evacuate { start_epoch_ms: 100000 }", "evacuate { hosts: 'a3' }");
+    log.give(end, "steer_drain { name: 'a1' resume: true }");
+
+    assertThat(log.admit("lone", "a3", false)).isZero();
+    log.cross("lone", "a2", false);
+  }
+
   @Test
   void thatOpensNoHostWhichWasEvacuatedBefore() {
     log.give(

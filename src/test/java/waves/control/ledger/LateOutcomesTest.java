@@ -18,7 +18,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Revert;
 import waves.control.proto.Ruling;
 
-/** A request is given while it is still open where a drain's switchover leaves its guests. */
+/** A request or a listing comes while it is still open where a move leaves its guests. */
 class LateOutcomesTest {
   private LedgerFixture log = surveyed(SITE);
 
@@ -103,6 +103,16 @@ class LateOutcomesTest {
 
     log.settle(second, "c2", "b2");
     assertThat(List.of(log.boundFor("db1"), log.boundFor("db2"))).containsOnly(List.of("a"));
+  }
+
+  @Test
+  void aStrayKeepsItsRoomWhileItsVmMovesBetweenOtherHosts() {
+    log.give("move { vms: 'lone' }");
+    log.admit("lone", "b2", false);
+    log.list("b1", row("lone"));
+    log.list("b2", row("lone"));
+
+    assertThat(log.ledger.excessBytes()).containsOnlyKeys("b1");
   }
 
   @Test

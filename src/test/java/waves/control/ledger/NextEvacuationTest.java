@@ -45,6 +45,62 @@ class NextEvacuationTest {
     assertThat(log.ledger.controls().stagingGroups()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHallThatIsEmptiedAfterAReturnHasAReturnOfItsOwn(boolean meanwhile) {
+    log = surveyed(with(SITE, LedgerFixture.vm("local", "b2", "", "")));
+    night();
+    log.give("evacuate { back: true }");
+    if (meanwhile) {
+      log.give("evacuate {}");
+    }
+    log.cross("lone", "a1", false);
+    log.give("evacuate {}");
+    log.cross("local", "a3", false);
+    log.give("evacuate { back: true }");
+
+    assertThat(requireNonNull(log.get("local").goal()).home()).isEqualTo("b2");
+    assertThat(log.get("lone").due()).isEqualTo(meanwhile);
+    assertThat(log.ledger.archive().records()).hasSize(meanwhile ? 2 : 3);
+  }
+
+  @Test
+  void butAnEvacuateThatMovesNoOtherVmLeavesTheReturnToBeRepeated() {
+    night();
+    log.give("evacuate { back: true }", "cancel { everything: true }", "evacuate {}");
+    assertThat(requireNonNull(log.get("lone").goal()).home()).isEqualTo("a1");
+    log.cross("lone", "a1", false);
+    log.give("evacuate {}", "evacuate { back: true }");
+
+    assertThat(log.ledger.fleet().hasWork()).isFalse();
+    assertThat(log.ledger.archive().records()).hasSize(1);
+  }
+
+  @Test
+  void theTimesThatAreSetForTheNextAreNotInTheRecordOfTheLast() {
+    night();
+    EvacuationClock own = log.ledger.clock();
+    log.give(
+        "set_schedule { start_epoch_ms: 9000000 }",
+        "set_schedule { deadline_epoch_ms: 9900000 }",
+        "evacuate { back: true }");
+
+    assertThat(Archive.open(log.ledger.archive().records().getFirst()).clock()).isEqualTo(own);
+    assertThat(log.ledger.clock().startEpochMs()).isEqualTo(9_000_000);
+    assertThat(log.ledger.clock().deadlineEpochMs()).isEqualTo(9_900_000);
+  }
+
+  @Test
+  void unlessTheLastGoesOnUnderThem() {
+    night();
+    log.give("set_schedule { deadline_epoch_ms: 9900000 }", "exclude { vms: 'spare' }");
+    log.cross("spare", "b1", false);
+    log.give("evacuate { back: true }");
+
+    assertThat(Archive.open(log.ledger.archive().records().getFirst()).clock().deadlineEpochMs())
+        .isEqualTo(9_900_000);
+  }
+
   @Test
   void aReturnFromSeveralHallsHasItsOwnRecordAndDeadline() {
     log = surveyed(SITE.withEvacuation(new Evacuation("a", List.of("b", "c"), null, 600_000L)));
