@@ -32,6 +32,11 @@ final class Survivors {
       return parse(read(Path.of("/proc", pid, "stat")));
     }
 
+    /** A new container gives out the same numbers again. */
+    boolean isOfEarlierContainer() {
+      return of("1").filter(first -> first.startTicks > startTicks).isPresent();
+    }
+
     boolean isOrphan() {
       return parent.equals("1")
           || of(parent).filter(above -> above.session.equals(session)).isEmpty();
@@ -54,7 +59,7 @@ final class Survivors {
   private static boolean comesOf(String pid, Stat program, String variable) {
     return Stat.of(pid).orElse(null) instanceof Stat own
         && own.startTicks >= program.startTicks
-        && ((own.group.equals(program.group) && own.isOrphan())
+        && ((own.group.equals(program.group) && own.isOrphan() && !program.isOfEarlierContainer())
             || read(Path.of("/proc", pid, "environ")).contains(variable));
   }
 

@@ -117,6 +117,22 @@ class LocalRunTest {
   }
 
   @Test
+  void aProcessGroupOfAnEarlierContainerIsNotThisOnes() throws Exception {
+    LocalRun run = prepare("env -i /bin/sh -c '" + WORK + "' >/dev/null 2>&1 8>&- 9>&- & exit 255");
+    run.go();
+    until(() -> Files.exists(folder.resolve("working")));
+    run.process().waitFor();
+    Path lock = LocalRun.lockOfHost(locks(), "cluster", "h-1");
+    assertThat(Survivors.areNamedBy(lock)).isTrue();
+
+    // As if the program had started before process 1.
+    Files.writeString(lock, Files.readString(lock).replaceFirst("(\\)( \\S+){19}) \\d+", "$1 -1"));
+
+    assertThat(Survivors.areNamedBy(lock)).isFalse();
+    Files.delete(folder.resolve("working"));
+  }
+
+  @Test
   void aDaemonThatAProgramLeavesBehindDoesNotKeepItsHost() throws Exception {
     LocalRun run = prepare(WORK + " >/dev/null 2>&1 & exit 3");
     run.go();
