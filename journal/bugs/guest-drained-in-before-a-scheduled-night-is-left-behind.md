@@ -8,4 +8,4 @@ Found by a model-run test of the core. The drain was still copying when the whol
 
 **Test.** `DrainReachTest.aGuestThatADrainBringsInUntilThenLeavesWithTheNight`.
 
-**Cost.** None. The plan counts the guest only once it has arrived.
+**Cost.** None. It left [a fault in the plan](scheduled-night-fits-without-the-guests-drained-into-its-hall.md).

@@ -2,6 +2,10 @@
 
 Both ran once, at d139423a.
 
+## The reference nights
+
+`bench/nights --shared DIR targets` broke nothing. Seven ratios are those that de4e641b's manual gives, to the last digit. `write-heavy` went from 1.0910 to 1.0905, and `write-heavy-real` from 0.6286 to 0.6283.
+
 ## 200 sites
 
 They had 4 to 24 VMs, up to three target halls, disks, stores and dedicated resources, exact inputs and no faults (seeds 440001 to 440200 of the model-written generator of

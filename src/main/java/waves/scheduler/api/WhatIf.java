@@ -12,11 +12,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.DiskFolders;
 import waves.control.leader.SeedFinding;
 import waves.control.leader.StayingFiles;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.HostDrains;
 import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.SeedRoom;
@@ -31,6 +33,7 @@ import waves.control.proto.Reply;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SteerDrain;
 import waves.control.proto.Transfer;
+import waves.planner.Arrivals;
 import waves.planner.Assessment;
 import waves.planner.Backlog;
 import waves.planner.Compression;
@@ -152,6 +155,9 @@ public record WhatIf(
 
     /** Whether any of them is not due already. */
     public boolean addsVms() {
+      if (goals().isEmpty()) {
+        return !arriving().isEmpty();
+      }
       return !before.stream()
           .filter(VmState::due)
           .filter(vm ->
@@ -199,7 +205,31 @@ public record WhatIf(
               vm ->
                   ledger.transfers().seedOf(vm) instanceof Transfer seed
                       && !SeedRoom.mayFollow(ledger, ledger.fleet().get(vm), seed));
-      return SeedReview.outcome(new PlanInput(backlog, writes(), links()), refused);
+      return Arrivals.after(
+          arriving(), SeedReview.outcome(new PlanInput(backlog, writes(), links()), refused));
+    }
+
+    /** The guests that open drains may bring into the hall until its night begins. */
+    private Set<String> arriving() {
+      Fleet fleet = ledger.fleet();
+      String hall = fleet.site().evacuation().from();
+      if (!ledger.emptying().getWholeHall() || ledger.controls().startEpochMs() <= copy.epochMs()) {
+        return Set.of();
+      }
+      return fleet.hostDrains().all().stream()
+          .filter(drain -> drain.getEndedEpochMs() == 0)
+          .filter(drain -> HostDrains.inEffect(drain).getToHallsList().contains(hall))
+          .flatMap(
+              drain -> Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream()))
+          .flatMap(host -> fleet.allOn(host).stream())
+          .flatMap(vm ->
+              vm.group().isEmpty()
+                  ? Stream.of(vm)
+                  : fleet.members(vm.group()).stream().map(fleet::get))
+          .filter(vm -> vm.present() && !vm.excluded() && !vm.host().hall().equals(hall))
+          .map(VmState::name)
+          .filter(vm -> !goals().containsKey(vm))
+          .collect(toSet());
     }
 
     /**
