@@ -92,3 +92,23 @@ Tests are in `DrainsAuditTest`.
 | --- | --- | --- |
 | `report-costs`, `report-moves` | The night's report has a row for a VM that only a drain moves, with that drain's figures. The check took those moves as not made, and wanted zeros. | A row that begins outside the hall is held against the moves from its first host, so `report-moves` judges it too. |
 | the history of a run that gives up | It ended at the last read by a viewer. In `five` 310901 six commands were acknowledged after that, and obeying them failed `obeyed`, `settings` and `lowered-budget`. | The history is read once more. `recovers` still fails such a run. |
+
+## A model-run review of the replacements since a13b9110
+
+Its reader wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| 04278f1d, status after a boot | Kept. A true read only stood in for an agent's listing, and proves none while files race. The next true read ends the excuse. |
+| f9a105da, a store that stays closed | Kept, since `safe-racks` itself keeps that store closed. But the operator follows the advice unchecked, so a store that is closed for no cause would pass. |
+| 3c08c392, files that race a drain | As strict: it rules out each inventory that would have been refused, and no other. |
+| 3c08c392 and 42c4237a, a move out of a further hall | **Looser than its cause.** A `move` that has been met still excuses a later fetch, and so does a refused `return`. |
+| f3070b7a, a group that follows a cold move | **Looser than its cause.** Any earlier stop of a mate on a drained host counts, and not only its last. |
+| the rest of 42c4237a; a8629134 | Kept. Each follows the manual, or changes only what is waited for or simulated. |
+| `DrainReachTest` | The new outcome is the manual's of a13b9110. The test had stopped looking before the night's start, and looks there again. |
+| `NovaTest` | The deleted server's case had been given 100 s for 10, which it does not need. It has 10 again. The abort's case is weaker in CI, since only `checks/nova shared-user` shows that the driver spares the other's migration. |
+| `HostAgentTest`, `DoubtTest`, `VacanciesTest`, `UnheardHostsTest` | As strict or stricter. The three tests that now give the source's word still demand the loss, and a fourth forbids it before that word. |
+| `DatagramTest` | As strict for its parts. No test shows a default collector refusing another user, which would need a second one. |
+| two rows on pauses in `docs/promises.md` | No promise is weaker. Under the named fault alone the guest still goes back with no operator, two round trips later. It never could while its source was silent, and may now run sooner at its destination. |
+| `shrink_forbidden` | It only spoils a record for the self-test, and `kept-raw` is unchanged. But the division by zero shows that `disks` 207171 had a landed copy with no connections, which fails `kept-raw`. That verdict was never printed. |
+| 0cd3191d, the outside check | Kept. One holds more rows against the hypervisors, and the other only adds evidence. |
