@@ -81,9 +81,14 @@ class WavesDriver(driver.LibvirtDriver):
         data = super().pre_live_migration(context, instance, block_device_info, network_info, disk_info, migrate_data)
         if 'migration' in data and not data.is_shared_instance_path:
             leftovers.mark(data.migration)
-        if disk_info and not data.is_on_shared_storage():
-            disks.make_way(instance, disk_info, self._manager.host)
         return data
+
+    def _create_images_and_backing(self, context: Any, instance: Any, instance_dir: str, disk_info: Any,
+                                   **kwargs: Any) -> None:
+        """An agent keeps trying the places of its copies, and Nova may download an image for any time."""
+        disks.share(instance.uuid)
+        super()._create_images_and_backing(context, instance, instance_dir, disk_info, **kwargs)
+        disks.make_way(instance, disk_info or [], self._manager.host)
 
     def post_live_migration_at_destination(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
         disks.share(instance.uuid)

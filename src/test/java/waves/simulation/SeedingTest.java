@@ -520,6 +520,25 @@ final class SeedingTest {
     assertThat(drill.pass(200).finish().moved()).isEqualTo(2);
   }
 
+  @Test
+  void aFailureIsNotHeldAgainstAHostOnceItsMoveIsCalledOff() {
+    Drill drill = new Drill(withBadDisks(20, "b0", "b1", "b2"));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(hall(2).site())));
+    for (String host : List.of("b1", "b2")) {
+      var cordon = Command.newBuilder();
+      cordon.getCordonBuilder().setHost(host).setCordoned(true);
+      drill.ask(cordon);
+    }
+    var move = Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0"));
+    drill.simulation.begin(move.clone());
+    var cancel = Command.newBuilder();
+    cancel.getCancelBuilder().addVms("vm0");
+    drill.pass(15).ask(cancel);
+    drill.pass(15).ask(move);
+
+    assertThat(drill.pass(120).runs("vm0")).containsExactly("a0", "b0");
+  }
+
   private static World withBadDisks(double untilS, String... hosts) {
     return hall(2)
         .withDefects(

@@ -182,6 +182,7 @@ final class SeedPlacer {
     }
     if (vm == null || !ledger.diskRules().isExpectedToMove(vm)) {
       reseedings.remove(name);
+      barredUntilS.row(name).clear();
     }
     boolean needsPlace =
         vm != null
