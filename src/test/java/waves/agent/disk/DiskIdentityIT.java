@@ -214,7 +214,7 @@ final class DiskIdentityIT {
   }
 
   private static void awaitNoPulse(QemuDiskMoves host, String glob) throws IOException {
-    Path file = Iterables.getLast(host.folders.hiddenFiles("", glob));
+    Path file = List.copyOf(host.folders.hiddenFiles("", glob)).getLast();
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> Pulse.hadEndedBy(FileTime.from(Instant.now()), file));
