@@ -25,3 +25,10 @@ with the cause and kills the copy. The bare driver waits for QEMU's end, for at 
 | `QemuDriverIT`, the same name as in CI | 1 of 32 | 0 of 32 |
 
 **Cost.** By libvirt's source, such a Finish associates an 802.1Qb port profile before it fails, as in any migration of libvirt's own whose load fails. No such switch was tried.
+
+## The same kind of race elsewhere
+
+The other assertions of the drivers' tests were read for an answer that may overtake its cause, and all of them were run beside each other on three cores.
+`aThrottledCopyThatStandsStillIsEndedBeforeItFreezesTheGuest` then failed once, with "the watchdog of a throttled copy ended". Three clocks time that stall: the watchdog's poll,
+its relay with the kernel's timer, and the agent's. Only the first and the last named it, and the agent's starts late on a busy machine. The agent now also names it
+when a watchdog ends in any way after 3.5 s without a read. `QemuHazardsIT.aWatchdogThatDiesOfAStallIsNotTakenForItsCause` shows it.

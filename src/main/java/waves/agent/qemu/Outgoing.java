@@ -67,6 +67,9 @@ public final class Outgoing implements ReadableByteChannel {
 
   private volatile boolean stopping;
 
+  /** When the stream was last read, or else when its launch began. */
+  private volatile double readAtS;
+
   /** See {@link Launch#leavesSwitchover}. */
   private volatile boolean switchesOver;
 
@@ -168,6 +171,7 @@ public final class Outgoing implements ReadableByteChannel {
     var looks = new Looks(qmp);
     var flash = new FlashWatch(qmp);
     boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
+    double beganAtS = nowS();
     Outgoing outgoing;
     if (canThrottle) {
       Watchdog.Watched watched = watchdog.start(qmp, path, launch);
@@ -177,6 +181,7 @@ public final class Outgoing implements ReadableByteChannel {
           new Outgoing(
               qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, looks, flash, null);
     }
+    outgoing.readAtS = beganAtS;
     outgoing.disksAtRisk = disksAtRisk;
     outgoing.switchesOver = launch.leavesSwitchover();
     try {
@@ -336,6 +341,7 @@ public final class Outgoing implements ReadableByteChannel {
       throw ended;
     }
     readBytes.addAndGet(Math.max(0, read));
+    readAtS = nowS();
     return read;
   }
 
@@ -472,17 +478,22 @@ public final class Outgoing implements ReadableByteChannel {
     }
   }
 
+  /** A watchdog that is short of CPU may end a stall by its death, or by its drain alone. */
   private IOException ended(String otherwise) {
-    Process process = watchdog == null ? null : watchdog.process();
     boolean stalled =
-        process != null
-            && process
-                    .onExit()
-                    .thenApply(Process::exitValue)
-                    .completeOnTimeout(0, WATCHDOG_EXIT.toSeconds(), TimeUnit.SECONDS)
-                    .join()
-                == Watchdog.CANCELLED;
+        watchdog != null
+            && (1000 * (nowS() - readAtS) > Watchdog.LONGEST_STALL.toMillis()
+                || hasCancelled(watchdog.process()));
     return new IOException(stalled ? Watchdog.STOOD_STILL : otherwise);
+  }
+
+  private static boolean hasCancelled(Process watchdog) {
+    return watchdog
+            .onExit()
+            .thenApply(Process::exitValue)
+            .completeOnTimeout(0, WATCHDOG_EXIT.toSeconds(), TimeUnit.SECONDS)
+            .join()
+        == Watchdog.CANCELLED;
   }
 
   static double nowS() {

@@ -11,6 +11,7 @@ import static waves.agent.hypervisor.Capable.handshake;
 import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -913,6 +914,46 @@ final class QemuHazardsIT extends OrdinaryQemus {
       assertThat(watchdog.isAlive()).isFalse();
     } finally {
       watchdog.destroyForcibly();
+    }
+  }
+
+  /** The agent is held up as it starts the copy, and so has not begun to time the stall itself. */
+  @Test
+  void aWatchdogThatDiesOfAStallIsNotTakenForItsCause() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    Path socket = root.resolve("a/web.stream");
+    Path log = root.resolve("watchdog");
+    QemuCommands slow =
+        commands(name -> {
+          if (name.equals("migrate-set-parameters")
+              && watchdog().orElse(null) instanceof ProcessHandle watchdog) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+            watchdog.destroyForcibly(); // As the kernel does to one that falls behind.
+            watchdog.onExit().join();
+          }
+          return name;
+        });
+    var pacing = new Pacing();
+    pacing.expectThrottle(true);
+    var idle = new Watchdog(IdleWatchdog.class, List.of(), log);
+    try (Outgoing copy =
+        Outgoing.start(slow, socket, Outgoing.launch(commands(), socket), pacing, 64 * MIB, idle)) {
+      await().atMost(LIMIT).until(() -> !copy.isOpen());
+      assertThatIOException().isThrownBy(copy::progress).withMessageContaining("stood still");
+      copy.disarm(commands());
+    }
+  }
+
+  /** It never reaches its QEMU, so it cancels nothing. */
+  static final class IdleWatchdog {
+    private IdleWatchdog() {}
+
+    public static void main(String[] args) throws IOException {
+      System.exit(
+          Watchdog.watch(() -> {
+            Polling.sleep(LIMIT);
+            return null;
+          }));
     }
   }
 
