@@ -221,7 +221,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
     Domain domain = libvirt.find(vm).orElse(null);
     Note note = notes.read(vm, attempt).orElse(null);
     if (domain != null && (ending == Ending.LEFT || ending == Ending.TURNED_BACK)) {
-      new Definitions(libvirt).drop(domain, attempt);
+      new Definitions(libvirt).drop(domain, attempt, ending);
     } else if (domain != null) {
       boolean own = note != null && domain.isActive() && owns(domain, attempt);
       if (own && ending == Ending.ARRIVED) {
@@ -239,6 +239,16 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
       }
     }
     notes.forget(vm, attempt);
+  }
+
+  /** The domain, if somebody else has started it from a definition that an abort would drop. */
+  Optional<Domain> startedByOthers() throws IOException {
+    return libvirt.find(vm).orElse(null) instanceof Domain domain
+            && domain.isActive()
+            && new Definitions(libvirt).label(domain).filter(Label::isLent).isPresent()
+            && Mark.COPY.read(libvirt, domain).isEmpty()
+        ? Optional.of(domain)
+        : Optional.empty();
   }
 
   /** See {@link waves.agent.hypervisor.Leftovers#dropUnused}. */

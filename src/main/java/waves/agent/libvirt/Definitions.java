@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.LateEdits;
 import waves.site.Json;
@@ -34,7 +35,10 @@ record Definitions(Libvirt libvirt) {
      * transient domain whose arrival fails, though the source still uses that.
      */
     STAND_IN,
-    /** The destination already had one for this guest, so it stays whatever the outcome. */
+    /**
+     * The destination already had one for this guest, or somebody has started the guest from it. So
+     * it stays whatever the outcome.
+     */
     FOUND,
     /**
      * The attempt left the guest here, but its copy was gone by then. Autostart stays off until the
@@ -77,6 +81,18 @@ record Definitions(Libvirt libvirt) {
     /** It came with a guest that is not known to have run here. */
     boolean isUnused() {
       return !resumed && origin != Origin.SENT && origin != Origin.WITHHELD;
+    }
+
+    /** It is here only for an arrival, and goes if that turns back. */
+    boolean isLent() {
+      return isUnused() && origin != Origin.FOUND;
+    }
+
+    /** Whether somebody has copied it here, with its definition, from the attempt's other host. */
+    boolean isOtherHosts(Ending ending) {
+      return ending == Ending.LEFT
+          ? origin == Origin.BROUGHT || origin == Origin.STAND_IN
+          : origin == Origin.SENT && attempt != ANY_ATTEMPT;
     }
 
     boolean isOf(long other) {
@@ -157,6 +173,15 @@ record Definitions(Libvirt libvirt) {
     }
   }
 
+  /** Somebody's start may be a cold move, after which no other host has a definition. */
+  void noteStarted(Domain domain) throws IOException {
+    Label label = label(domain).orElse(null);
+    if (label != null) {
+      write(
+          domain, new Label(label.attempt(), Origin.FOUND, label.owed(), "", false, label.flash()));
+    }
+  }
+
   void withhold(Domain domain, long attempt, Autostart owed) throws IOException {
     write(domain, new Label(attempt, Origin.WITHHELD, owed, "", false));
   }
@@ -211,9 +236,11 @@ record Definitions(Libvirt libvirt) {
   }
 
   /** The guest is another host's. What is in use, or holds an edit that has not moved, stays. */
-  void drop(Domain domain, long attempt) throws IOException {
+  void drop(Domain domain, long attempt, Ending ending) throws IOException {
     Label label = label(domain).filter(found -> found.isOf(attempt)).orElse(null);
-    if (label != null && !domain.isActive()) {
+    if (label != null && label.isOtherHosts(ending)) {
+      Mark.MOVE.write(libvirt, domain, null);
+    } else if (label != null && !domain.isActive()) {
       boolean edited =
           !label.digest().isEmpty() && !label.digest().equals(Description.digest(xml(domain)));
       if (label.origin() == Origin.SENT && Autostart.of(libvirt, domain).starts()) {

@@ -119,11 +119,32 @@ final class LibvirtGuest implements DrivenGuest {
   void heard(Domain domain, String event) {
     if (departure instanceof Departure under) {
       under.heard(event);
+    } else if (event.equals("RESUME")) {
+      Thread.startVirtualThread(this::noteForeignStart);
     }
     try {
       button.heard(domain, event);
     } catch (IOException e) {
       LOG.warn("cannot note an event vm={} event={} cause=\"{}\"", vm, event, e.toString());
+    }
+  }
+
+  /** It looks before it takes the lock, which would cost a listing its dry run. */
+  void noteForeignStart() {
+    try {
+      if (custody().startedByOthers().isEmpty()) {
+        return;
+      }
+      jobs.lock();
+      try {
+        if (custody().startedByOthers().orElse(null) instanceof Domain domain) {
+          new Definitions(client()).noteStarted(domain);
+        }
+      } finally {
+        jobs.unlock();
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot tell who has started {}", vm, e);
     }
   }
 
@@ -160,7 +181,7 @@ final class LibvirtGuest implements DrivenGuest {
           && notes.read(vm).filter(Note::neverRan).orElse(null) instanceof Note note) {
         destroy(note.attempt());
         if (client().find(vm).orElse(null) instanceof Domain domain) {
-          new Definitions(client()).drop(domain, note.attempt());
+          new Definitions(client()).drop(domain, note.attempt(), Ending.TURNED_BACK);
         }
       }
     } catch (IOException e) {

@@ -101,7 +101,15 @@ final class LibvirtHost extends DrivenHost
           Thread.startVirtualThread(() -> host.of(note.vm()).suspendAgain(note.attempt()));
         }
       }
-      host.labels(label -> label.flash() != null).keySet().forEach(vm -> host.of(vm).finishNvram());
+      host.labels(_ -> true)
+          .forEach((vm, label) -> {
+            if (label.flash() != null) {
+              host.of(vm).finishNvram();
+            }
+            if (label.isLent()) {
+              host.of(vm).noteForeignStart();
+            }
+          });
       Runtime.getRuntime().addShutdownHook(host.atExit);
       return host;
     } catch (IOException e) {

@@ -1177,6 +1177,54 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
+  void aLateAbortLeavesADefinitionThatWasMovedCold() throws IOException {
+    copyAndHold(source, destination);
+    destination.destroy(VM, 1);
+    administer(SOURCE, Libvirt::destroy);
+    String saved = xml(SOURCE, Libvirt.XML_INACTIVE);
+    assertThat(saved).contains("urn:waves:move");
+    administer(DESTINATION, (libvirt, _) -> libvirt.define(saved));
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).doesNotContain("urn:waves:move");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
+  void orOneFromWhichSomebodyHasStartedTheGuest(boolean agentHears) throws IOException {
+    startAtDestinationByHand(agentHears);
+    if (!agentHears) {
+      destination = attach(DESTINATION, () -> {});
+    }
+    await().atMost(LIMIT).until(() -> xml(DESTINATION, Libvirt.XML_INACTIVE).contains("FOUND"));
+    administer(DESTINATION, Libvirt::destroy);
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+    assertThat(definition(DESTINATION)).isEqualTo("manual");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "late-abort-undefines-a-guest-that-was-moved-cold", failsWith = "definition")
+  void evenIfNoAgentSawItRun() throws IOException {
+    startAtDestinationByHand(false);
+    administer(DESTINATION, Libvirt::destroy);
+    destination = attach(DESTINATION, () -> {});
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+    assertThat(definition(DESTINATION)).as("its definition").isEqualTo("manual");
+  }
+
+  private void startAtDestinationByHand(boolean agentHears) throws IOException {
+    var _ = forgetAnArrival();
+    administer(SOURCE, Libvirt::destroy);
+    if (!agentHears) {
+      destination.close();
+    }
+    administer(DESTINATION, Libvirt::start);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void afterARebootAForgottenDefinitionGoesOnceItsGuestRunsElsewhere() throws IOException {
     var _ = forgetAnArrival();
     destination = loseNotes(DESTINATION);
