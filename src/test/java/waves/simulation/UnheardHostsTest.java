@@ -8,6 +8,7 @@ import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.Cordon;
 import waves.site.Site;
 import waves.site.Store;
 import waves.site.Vm;
@@ -35,24 +36,45 @@ class UnheardHostsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "guest-booted-on-a-silent-host-leaves-its-store-safe",
-      failsWith = "after the boot")
   void aStoreIsNotSafeOnceAGuestOfItIsBootedOnACutOffHost() {
-    Site site = Drill.hall(1, vm -> vm.withDisks(new VmDisks("nfs", 1L << 30, 0.0))).site();
-    Vm vm = site.vms().getFirst().on("b0");
-    var store = new Store("nfs", "a", List.of("r1"), 0, "");
-    var night = new Drill(World.asGuessed(site.withVms(List.of(vm)).withStores(List.of(store))));
-    assertThat(night.evacuate().pass(5).lookAtRacks().status().racks().safe()).hasSize(1);
-    night.simulation.halls.host("b0").shutDown("vm0");
-    assertThat(night.pass(150).lookAtRacks().status().racks().safe()).hasSize(2);
+    assertThat(safeAfterABootOnB1(withAnIdleStoreInR1())).containsExactly("r0");
+  }
 
+  @Test
+  @KnownBug(value = "guest-booted-on-a-silent-host-leaves-its-store-safe", failsWith = "the boot")
+  void norOnceItIsBootedOnACordonedOne() {
+    Drill night = withAnIdleStoreInR1();
+    night.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("b1").setCordoned(true)));
+
+    assertThat(safeAfterABootOnB1(night)).as("safe after the boot").containsExactly("r0");
+  }
+
+  private static List<String> safeAfterABootOnB1(Drill night) {
     night.fault(Fault.Action.CUT, "b1", 60).pass(10);
+    Vm vm = night.simulation.scene.world.site().vms().getFirst();
     night.simulation.halls.host("b1").hypervisor.boot(vm);
+    return night.pass(10).lookAtRacks().status().racks().safe();
+  }
 
-    assertThat(night.pass(10).lookAtRacksAndDisks().status().racks().safe())
-        .as("safe after the boot")
-        .doesNotContain("r1");
+  @Test
+  void itIsSafeThoughHostsAreSilentThatWereEmptiedOrDeclaredOff() {
+    Drill night = withAnIdleStoreInR1();
+    for (String host : List.of("a0", "b1")) {
+      night.simulation.injector.cutPower(host);
+    }
+    night.pass(15).ask(Command.newBuilder().setResolveHostOff("b1"));
+
+    assertThat(night.pass(5).lookAtRacks().status().racks().safe()).containsExactly("r1");
+  }
+
+  private static Drill withAnIdleStoreInR1() {
+    Site site =
+        Drill.hall(1, vm -> vm.on("b0").withDisks(new VmDisks("nfs", 1L << 30, 0.0))).site();
+    var store = new Store("nfs", "a", List.of("r1"), 0, "");
+    var night = new Drill(World.asGuessed(site.withStores(List.of(store))));
+    night.evacuate().pass(5).simulation.halls.host("b0").shutDown("vm0");
+    assertThat(night.pass(150).lookAtRacks().status().racks().safe()).hasSize(2);
+    return night;
   }
 
   @Test

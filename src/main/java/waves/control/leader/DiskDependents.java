@@ -204,6 +204,7 @@ final class DiskDependents {
 
     private final Map<String, Finding> inHalls = new HashMap<>();
     private final Supplier<Finding> unplaced = Suppliers.memoize(this::unplacedServer);
+    private final Supplier<Finding> unheardBoots = Suppliers.memoize(this::unheardBoots);
     private final Supplier<Predicate<String>> isNobodys = Suppliers.memoize(this::nobodysAddresses);
 
     /** Of the guests that any machine may be serving. */
@@ -405,7 +406,21 @@ final class DiskDependents {
                               .formatted(other)))
                   .reduce(Finding.CLEAR, Finding::and))
           .and(anywhere)
-          .and(untold);
+          .and(untold)
+          .and(unheardBoots.get());
+    }
+
+    /** Of the silent hosts on which guests may be started. The others are meant to lose power. */
+    private Finding unheardBoots() {
+      String emptied = ledger.fleet().site().evacuation().from();
+      return awaiting(
+          ledger.fleet().site().hosts().stream()
+              .filter(host -> !host.hall().equals(emptied))
+              .map(Host::name)
+              .filter(host -> !listings.containsKey(host))
+              .filter(host -> ledger.agent(host).getIncarnation() > 0)
+              .filter(host -> ledger.controls().takesVms(host)),
+          "whether a guest that was started there uses a store");
     }
 
     private Finding mayServe(String store, Stream<String> guests, String why) {
