@@ -114,6 +114,38 @@ class FoundSplitTest {
     assertThat(drill.judge().findings()).isEmpty();
   }
 
+  /** Their members need 58 s and 72 s of the one port, and the second is split 40 s later. */
+  @Test
+  void ofTwoThatArePressedTheOneWhoseLimitComesFirstGoesFirst() {
+    Site base = site(UnaryOperator.identity());
+    List<Host> hosts =
+        List.of(
+            base.hosts().get(0),
+            base.hosts().get(1),
+            new Host("b0", "b", "r0", 128L << 30, 16, 2.5 * Units.GBPS));
+    List<Vm> vms =
+        List.of(
+            member("first-across", "b0", 1, "first"),
+            member("first-behind", "a0", 16, "first"),
+            member("second-across", "b0", 1, "second"),
+            member("second-behind", "a1", 20, "second"));
+    Site both = base.withHosts(hosts).withVms(vms);
+    Site one =
+        both.withVms(
+            vms.stream()
+                .map(vm -> vm.name().startsWith("first") ? vm : vm.withoutGroup())
+                .toList());
+    Drill drill = new Drill(World.asGuessed(one)).evacuate().pass(40);
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(both)));
+
+    assertThat(drill.judge().findings()).isEmpty();
+  }
+
+  private static Vm member(String name, String host, long gib, String group) {
+    return new Vm(
+        name, host, gib << 30, 2, "", group, "", 0.3, 0.99, 5 * Units.MB, null, List.of());
+  }
+
   private static Site withAMemberInAFurtherHall(double gbps) {
     Site two = site(UnaryOperator.identity());
     return two.withHosts(

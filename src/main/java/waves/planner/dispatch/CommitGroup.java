@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.planner.ClusterView;
 import waves.planner.JointConvergence.Member;
+import waves.planner.Precedence;
 import waves.site.HallPair;
 import waves.site.Vm;
 
@@ -29,7 +30,7 @@ final class CommitGroup {
   private boolean early;
   private double dueInS = Double.POSITIVE_INFINITY;
   private boolean probing;
-  private boolean hurried;
+  private double wholeByS = Precedence.NOT_DUE;
   private @Nullable String abandoned;
 
   /**
@@ -139,9 +140,9 @@ final class CommitGroup {
     return split || staged;
   }
 
-  /** Its split has no more time to make way for others' windows. */
-  void hurry() {
-    hurried = true;
+  /** Its split has no more time to make way for others' windows, and is to end by then. */
+  void hurry(double byS) {
+    wholeByS = byS;
   }
 
   /**
@@ -173,7 +174,11 @@ final class CommitGroup {
   }
 
   boolean isHurried() {
-    return hurried;
+    return wholeByS != Precedence.NOT_DUE;
+  }
+
+  double wholeByS() {
+    return wholeByS;
   }
 
   boolean isSplit() {

@@ -64,7 +64,9 @@ final class RateScheduler {
   private enum Priority {
     /** A group that is converging, or a move that has been found not to. */
     FINISHING,
-    /** Its window presses. Of those that close together, the oldest goes first. */
+    /**
+     * Its window presses, or its split does. Of those that are due together, the oldest goes first.
+     */
     DUE,
     /** Any delay to it would delay the end of the night. */
     CRITICAL,
@@ -277,6 +279,8 @@ final class RateScheduler {
     if (converging || group.convergence().strikes() > 0 || isDearToPark(group)) {
       double sinceS = finishingSinceS.getOrDefault(group, nowS);
       return new Place(group, precedence, Priority.FINISHING, 0, sinceS);
+    } else if (precedence.hurried()) {
+      return new Place(group, precedence, Priority.DUE, 0, group.wholeByS());
     } else if (precedence.isDue()) {
       return new Place(group, precedence, Priority.DUE, 0, 0);
     }

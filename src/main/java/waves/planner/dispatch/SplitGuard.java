@@ -227,9 +227,10 @@ final class SplitGuard {
     // A member that was lost in the commit can split a group at any time in its window.
     double windowS = windowLeftS(each);
     boolean hurried = turns > 0 || Precedence.inHandS(onS, leftS, windowS, limitS) < 0;
+    double dueInS = Math.min(leftS, windowS);
     groups.all().stream()
         .filter(group -> group.unit().equals(each.group()) && hurried)
-        .forEach(CommitGroup::hurry);
+        .forEach(group -> group.hurry(dueInS > 0 ? nowS + dueInS : Precedence.DUE_LAST));
     if (!stalled) {
       stalledSinceS.remove(each.group());
     }
