@@ -102,8 +102,8 @@ Its reader wrote none of them.
 | 04278f1d, status after a boot | Kept. A true read only stood in for an agent's listing, and proves none while files race. The next true read ends the excuse. |
 | f9a105da, a store that stays closed | Kept, since `safe-racks` itself keeps that store closed. But the operator follows the advice unchecked, so a store that is closed for no cause would pass. |
 | 3c08c392, files that race a drain | As strict: it rules out each inventory that would have been refused, and no other. |
-| 3c08c392 and 42c4237a, a move out of a further hall | **Looser than its cause.** A `move` that has been met still excuses a later fetch, and so does a refused `return`. |
-| f3070b7a, a group that follows a cold move | **Looser than its cause.** Any earlier stop of a mate on a drained host counts, and not only its last. |
+| 3c08c392 and 42c4237a, a move out of a further hall | It was looser than its cause: a `move` that had been met excused a later fetch, and so did a refused `return`. Neither does now (`aMoveThatHasBeenMet…` and the next). |
+| f3070b7a, a group that follows a cold move | It was looser than its cause: any earlier stop of a mate on a drained host counted. Only its last does now. |
 | the rest of 42c4237a; a8629134 | Kept. Each follows the manual, or changes only what is waited for or simulated. |
 | `DrainReachTest` | The new outcome is the manual's of a13b9110. The test had stopped looking before the night's start, and looks there again. |
 | `NovaTest` | The deleted server's case had been given 100 s for 10, which it does not need. It has 10 again. The abort's case is weaker in CI, since only `checks/nova shared-user` shows that the driver spares the other's migration. |

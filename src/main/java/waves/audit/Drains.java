@@ -1,5 +1,6 @@
 package waves.audit;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -132,13 +133,19 @@ record Drains(Night night) {
   }
 
   /**
-   * Whether a mate runs in that hall, and had stopped on a host that a drain was emptying into it.
+   * Whether a mate runs in that hall, and had last stopped on a host that a drain was emptying into
+   * it.
    */
   boolean mayHaveSentAMateCold(String vm, String hall, double fromS, double toS) {
     return night.named(night.groups.possibleUnit(vm, fromS, toS)).stream()
         .filter(mate -> night.hall(mate.hostAt(toS)).equals(hall))
-        .flatMap(mate -> mate.stays.stream())
-        .filter(stay -> stay.lost && stay.toS <= toS && !night.hall(stay.host).equals(hall))
+        .flatMap(mate ->
+            mate.stays.stream()
+                .filter(stay -> stay.lost && stay.toS <= toS && mate.diedAt(stay.toS))
+                .filter(stay -> mate.hostAt(stay.toS).equals(stay.host))
+                .max(Comparator.comparingDouble(stay -> stay.toS))
+                .stream())
+        .filter(stay -> !night.hall(stay.host).equals(hall))
         .anyMatch(stay ->
             night.drains.stream()
                 .anyMatch(drain ->

@@ -119,16 +119,24 @@ final class ObedienceCheck {
     return night
             .steering
             .moves(guest.vm())
-            .filter(move -> move.sentS() <= toS)
+            .filter(move -> move.sentS() <= toS && !wasMet(night, guest, move, fromS))
             .anyMatch(
                 move -> drainedS <= move.atS() || night.hall(guest.hostAt(move.atS())).equals(hall))
         || night.requests.stream()
             // Only the evacuations that stand for a return name VMs.
             .filter(back -> back.action() == Event.Action.EVACUATE && back.sentS() <= toS)
+            .filter(back -> back.outcome() != Event.Outcome.REFUSED)
             .anyMatch(back -> back.names().contains(guest.vm().name()))
         || night.named(night.groups.possibleUnit(guest.vm().name(), fromS, toS)).stream()
             .filter(mate -> night.behind(mate.hostAt(fromS)))
             .anyMatch(mate -> mayBeRevived(night, mate, fromS, toS));
+  }
+
+  private static boolean wasMet(Night night, GuestHistory guest, Event.Request move, double byS) {
+    return guest.pauses.stream()
+        .filter(pause -> move.atS() < pause.stopS() && pause.resumeS() < byS)
+        .filter(pause -> !night.hall(pause.from()).equals(night.hall(pause.to())))
+        .anyMatch(pause -> night.site.evacuation().targets().contains(night.hall(pause.to())));
   }
 
   /** Files may list a dead guest, and are believed until its host can have said otherwise. */

@@ -142,6 +142,39 @@ class DrainsAuditTest {
         .doesNotContain("solo began");
   }
 
+  @Test
+  void aMoveThatHasBeenMetDoesNotFetchItAgain() {
+    History night =
+        fetched()
+            .without(event -> event.atS() == 50)
+            .ask(32, Action.MOVE, 0, "solo")
+            .add(new Event.Receiving(45, "solo", "b3"))
+            .add(new Event.Stopped(47, "solo", "c1", 1, 42))
+            .add(new Event.Running(47.05, "solo", "b3", 2, 42))
+            .ask(48, Action.DRAIN, 0, "again", "b3")
+            .ask(48, Action.DRAIN_TO, 0, "again", "c")
+            .add(new Event.Receiving(52, "solo", "c1"))
+            .add(new Event.Stopped(54, "solo", "b3", 2, 42))
+            .add(new Event.Running(54.05, "solo", "c1", 3, 42))
+            .add(new Event.Receiving(70, "solo", "b1"));
+    breaks("durable", "solo began to move at 69", night);
+    assertThat(night.judge().findings().toString()).doesNotContain("solo began to move at 44");
+  }
+
+  @Test
+  void norDoesAReturnThatWasRefused() {
+    History night =
+        new History()
+            .threeHalls()
+            .move("solo", "a1", "c1", 10, 0.05)
+            .ask(20, Action.HALLS, 0, "a", "b")
+            .ask(30, Action.HALLS, 0, "b", "a")
+            .ask(31, Action.EVACUATE, 0)
+            .ask(40, Action.RETURN, 0, Event.Outcome.REFUSED)
+            .add(new Event.Receiving(50, "solo", "a1"));
+    breaks("durable", "solo began to move", night);
+  }
+
   private static History fetched() {
     return new History()
         .threeHalls()
@@ -206,6 +239,13 @@ class DrainsAuditTest {
     String words = "db began to move at 49";
     breaks("durable", words, leftCold(12, "b"));
     breaks("durable", words, leftCold(22, "c"));
+    breaks(
+        "durable",
+        words,
+        leftCold(22, "b")
+            .add(new Event.Deleted(25, "web", "b3"))
+            .add(new Event.Created(26, "web", "b1", 1 << 20, 1, 0))
+            .add(new Event.Running(26, "web", "b1", 0, 0)));
     assertThat(leftCold(22, "b").judge().findings().toString()).doesNotContain(words);
   }
 
