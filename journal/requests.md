@@ -50,7 +50,7 @@ the site's limits, stricter ones in later files hold for it too.
 | files that | result |
 | --- | --- |
 | put a VM in a declared group | The group is asked for, or excluded, as one. Refused if one member is to move and another is excluded, cancelled or asked the other way. Copies of that group begin again. |
-| change a group that is crossing | Refused if they change its members, or close its way on or back: by a window, a `cold_move_reason`, a pause limit, a placement rule or too little room, or by ending its compression or dropping a compressed member's row, lowering `migration_cores` or naming a link that an agent has no address for. Until `max_split_s` has passed, also if they lower that, a budget, a rate on its path or its limits, or rename a link. Until then, a member that goes in mid-split counts where it last ran, here and for `exclude` and `budget LINK 0`. |
+| change a group that is crossing | Refused if they change its members, or close its way on or back: by a window, a `cold_move_reason`, a pause limit, a placement rule or too little room, or by ending its compression or dropping a compressed member's row, lowering `migration_cores` or naming a link that an agent has no address for. Until `max_split_s` has passed, also if they lower that, a budget, a rate on its path or its limits, rename a link, or change a store that its disks are leaving or bound for. Until then, a member that goes in mid-split counts where it last ran, here and for `exclude` and `budget LINK 0`. |
 | leave a destination too little room | Its copies end, and are placed again. Room goes by a guest's true memory if that is more than its row's, and strays take room too. |
 | drop a link with a budget, and add another | Refused, since it may be the same link. Reset the budget first. |
 | lower a link's capacity | Its budget is held to that. |

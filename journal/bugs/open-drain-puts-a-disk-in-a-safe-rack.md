@@ -8,6 +8,6 @@ rack that the evacuation had emptied.
 **Fix.** No disk goes to a store beside a host that is kept empty.
 
 **A fault of the fix.** A host that the files lacked when the halls turned stayed kept empty, and its store blocked the next night (simulated disks 50,
-98 and 146). Any files now open the hosts of their target halls.
+98 and 146). Any files then opened the hosts of their target halls, which was [a further bug](survey-of-other-halls-lets-a-drain-fill-a-safe-rack.md).
 
 **Test.** `DrainReachTest.noDiskGoesToTheStoreOfARackThatIsKeptEmpty`.

@@ -70,7 +70,8 @@ final class FullHalls {
     var need = new Need(vm.host().hall(), vm.vm().memoryBytes(), vm.vm().vcpus());
     List<Host> hosts =
         hostsByNeed.computeIfAbsent(need, this::hostsFor).stream()
-            .filter(host -> Admissions.broken(ledger, vm, host) == null)
+            .filter(host ->
+                Admissions.broken(ledger, vm, host) == null && SeedRoom.hasSpace(ledger, vm, host))
             .limit(MOST_JUDGED + 1)
             .toList();
     // A search that is cut short does not show that the hall is full.

@@ -90,7 +90,6 @@ final class InventoryChange {
       }
       fleet.groups().review(group, epochMs);
     }
-    fleet.reopen(host -> next.toHalls().contains(host.hall()));
     fleet.followScopes();
     hosts.takeIn(newcomers);
     before.forEach((name, old) -> told.ofFiles(old.orElse(null), fleet.find(name)));

@@ -125,6 +125,9 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
                 next.setDrain(drain.getId()).clearCancelled().setWindowsFromEpochMs(windowsFromMs));
       }
     }
+    fleet.reopen(host ->
+        drain.getToHallsList().contains(host.hall())
+            && fleet.files().toHalls().contains(host.hall()));
     if (drain.hasEmpties()) {
       fleet.followScopes();
     }

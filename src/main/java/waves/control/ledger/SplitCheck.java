@@ -3,8 +3,10 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.AgentState;
@@ -133,6 +135,9 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
       }
       if (epochMs < old.groups().endsEpochMs(split) && lowered(group) instanceof String what) {
         throw refusal(group, "the files lower " + what + ", on which it was staged");
+      } else if (epochMs < old.groups().endsEpochMs(split)
+          && changedStore(group) instanceof String store) {
+        throw refusal(group, "the files change store " + store + ", on which it was staged");
       } else if (takenAway(group) instanceof String what) {
         throw refusal(group, "the files " + what);
       }
@@ -181,6 +186,33 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
       }
     }
     return null;
+  }
+
+  /**
+   * Names a store that a member's disks are leaving or bound for, and that the files move, slow or
+   * redirect. A member that is blocked may need just that.
+   */
+  private @Nullable String changedStore(String group) {
+    Map<String, Store> stores = Maps.uniqueIndex(next.site().stores(), Store::name);
+    for (VmState member : ledger.isFormat4() ? List.<VmState>of() : old.get(old.members(group))) {
+      if (ledger.diskRules().move(member) instanceof DiskMove move && move.obstacle() == null) {
+        for (String name : List.of(move.fromStore(), move.toStore())) {
+          if (ledger.diskRules().stores().get(name) instanceof Store was
+              && !(stores.get(name) instanceof Store now
+                  && servesAsWell(now, was)
+                  && (name.equals(move.toStore()) || now.movesTo().equals(was.movesTo())))) {
+            return name;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean servesAsWell(Store now, Store was) {
+    return now.hall().equals(was.hall())
+        && now.racks().equals(was.racks())
+        && (now.bytesPerS() == 0 || (was.bytesPerS() != 0 && now.bytesPerS() >= was.bytesPerS()));
   }
 
   /**

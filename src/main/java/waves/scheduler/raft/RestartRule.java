@@ -111,15 +111,15 @@ final class RestartRule {
   }
 
   /**
-   * What a majority has just gone on from, unless proved disks show that nothing was lost. A
-   * minority of them may be stale, and does so only with the operator's word.
+   * What a majority has just gone on from, unless a majority of proved disks shows that nothing was
+   * lost. Fewer may be stale, and the operator's word may be wrong.
    */
   Optional<ColdStart> coldStart(Report own) {
     Map<String, Long> disks = new TreeMap<>(Map.of(self, generation));
     reports.forEach((id, report) -> disks.put(id, Lineages.generation(report.getLineage(), id)));
     Set<String> members = members(own).keySet();
     long proved = all(own).filter(Report::getCaughtUp).count();
-    if (proved > (unheard(own).isEmpty() ? members.size() / 2 : 0)
+    if (proved > members.size() / 2
         || best(own).getLogEnd().getIndex() < 0
         || members.stream().filter(disks::containsKey).count() <= members.size() / 2) {
       return Optional.empty();

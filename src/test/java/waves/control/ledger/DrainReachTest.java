@@ -266,6 +266,34 @@ class DrainReachTest {
     assertThat(log.ledger.diskRules().drained().values()).containsExactly("first");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void filesWhoseTargetIsTheEmptiedHallOpenItOnlyToTheirOwnNight(String from) {
+    Site site =
+        RACKS
+            .withVms(
+                List.of(
+                    LedgerFixture.row("spare").on("c1"),
+                    LedgerFixture.row("lone")
+                        .on(from + 2)
+                        .withDisks(new VmDisks("old", GIB, null))))
+            .withStores(
+                List.of(
+                    new Store("old", from, List.of(), 0, "new"),
+                    new Store("new", "a", List.of("last"), 0, "")));
+    log = surveyed(site);
+    log.give("drain { hosts: 'c1' to_halls: 'a' }", "evacuate {}");
+    assertThat(objection()).isNull();
+
+    assertAccepted(log.survey(site.withEvacuation(new Evacuation(from, "a", 3600.0, null))));
+    log.give("set_preparing: true");
+    assertThat(log.admit("spare", "a3", false)).isZero();
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNull();
+
+    log.give("evacuate { hosts: '%s2' }".formatted(from));
+    log.cross("spare", "a3", false);
+  }
+
   @Test
   void noDiskGoesToTheStoreOfARackThatIsKeptEmpty() {
     log =
@@ -299,13 +327,21 @@ class DrainReachTest {
   }
 
   @Test
-  void aTargetHallKeepsNoHostEmptyThoughFilesLackedItWhenTheHallsTurned() {
-    Site turned = RACKS.withEvacuation(new Evacuation("b", "a", 3600.0, null));
+  void aHostThatFilesLackedWhenTheHallsTurnedTakesTheNightsGuestsAndDisks() {
+    Vm withDisk = LedgerFixture.vm("far", "b1", "", "").withDisks(new VmDisks("old", GIB, null));
+    Site turned =
+        with(with(RACKS, withDisk), LedgerFixture.vm("near", "b1", "", ""))
+            .withEvacuation(new Evacuation("b", "a", 3600.0, null))
+            .withStores(
+                List.of(
+                    new Store("old", "b", List.of(), 0, "new"),
+                    new Store("new", "a", List.of(), 0, "")));
     log.give("evacuate { racks: 'last' }");
-    assertAccepted(log.survey(without(turned, "a3")));
-    assertAccepted(log.survey(turned));
+    assertAccepted(log.evacuate(without(turned, "a3")));
+    survey(turned, "a3");
 
-    assertThat(log.ledger.fleet().drains().keptEmpty()).isEmpty();
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("far"))).obstacle()).isNull();
+    log.cross("near", "a3", false);
   }
 
   private static Site withStores(Site site, String hall, String rack, String movesTo) {
@@ -336,6 +372,27 @@ class DrainReachTest {
     log.cross("db1", "b1", true);
 
     LedgerFixture.assertRefused(log.send("drain { racks: 'rack-b' to_halls: 'c' }"), "store new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "elsewhere"})
+  void norDoFilesTakeItAway(String movesTo) {
+    Site site =
+        with(SITE.withStaging(), LedgerFixture.row("db2").withDisks(new VmDisks("old", GIB, null)));
+    Site before = withStores(site, "b", "rack-b", "new");
+    log = surveyed(before);
+    log.give("evacuate {}");
+    log.cross("db1", "b1", true);
+    Site after =
+        site.withStores(
+            List.of(
+                new Store("old", "a", List.of("rack-a"), 0, movesTo),
+                before.stores().getLast(),
+                new Store("elsewhere", "b", List.of(), 0, "")));
+
+    LedgerFixture.assertRefused(log.survey(after), "is split", "store old");
+    log.pass(600_000);
+    assertAccepted(log.survey(after));
   }
 
   @Test

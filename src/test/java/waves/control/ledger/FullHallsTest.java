@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import waves.site.Host;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.site.VmDisks;
 
 class FullHallsTest {
   private static final int HOSTS = 200;
@@ -20,6 +21,21 @@ class FullHallsTest {
   @Test
   void aCommandDoesNotJudgeEachDrainedMemberAgainstEachFullHost() {
     assertThat(workOfACommand(50)).isLessThan(10 * workOfACommand(1));
+  }
+
+  @Test
+  void aHallWithNoSpaceForAMembersDisksIsFull() {
+    Vm db1 = LedgerFixture.row("db1").withDisks(new VmDisks("", 8L << 30, null));
+    LedgerFixture log =
+        HostDrainsTest.surveyed(
+            LedgerFixture.with(SITE, db1)
+                .withHosts(
+                    SITE.hosts().stream()
+                        .map(host -> host.name().equals("a3") ? host.withDiskSpace(1L << 30) : host)
+                        .toList()));
+    log.give("drain { hosts: 'a1' to_halls: 'a' to_halls: 'b' }");
+
+    assertThat(log.boundFor("db1")).containsExactly("b");
   }
 
   /** In bytes allocated, which no load on the machine changes. */

@@ -172,7 +172,8 @@ class RandomRequestsTest {
       long drain = fleet.hostDrains().lastId();
       return command.getMove().getBack()
           || command.getEvacuate().getBack()
-          || fleet.files().toHalls().contains(host.hall())
+          || ((command.hasEvacuate() || command.hasMove())
+              && fleet.files().toHalls().contains(host.hall()))
           || (command.hasExclude() && !command.getExclude().getExcluded())
           || (!command.getCordon().getCordoned()
               && fleet.findHost(command.getCordon().getHost()) instanceof Host opened

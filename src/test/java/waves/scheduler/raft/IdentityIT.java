@@ -85,6 +85,33 @@ class IdentityIT {
   }
 
   @Test
+  void soIsOneThatWasAwayWhileARestoredDiskWasVouchedFor() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(5);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      cluster.network.backUp("s1");
+      List<String> backedUp = List.copyOf(cluster.acknowledged);
+      cluster.start(List.of("s1", "s2"));
+      cluster.write(5);
+      cluster.awaitAgreement();
+      cluster.stop("s1", "s2");
+      cluster.network.rewind("s1");
+      cluster.acknowledged.retainAll(backedUp);
+      cluster.start(List.of("s0", "s1"));
+      await().until(() -> cluster.log("s1").health().waitingFor().equals(List.of("s2")));
+      cluster.log("s1").vouch();
+      cluster.write(20);
+      cluster.awaitAgreement();
+
+      cluster.start("s2");
+
+      await().until(cluster.journal("s2").failure::isDone);
+      assertThat(cluster.journal("s2").failure.join()).hasMessageContaining("gone on without");
+    }
+  }
+
+  @Test
   void aBackupFromBeforeARebootOfEveryMachineIsRepaired() throws IOException {
     try (Cluster cluster = Cluster.started(root, 3)) {
       for (int reboot = 0; reboot < 3; reboot++) {

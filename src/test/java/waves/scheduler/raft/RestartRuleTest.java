@@ -14,7 +14,7 @@ class RestartRuleTest {
   void oneProvedDiskOfThreeDoesNotHideAColdStart() {
     Report own = report("abc", 2, at(2, 9), false);
     rule.heard("b", report("abc", 1, at(1, 5), true));
-    assertThat(rule.coldStart(own)).as("with a vouch").isEmpty();
+    assertThat(rule.coldStart(own)).as("with a vouch").isPresent();
 
     rule.heard("c", report("abc", 2, at(2, 9), false));
     assertThat(rule.coldStart(own)).isPresent();
