@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Queues;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
@@ -60,10 +61,11 @@ final class DiskReceiver implements Inflow {
 
   final long transfer;
   final long attempt;
+  final OwnWrites own;
 
   /**
    * When the copies were last written, once nothing of this stream can write them. It is empty if
-   * that was by somebody else.
+   * that may have been by somebody else.
    */
   final CompletableFuture<List<FileTime>> closedAt = new CompletableFuture<>();
 
@@ -75,7 +77,6 @@ final class DiskReceiver implements Inflow {
   private final CopyState.Builder state = CopyState.newBuilder();
   private final BitSet differing = new BitSet();
   private final AtomicLong cachedBytes = new AtomicLong();
-  private final OwnWrites own;
 
   /** Its holder may use the copies' writers. */
   private final Lock writing = new ReentrantLock();
@@ -97,7 +98,7 @@ final class DiskReceiver implements Inflow {
     this.transfer = transfer.getId();
     this.attempt = attempt;
     this.onState = onState;
-    own = new OwnWrites(seed);
+    own = new OwnWrites(seed, Ticker.systemTicker());
     var started = new CompletableFuture<Boolean>();
     Workers.start(
         "disk-flusher",
@@ -154,6 +155,7 @@ final class DiskReceiver implements Inflow {
     }
     if (open) {
       claim();
+      seed.requireNames();
       List<CompletableFuture<Boolean>> all =
           copies.stream()
               .map(copy ->
@@ -197,7 +199,7 @@ final class DiskReceiver implements Inflow {
 
   private void claim() throws IOException {
     if (!own.claim()) {
-      throw new IOException("another program has written the copies of its disks");
+      throw new IOException("another program may have written the copies of its disks");
     }
   }
 

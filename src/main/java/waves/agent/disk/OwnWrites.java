@@ -1,9 +1,17 @@
 package waves.agent.disk;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,41 +19,78 @@ import org.jspecify.annotations.Nullable;
  * and their stream may stand still for hours, in which an operator can copy the disks by hand.
  */
 final class OwnWrites implements Closeable {
+  /** A shorter gap in the pulse is a stall of the host or its store, in which nobody steps in. */
+  private static final Duration LONG_GAP = Duration.ofSeconds(30);
+
+  private static final FileTime NEVER = FileTime.fromMillis(0);
+
+  /** When a copy last passed for the stream's own, and its pulse's time then. */
+  private record Beat(long nanos, FileTime time) {}
+
   private final Seed seed;
-  private final Pulse pulse;
+  private final Ticker clock;
+  private final List<Path> pulses;
+  private final Pulse pulse = new Pulse();
+  private final Map<Path, Beat> beats = new HashMap<>();
 
   /** When the copies were last written, while nothing of the stream is left to write. */
   private @Nullable List<FileTime> restedAt;
 
-  private boolean overwritten;
+  private boolean disowned;
   private long claims;
 
-  OwnWrites(Seed seed) {
+  OwnWrites(Seed seed, Ticker clock) throws IOException {
     this.seed = seed;
-    pulse = new Pulse(seed.lentTo() == 0 ? List.of() : seed.pulses());
-    pulse.start(this::mayWrite);
-  }
-
-  private synchronized boolean mayWrite() throws IOException {
-    return restedAt == null && !wereOverwritten();
-  }
-
-  private boolean wereOverwritten() throws IOException {
-    overwritten |=
-        restedAt == null
-            ? pulse.hasOverslept() && seed.hasAny(LentCopy::wasWrittenByOthers)
-            : !restedAt.equals(seed.writtenAt());
-    return overwritten;
-  }
-
-  /** It comes before each write or flush, and is false once somebody else has written a copy. */
-  synchronized boolean claim() throws IOException {
-    if (wereOverwritten()) {
-      return false;
-    } else if (restedAt != null || pulse.hasOverslept()) {
-      pulse.beatNow();
-      restedAt = null;
+    this.clock = clock;
+    pulses = seed.lentTo() == 0 ? List.of() : seed.pulses();
+    for (Path file : pulses) {
+      beats.put(file, new Beat(clock.read(), Files.getLastModifiedTime(file)));
     }
+    pulse.start(pulses, this::mayTouch);
+  }
+
+  private boolean mayTouch(Path file) throws IOException {
+    FileTime last = Files.getLastModifiedTime(file);
+    synchronized (this) {
+      if (!areOwn()) {
+        return false;
+      }
+      beats.put(file, new Beat(clock.read(), last));
+      return true;
+    }
+  }
+
+  /**
+   * It leaves its verdict in the pulse, for any later agent. One that never beat says that somebody
+   * else has written, and a missing one that the write may be the stream's own, which landed late.
+   */
+  private boolean areOwn() throws IOException {
+    for (int i = 0; i < pulses.size(); i++) {
+      Path file = pulses.get(i);
+      Beat beat = requireNonNull(beats.get(file));
+      if (restedAt == null && clock.read() - beat.nanos < LONG_GAP.toNanos()) {
+        continue;
+      }
+      FileTime written = Files.getLastModifiedTime(seed.images().get(i).path());
+      if (restedAt != null && !written.equals(restedAt.get(i))) {
+        disowned = true;
+        Files.setLastModifiedTime(file, NEVER);
+      } else if (restedAt == null && Pulse.hadEndedBy(written, beat.time)) {
+        disowned = true;
+        Files.deleteIfExists(file);
+      } else {
+        beats.put(file, new Beat(clock.read(), beat.time));
+      }
+    }
+    return !disowned;
+  }
+
+  /** It comes before each write or flush, and is false once somebody else may have written. */
+  synchronized boolean claim() throws IOException {
+    if (!areOwn()) {
+      return false;
+    }
+    restedAt = null;
     claims++;
     return true;
   }
@@ -56,14 +101,18 @@ final class OwnWrites implements Closeable {
 
   /** Whether lent copies have had no claim since that count, and are not yet at rest. */
   synchronized boolean mayRest(long since) {
-    return seed.lentTo() != 0 && restedAt == null && claims == since;
+    return !pulses.isEmpty() && restedAt == null && claims == since;
+  }
+
+  synchronized boolean isAtRest() {
+    return restedAt != null;
   }
 
   /** All that was claimed up to that count has been flushed. */
   void rest(long flushed) throws IOException {
     List<FileTime> times = seed.writtenAt();
     synchronized (this) {
-      if (mayRest(flushed)) {
+      if (mayRest(flushed) && areOwn()) {
         restedAt = times;
       }
     }

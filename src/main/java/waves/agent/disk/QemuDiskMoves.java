@@ -10,6 +10,7 @@ import java.net.ProtocolException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -242,12 +243,10 @@ public final class QemuDiskMoves implements DiskMoves {
     }
     Path socket = qemus.diskSocket(vm);
     var indexer = new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus);
-    var pulse =
-        new Pulse(
-            attempt == NO_ATTEMPT
-                ? Set.of()
-                : shelf.notes(vm, attempt, storesOf(transfer)).keySet());
-    pulse.start(() -> true);
+    var pulse = new Pulse();
+    if (attempt != NO_ATTEMPT) {
+      pulse.start(shelf.notes(vm, attempt, storesOf(transfer)).keySet(), _ -> true);
+    }
     return new DiskSender.Opened(
         qmp, socket, drives, offered, indexer, pulse, () -> release(vm, qmp));
   }
@@ -507,11 +506,12 @@ public final class QemuDiskMoves implements DiskMoves {
       return;
     }
     Path file = Seed.file(transfer, folders);
-    Seed seed = Seed.read(file).filter(found -> found.lentTo() == attempt.getId()).orElse(null);
-    if (seed == null) {
+    if (Seed.read(file).filter(found -> found.lentTo() == attempt.getId()).isEmpty()) {
       return;
     }
     Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
+    // Only now does the note tell of a write that has failed.
+    Seed seed = Seed.read(file).orElseThrow(() -> new NoSuchFileException(file.toString()));
     boolean missing = seed.hasAny(copy -> !Folders.exists(copy.image()));
     boolean written =
         writtenAt.isPresent() && !missing

@@ -276,12 +276,26 @@ record Seed(
   void unlink() throws IOException {
     for (int i = 0; i < places.size(); i++) {
       Path place = Path.of(places.get(i));
-      Path image = images.get(i).path();
-      if (!Files.notExists(place) && Folders.exists(image) && Files.isSameFile(place, image)) {
+      if (hasName(i)) {
         Files.delete(place);
       }
       Folders.syncParent(place);
     }
+  }
+
+  /** A guest that landed on a copy with only its hidden name would lose its disk with the seed. */
+  void requireNames() throws IOException {
+    for (int i = 0; lentTo != 0 && i < places.size(); i++) {
+      if (!hasName(i)) {
+        throw new IOException("the copy %s was removed or replaced".formatted(places.get(i)));
+      }
+    }
+  }
+
+  private boolean hasName(int disk) throws IOException {
+    Path place = Path.of(places.get(disk));
+    Path image = images.get(disk).path();
+    return !Files.notExists(place) && Folders.exists(image) && Files.isSameFile(place, image);
   }
 
   /** To be checked by hashes. */

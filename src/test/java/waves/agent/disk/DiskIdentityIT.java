@@ -2,7 +2,6 @@ package waves.agent.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.disk.DiskPair.setAside;
@@ -173,7 +172,7 @@ final class DiskIdentityIT {
     pair.stream(
         2,
         () -> {
-          awaitNoPulse(pair.destination, "*.pulse");
+          pair.awaitRestOfCopies();
           pair.write();
         });
     pair.assertWhole("b");
@@ -182,10 +181,11 @@ final class DiskIdentityIT {
 
     Workers.Task copyByHand =
         () -> {
-          awaitNoPulse(pair.destination, "*.pulse");
+          pair.awaitRestOfCopies();
           pair.write();
           Files.write(pair.image("b", 0), Files.readAllBytes(pair.image("a", 0)));
-          writeLater(pair.image("b", 0));
+          Files.setLastModifiedTime(
+              pair.image("b", 0), FileTime.from(Instant.now().minusSeconds(60)));
         };
     assertThatIOException().isThrownBy(() -> pair.stream(3, copyByHand));
     pair.destination.settleDisks(pair.attempt(3), Ending.TURNED_BACK, false);
@@ -208,13 +208,16 @@ final class DiskIdentityIT {
   }
 
   @Test
-  void aSourceVouchesForNoWriteAfterItsLastRound() throws IOException {
-    pair.copy(2);
-    assertThatNoException().isThrownBy(() -> awaitNoPulse(pair.source, "aside-*.json"));
+  void noGuestLandsOnACopyThatHasLostItsName() {
+    assertThatIOException()
+        .isThrownBy(() -> pair.stream(2, () -> Files.delete(pair.image("b", 1))))
+        .withMessageContaining("removed or replaced");
   }
 
-  private static void awaitNoPulse(QemuDiskMoves host, String glob) throws IOException {
-    Path file = List.copyOf(host.folders.hiddenFiles("", glob)).getLast();
+  @Test
+  void aSourceVouchesForNoWriteAfterItsLastRound() throws IOException {
+    pair.copy(2);
+    Path file = List.copyOf(pair.source.folders.hiddenFiles("", "aside-*.json")).getLast();
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> Pulse.hadEndedBy(FileTime.from(Instant.now()), file));

@@ -3,6 +3,7 @@ package waves.agent.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Closeable;
@@ -66,6 +67,7 @@ final class DiskPair implements Closeable {
   private final List<String> formats;
   private final byte[][] expected = new byte[2][DISK_BYTES];
   private int writes;
+  private volatile @Nullable DiskReceiver latest;
   private @Nullable Process qemu;
   private @Nullable Qmp monitor;
 
@@ -200,6 +202,7 @@ final class DiskPair implements Closeable {
     try (Closeable _ = sender::end) {
       var receiver =
           (DiskReceiver) destination.receive(transfer, attempt, sender.offer(), sender::heard);
+      latest = receiver;
       try (receiver) {
         boolean moves = attempt != DiskMoves.NO_ATTEMPT;
         if (moves) {
@@ -218,6 +221,11 @@ final class DiskPair implements Closeable {
         receiver.closedAt.exceptionally(_ -> List.of()).join();
       }
     }
+  }
+
+  /** For an attempt's pause. */
+  void awaitRestOfCopies() {
+    await().atMost(Duration.ofMinutes(1)).until(requireNonNull(latest).own::isAtRest);
   }
 
   private static void endMemoryAfter(DiskSender sender, Workers.Task inPause) throws IOException {

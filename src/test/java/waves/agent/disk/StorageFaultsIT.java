@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -188,6 +189,33 @@ final class StorageFaultsIT {
         }
       }
       return done;
+    }
+  }
+
+  @Test
+  void anAttemptThatIsStillOpenWhenItIsSettledKeepsNoCheckpointAfterAFailedWrite()
+      throws IOException {
+    try (var storage = new FaultyStorage(folder);
+        var pair = new DiskPair(folder, storage.folder, "raw", "raw")) {
+      pair.seed();
+      pair.write();
+      var sender = (DiskSender) pair.source.send(pair.transfer, 2);
+      try (Closeable _ = sender::end) {
+        var receiver = pair.destination.receive(pair.transfer, 2, sender.offer(), sender::heard);
+        storage.ask("fail 1 write/.*seed-.*[.]0");
+        var bytes = ByteBuffer.allocate(DiskPair.DISK_BYTES);
+        assertThatIOException()
+            .isThrownBy(() -> {
+              while (sender.read(bytes.clear()) >= 0) {
+                receiver.write(bytes.flip());
+              }
+            });
+      }
+
+      pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+
+      Path note = Seed.file(pair.transfer, pair.destination.folders);
+      assertThat(Seed.read(note).orElseThrow().checkpoint()).isEmpty();
     }
   }
 

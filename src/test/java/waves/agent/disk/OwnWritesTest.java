@@ -1,0 +1,87 @@
+package waves.agent.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Ticker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
+
+final class OwnWritesTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private LentCopy copy;
+  private OwnWrites own;
+
+  @BeforeEach
+  void lend(@TempDir Path folder) throws IOException {
+    copy = new LentCopy(Files.writeString(folder.resolve("image"), "data"));
+    Files.writeString(copy.pulse(), "{}");
+    var image = new Seed.Image("vm", 1, copy.image().toString(), "", "raw", 4);
+    own =
+        new OwnWrites(
+            new Seed(List.of(image), "", 0, 2, List.of()),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
+    assertThat(own.claim()).isTrue();
+  }
+
+  @AfterEach
+  void close() {
+    own.close();
+  }
+
+  /** No beat comes between the write and the end of the gap. */
+  private boolean claimsAfterAWriteInAGapOf(Duration gap) throws IOException {
+    synchronized (own) {
+      Files.setLastModifiedTime(copy.image(), FileTime.from(Instant.now().plusSeconds(600)));
+      nanos.addAndGet(gap.toNanos());
+      return own.claim();
+    }
+  }
+
+  @Test
+  void aWriteThatAShortStallHeldUpIsTheStreamsOwn() throws IOException {
+    assertThat(claimsAfterAWriteInAGapOf(Duration.ofSeconds(8))).isTrue();
+  }
+
+  @Test
+  void aLongGapInWhichNothingWasWrittenCostsNothing() throws IOException {
+    nanos.addAndGet(Duration.ofHours(1).toNanos());
+    assertThat(own.claim()).isTrue();
+  }
+
+  @Test
+  void aCopyThatWasWrittenInALongGapIsNeverSpare() throws IOException {
+    assertThat(claimsAfterAWriteInAGapOf(Duration.ofSeconds(40))).isFalse();
+    assertThat(copy.isUntouched()).isFalse();
+  }
+
+  @Test
+  @KnownBug("destination-that-lost-its-network-deletes-a-disk-that-was-copied-cold")
+  void andIsLeftToWhoeverWroteIt() throws IOException {
+    var _ = claimsAfterAWriteInAGapOf(Duration.ofSeconds(40));
+    assertThat(copy.wasWrittenByOthers()).isTrue();
+  }
+
+  @Test
+  void theCopiesOfAQuietDiskKeepTheirPulse() throws IOException {
+    own.rest(own.claims());
+    Files.setLastModifiedTime(copy.pulse(), FileTime.from(Instant.now().minusSeconds(600)));
+    await().atMost(Duration.ofMinutes(1)).until(copy::isUntouched);
+  }
+}
