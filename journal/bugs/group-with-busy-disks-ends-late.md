@@ -16,6 +16,9 @@
 **What is left.** Of 36 such halls, 5 had passed the plan and its doubt. Two still do, both with writes of 80% of the path. There the time turns on the last few percent, and on how much is
 overwritten before it is sent: with disks of 5 GiB the plan is now 75% too long, and with 100 GiB the night had not ended after 1.75 times its plan. No one factor serves both.
 
+A [change to allowances](short-cut-lands-two-allowances.md) shifted the table's last night to 310 s, within its doubt, and so failed the test that expected it to be late. That mended nothing: with disks of 100 GiB
+it takes 740 s for a plan of 332 + 160, and the test now has those.
+
 **Tests.** `SeedsFollowThePlanTest.aPlanCountsWhatAGroupsDisksWrite…`, and the one after it, which is expected to fail.
 
 **Cost.** Some such halls no longer fit, though their nights would.

@@ -552,7 +552,7 @@ final class SeedsFollowThePlanTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 350})
   void aPlanCountsWhatAGroupsDisksWriteUntilTheLastIsSeeded(int megabytesPerS) {
-    Site site = groupWritingToDisk(megabytesPerS);
+    Site site = groupWritingToDisk(20, megabytesPerS);
     var drill = new Drill(World.asGuessed(site));
     assertEndsAsPlanned(drill, drill.survey(site));
   }
@@ -560,15 +560,15 @@ final class SeedsFollowThePlanTest {
   @Test
   @KnownBug(value = "group-with-busy-disks-ends-late", failsWith = "VMs that are left")
   void aPreparedGroupWhoseDisksFillMostOfItsPathEndsAsPlanned() {
-    Site site = groupWritingToDisk(350);
+    Site site = groupWritingToDisk(100, 350);
     var drill = new Drill(World.asGuessed(site));
     drill.survey(site);
     drill.ask(Command.newBuilder().setSetPreparing(true));
     assertEndsAsPlanned(drill, drill.pass(600).whatIf().ofHall(site));
   }
 
-  private static Site groupWritingToDisk(int megabytesPerS) {
-    var disks = new VmDisks("", 20L << 30, megabytesPerS * Units.MB);
+  private static Site groupWritingToDisk(long gib, int megabytesPerS) {
+    var disks = new VmDisks("", gib << 30, megabytesPerS * Units.MB);
     return Drill.hall(8, vm -> Drill.inGroup(vm).withDisks(disks)).site();
   }
 
