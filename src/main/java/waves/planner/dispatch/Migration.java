@@ -287,11 +287,16 @@ final class Migration {
 
   /**
    * Memory comes in stretches, and only a stream that goes on trying finds the end of one that does
-   * not compress. That is worth a core.
+   * not compress. That is worth a core. But a group's members may send little but their disks'
+   * writes after round one, and all their streams would then wait for the same few cores.
    */
   private boolean mayShrinkAgain() {
     Compression lately = estimator.compression;
-    return estimator.hasShrunk && lately != null && bytesPerS <= lately.coreBytesPerS();
+    boolean sendsDisk = !group.isLone() && isPastRoundOne() && vm.disks().mayMove();
+    return estimator.hasShrunk
+        && !sendsDisk
+        && lately != null
+        && bytesPerS <= lately.coreBytesPerS();
   }
 
   /** Says whether it should be admitted, so that its lanes are open when its rate comes. */
