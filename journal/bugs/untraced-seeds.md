@@ -374,23 +374,40 @@ Of 4,800 trials from seed 9,100,001, 31 failed. A search from 9,200,001 was stop
 | mixed 9100491 | Open. A guest that two rolling drains moved within its hall switched over outside its window, by each clock that the audit then allowed. |
 | disks 9100425; mixed 9100572, 9100773, 9200322; cloud 9200140 | Not read. A group was split for 232 s; three guests were blocked that the audit says could have moved; a move was open at the end. |
 
-## The last search
+Those that were left open or unread there were traced later:
 
-**15 of 10,002 trials failed**, from seed 9,300,001 to 9,301,667. None had two copies or a lost guest. It had the fixes and checks above,
-but not the fix for 9300740, nor others that landed while it ran.
+| trials | whose fault | cause |
+| --- | --- | --- |
+| mixed 500 | the product's | [A group's disks waited for the compressor](groups-disks-wait-for-the-compressor.md). |
+| mixed 9200322 | the product's | [A drain shunned a host that it had given back](whole-hall-drain-shuns-a-host-that-it-gave-back.md). |
+| disks 9100425 | the product's | The group was found split, and [a member could not move](found-split-group-has-a-member-that-cannot-move.md). Open. |
+| cached 9100241; mixed 9100783, 9100572; cloud 9200140 | the checks' | [Replaced](../changed-checkers.md#replaced-after-bad2da52). |
+| mixed 9100491 | the audit's | The run ends at the same instant at a13b9110 and at 738144fb. It fails only at the first, before a drain's windows were judged by the evacuation in which it was asked for. |
+| mixed 9100773 | unknown | It did not fail again at 738144fb, 246ef312 or bad2da52. |
 
-| trials | what happened |
+## A search of 10,002 trials
+
+**15 failed**, from seed 9,300,001 to 9,301,667. None had two copies or a lost guest. Nobody noted its commit, which has since been rebased away.
+Eleven fail alike at bad2da52, and 9300740 was not tried. Disks 9301296, drains 9301072 and mixed 9301486 were traced on the lost commit. Note the commit of every search.
+
+| trials | whose fault | cause |
+| --- | --- | --- |
+| mixed 9301320 | the product's | [A move back began before the start time](move-back-rides-a-drain-before-the-start.md). |
+| disks 9300257, 9300410 | the product's | [`SWITCHOVER` followed `ABORTED`](switchover-event-follows-aborted.md). |
+| cloud 9300783 | the product's | [The roll call kept a guest stopped](roll-call-keeps-another-guest-stopped.md). |
+| cloud 9301239 | the product's | A group that could not be joined [moved its members to and fro](stuck-group-moves-a-member-to-and-fro.md). That it stays split is [open](found-split-group-has-a-member-that-cannot-move.md). |
+| drains and cloud 9300891; cloud 9301605; mixed 9301486 | the product's | [A drain shunned a host that it had given back](whole-hall-drain-shuns-a-host-that-it-gave-back.md). |
+| night 9300740 | the product's | [A pause was given as 0](report-figure-is-off-after-faults.md). |
+| mixed 9301005, 9301605; disks 9301296; drains 9301072; cloud 9300288 | the checks' | [Replaced](../changed-checkers.md#replaced-after-bad2da52). |
+
+## Later searches
+
+| commit | seeds | trials | failed |
+| --- | --- | ---: | ---: |
+| 42c4237a | 9,400,001 to 9,400,250 | 1,500 | 4 |
+
+| trial | cause |
 | --- | --- |
-| cloud 9300783 | A pause of 15.6 s had no fault to explain all of it. Its source's agent and three schedulers were killed, and the guest resumed about 5 s after the last election. That looks like the roll call of 5007495. |
-| cloud 9301239 | A group was split for 161 s of 150. Not read. |
-| mixed 9301320 | A new guest moved before the start time. Not read. |
-| mixed 9301005, 9301605 | The audit knew of no request for a move. Not read. |
-| disks 9301296 | The check's. It said that a disk moved to a store that a drain had down. The new count of a rolling drain's listed hosts leaves out one that files invent, and these files had one. `DrainHistory.mostListed` should count it. |
-| drains and cloud 9300891; cloud 9301605 | A drain of a whole hall at once named its own hall and a closed one. Its guest was blocked, though it had given a host back. The first fails at a13b9110 too, and the others were not read. |
-| mixed 9301486 | A guest was blocked for a store that the evacuation takes down. Not read. |
-| disks 9300257, 9300410 | A `SWITCHOVER` event followed an `ABORTED`. In the first, a doubted abort was ruled to have landed. It fails at a13b9110 too. Open. |
-| night 9300740 | [A pause was given as 0](report-figure-is-off-after-faults.md). Mended. |
-| drains 9301072 | A throttle of 2.9 s was given as 4.1. Not read. |
-| cloud 9300288 | An attempt was open at the end. Not read. |
-
-Apart from the roll call, those that are open have no scripted test.
+| mixed 9400040 | [A guest was booted on a silent host](guest-booted-on-a-silent-host-leaves-its-store-safe.md), and its store's rack stayed safe. |
+| drains 9400005 | [One split group overtook another](split-groups-overtake-each-other.md). |
+| disks 9400091; mixed 9400103 | The event and the move back above, whose fixes that commit lacked. The first was not read. |
