@@ -241,11 +241,11 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
     notes.forget(vm, attempt);
   }
 
-  /** The domain, if somebody else has started it from a definition that an abort would drop. */
+  /** The domain, if somebody else has started it from a definition that an outcome would drop. */
   Optional<Domain> startedByOthers() throws IOException {
     return libvirt.find(vm).orElse(null) instanceof Domain domain
             && domain.isActive()
-            && new Definitions(libvirt).label(domain).filter(Label::isLent).isPresent()
+            && new Definitions(libvirt).label(domain).filter(Label::mayBeDropped).isPresent()
             && Mark.COPY.read(libvirt, domain).isEmpty()
         ? Optional.of(domain)
         : Optional.empty();

@@ -69,6 +69,9 @@ record Definitions(Libvirt libvirt) {
 
     static final long ANY_ATTEMPT = -1;
 
+    /** No definition has this digest, so the source's then counts as edited. */
+    private static final String STARTED = "started";
+
     /** The first release's mark had no text, and said only that autostart was on. */
     static final Label BLANK =
         new Label(ANY_ATTEMPT, Origin.SENT, new Autostart(true, false), "", false);
@@ -83,9 +86,17 @@ record Definitions(Libvirt libvirt) {
       return !resumed && origin != Origin.SENT && origin != Origin.WITHHELD;
     }
 
-    /** It is here only for an arrival, and goes if that turns back. */
-    boolean isLent() {
-      return isUnused() && origin != Origin.FOUND;
+    /** It goes if its attempt leaves the guest on the other host. */
+    boolean mayBeDropped() {
+      return origin == Origin.SENT
+          ? !digest.isEmpty() && !digest.equals(STARTED)
+          : isUnused() && origin != Origin.FOUND;
+    }
+
+    private Label started() {
+      return origin == Origin.SENT
+          ? new Label(attempt, origin, owed, STARTED, false)
+          : new Label(attempt, Origin.FOUND, owed, "", false, flash);
     }
 
     /** Whether somebody has copied it here, with its definition, from the attempt's other host. */
@@ -177,8 +188,7 @@ record Definitions(Libvirt libvirt) {
   void noteStarted(Domain domain) throws IOException {
     Label label = label(domain).orElse(null);
     if (label != null) {
-      write(
-          domain, new Label(label.attempt(), Origin.FOUND, label.owed(), "", false, label.flash()));
+      write(domain, label.started());
     }
   }
 

@@ -119,7 +119,8 @@ final class LibvirtGuest implements DrivenGuest {
   void heard(Domain domain, String event) {
     if (departure instanceof Departure under) {
       under.heard(event);
-    } else if (event.equals("RESUME")) {
+    }
+    if (event.equals("RESUME")) {
       Thread.startVirtualThread(this::noteForeignStart);
     }
     try {

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.w3c.dom.Element;
 import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
@@ -106,7 +107,7 @@ final class LibvirtHost extends DrivenHost
             if (label.flash() != null) {
               host.of(vm).finishNvram();
             }
-            if (label.isLent()) {
+            if (label.mayBeDropped()) {
               host.of(vm).noteForeignStart();
             }
           });
@@ -415,7 +416,10 @@ final class LibvirtHost extends DrivenHost
     List<Disk> disks = new ArrayList<>();
     try (Libvirt libvirt = attachment.connect()) {
       for (Domain domain : libvirt.stored()) {
-        disks.addAll(DomainDisks.of(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))));
+        Element xml = Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE));
+        for (Disk disk : DomainDisks.asFarAsKnown(xml, libvirt)) {
+          disks.addAll(BackingFiles.chainOf(disk));
+        }
       }
     }
     return disks;

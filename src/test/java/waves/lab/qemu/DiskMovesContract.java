@@ -565,7 +565,7 @@ abstract class DiskMovesContract {
         .isEqualTo("Images are identical.");
   }
 
-  private List<SetAside> setAside(String host) {
+  List<SetAside> setAside(String host) {
     return leader.listing(host).getSetAsideList().stream()
         .filter(image -> image.getVm().equals(vm))
         .toList();

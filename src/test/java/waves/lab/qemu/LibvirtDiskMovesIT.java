@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
+import waves.control.proto.DeleteDisks;
 import waves.control.proto.Outcome;
 
 @EnabledIf(value = "waves.lab.qemu.LibvirtDriverIT#installed", disabledReason = "needs libvirt")
@@ -185,6 +187,28 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
     landDestinationFirst(attempt);
     assertThat(until(() -> storedXml("b"), xml -> xml.contains("<title>late")))
         .contains(image("b", "raw") + "'");
+  }
+
+  @Test
+  void anImageOnWhichAShutOffGuestRestsIsNotDeleted() throws IOException {
+    var attempt = ready();
+    land(attempt);
+    String old = until(() -> setAside("a"), all -> all.size() == 2).getLast().getPath();
+    Path overlay = folder.resolve("rescue");
+    run("qemu-img create -f qcow2 -F raw -b", old, overlay);
+    String xml =
+        """
+        <domain type='qemu'><name>rescue</name><memory>16384</memory><os><type>hvm</type></os>
+        <devices><disk type='file'><driver type='qcow2'/><source file='%s'/><target dev='vda'/></disk>
+        </devices></domain>
+        """;
+    try (Libvirt libvirt = connect("a")) {
+      Domain rescue = libvirt.define(xml.formatted(overlay));
+      leader.delete("a", DeleteDisks.newBuilder().setVm(vm).setAttempt(attempt.getId()));
+      until(() -> setAside("a"), List::isEmpty);
+      libvirt.undefine(rescue);
+    }
+    assertThat(Path.of(old)).exists();
   }
 
   private String storedXml(String host) throws IOException {

@@ -1205,8 +1205,27 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
+  void aLateSourceKeepsTheDefinitionAndVariablesOfAGuestThatWasStartedThere(@TempDir Path local)
+      throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    administer(DESTINATION, Libvirt::destroy);
+    actAs(SOURCE, local);
+    administer(SOURCE, Libvirt::destroy);
+    administer(SOURCE, Libvirt::start);
+    await().atMost(LIMIT).until(() -> xml(SOURCE, Libvirt.XML_INACTIVE).contains("\"started\""));
+    administer(SOURCE, Libvirt::destroy);
+    assertThatIOException().isThrownBy(this::forwardEdit);
+    source.settle(VM, 1, Ending.LEFT);
+    assertThat(definition(SOURCE)).isEqualTo("manual");
+    assertThat(nvram).hasBinaryContent(variables(7));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   @KnownBug(value = "late-abort-undefines-a-guest-that-was-moved-cold", failsWith = "definition")
-  void evenIfNoAgentSawItRun() throws IOException {
+  void aLateAbortLeavesADefinitionWhoseStartNoAgentSaw() throws IOException {
     startAtDestinationByHand(false);
     administer(DESTINATION, Libvirt::destroy);
     destination = attach(DESTINATION, () -> {});
