@@ -373,6 +373,38 @@ class LinkLimitsTest {
     assertThat(slow.get("a0")).isBetween(10 * Units.GBPS, 12.5 * Units.GBPS);
   }
 
+  /** It writes faster than a slow host takes, and may not be throttled. */
+  private static Drill withABusyGuest() {
+    World calm = Drill.hall(1, vm -> vm.withLimits(0.3, 0));
+    var busy = Map.of("vm0", Steps.constant(new GuestLoad(500 * Units.MB, 2L << 30)));
+    var drill = new Drill(new World(calm.site(), busy, calm.links(), calm.traffic(), List.of()));
+    return drill.evacuate().untilSeen(Event.Receiving.class);
+  }
+
+  @Test
+  @KnownBug(value = "busy-guest-stays-on-a-slow-destination", failsWith = "its hosts")
+  void aBusyGuestLeavesASlowDestinationForASoundOne() {
+    Drill drill = withABusyGuest();
+    drill
+        .simulation
+        .halls
+        .host(drill.events(Event.Receiving.class).getFirst().host())
+        .brake
+        .apply(0.25);
+
+    assertThat(drill.pass(300).runs("vm0")).as("its hosts").hasSize(2);
+  }
+
+  @Test
+  void whereAllAreSlowItMovesOnceTheyRecover() {
+    Drill drill = withABusyGuest();
+    List.of("b0", "b1").forEach(host -> drill.simulation.halls.host(host).brake.apply(0.25));
+    assertThat(drill.pass(600).runs("vm0")).hasSize(1);
+
+    List.of("b0", "b1").forEach(host -> drill.simulation.halls.host(host).brake.release(0.25));
+    assertThat(drill.pass(60).runs("vm0")).hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {20, 45})
   void aStreamRateThatNoStreamReachesCostsTheirHostLittle(int gbps) {
