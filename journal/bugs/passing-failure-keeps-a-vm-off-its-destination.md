@@ -6,6 +6,6 @@
 The failure itself was not logged. It was most likely the agent's trial of the copy's place, in the seconds for which Nova's new folder is closed to it or holds Nova's empty image.
 That did show in `slow-image`, where the VM was blocked with "Permission denied" during a download.
 
-**Fix.** A VM's bars end with its request. The driver opens the folder before any download, and removes the empty image as soon as Nova has made it.
+**Fix.** A VM's bars end with its request. The driver opens the folder before any download. The empty image still stands until the preparation ends.
 
 **Tests.** `SeedingTest.aFailureIsNotHeldAgainstAHostOnceItsMoveIsCalledOff`. `slow-image` now reads the VM's reason too.

@@ -1,5 +1,4 @@
 """Keeps orders that come late from harming a guest that has arrived, or from putting one on a host that is empty."""
-import contextlib
 import functools
 from typing import Any
 
@@ -10,7 +9,7 @@ from oslo_log import log
 from . import leftovers
 from .hooks import around
 from .ports import bind_anew
-from .records import FAILED, later_migrations, migrations_of
+from .records import FAILED, host_of, later_destinations, migrations_of
 
 LOG = log.getLogger(__name__)
 # The reason that the leader gives a disabled service before it calls the host empty.
@@ -86,7 +85,7 @@ class Destination:
         with _turn(instance):
             moves = [move for move in migrations_of(context, instance.uuid)
                      if move.status not in FAILED or move.is_live_migration and move.dest_compute == here]
-            last, host = max(moves, key=lambda move: int(move.id), default=None), _host_of(context, instance.uuid)
+            last, host = max(moves, key=lambda move: int(move.id), default=None), host_of(context, instance.uuid)
             if last is None or last.is_live_migration and host in (instance.host, here):
                 return record(context, instance, block_migration)
             if here != host and (last.is_live_migration or here not in (last.source_compute, last.dest_compute)):
@@ -96,7 +95,7 @@ class Destination:
     def _has_come_since(self, context: Any, migration: Any) -> bool:
         """Whether the server is on this host, or a later move may have brought some of it."""
         here = self._manager.host
-        return _host_of(context, migration.instance_uuid) == here or here in _later_destinations(context, migration)
+        return host_of(context, migration.instance_uuid) == here or here in later_destinations(context, migration)
 
     def _reap(self, context: Any, instance: Any) -> None:
         """Removes what is left here of a server that was deleted in its move. Nova no longer knows its ports."""
@@ -106,31 +105,15 @@ class Destination:
 
 def _clean_up(clean_up: Any, context: Any, instance: Any, *args: Any, destroy_disks: bool, migrate_data: Any) -> None:
     """Nova is told that the folder is the source's too, so that it leaves it alone."""
-    def has_moved_on() -> bool:
-        return (_host_of(context, instance.uuid) not in (migration.source_compute, None)
-                or bool(_later_destinations(context, migration)))
-
-    migration, as_if_shared = migrate_data.migration, migrate_data.obj_clone()
+    as_if_shared = migrate_data.obj_clone()
     as_if_shared.is_shared_instance_path = True
     try:
         clean_up(context, instance, *args, destroy_disks=False, migrate_data=as_if_shared)
     finally:
         if not migrate_data.is_shared_instance_path:
-            leftovers.remove(migration, has_moved_on)
-
-
-def _later_destinations(context: Any, migration: Any) -> set[str | None]:
-    """Those of the later moves that may have brought some of the server."""
-    return {later.dest_compute for later in later_migrations(context, migration)
-            if later.status not in ('accepted', 'queued', 'cancelled')}
+            leftovers.remove(context, migrate_data.migration)
 
 
 def _turn(instance: Any) -> Any:
     """No arrival begins between a rollback's look at the records and its end."""
     return lockutils.lock(f'waves-arrival-{instance.uuid}')
-
-
-def _host_of(context: Any, uuid: str) -> Any:
-    with contextlib.suppress(exception.InstanceNotFound):
-        return objects.Instance.get_by_uuid(context, uuid, expected_attrs=[]).host
-    return None

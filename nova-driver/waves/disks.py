@@ -32,11 +32,10 @@ def mark(disk_info: str, destination: str | None) -> str:
     return json.dumps([disk | {'waves_destination': destination} for disk in json.loads(disk_info)])
 
 
-def make_way(instance: Any, disk_info: list[dict[str, Any]], host: str) -> None:
-    """Removes the empty images that Nova has just made in a new folder, since an agent replaces no file."""
-    for disk in disk_info:
-        if disk.get('waves_destination') == host:
-            (folder_of(instance.uuid) / os.path.basename(disk['path'])).unlink()
+def marked_for(host: str, disk_info: str | None) -> list[str]:
+    """The names of the images that an agent brings to that host."""
+    return [os.path.basename(disk['path']) for disk in json.loads(disk_info or '[]')
+            if disk.get('waves_destination') == host]
 
 
 def make_readable(uuid: str) -> None:

@@ -79,16 +79,15 @@ class WavesDriver(driver.LibvirtDriver):
     def pre_live_migration(self, context: Any, instance: Any, block_device_info: Any, network_info: Any,
                            disk_info: str | None, migrate_data: Any) -> Any:
         data = super().pre_live_migration(context, instance, block_device_info, network_info, disk_info, migrate_data)
-        if 'migration' in data and not data.is_shared_instance_path:
-            leftovers.mark(data.migration)
+        if not data.is_shared_instance_path:
+            empty = [] if data.is_shared_block_storage else disks.marked_for(self._manager.host, disk_info)
+            leftovers.take_over(context, instance.uuid, data, empty)
         return data
 
-    def _create_images_and_backing(self, context: Any, instance: Any, instance_dir: str, disk_info: Any,
-                                   **kwargs: Any) -> None:
+    def _create_images_and_backing(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
         """An agent keeps trying the places of its copies, and Nova may download an image for any time."""
         disks.share(instance.uuid)
-        super()._create_images_and_backing(context, instance, instance_dir, disk_info, **kwargs)
-        disks.make_way(instance, disk_info or [], self._manager.host)
+        super()._create_images_and_backing(context, instance, *args, **kwargs)
 
     def post_live_migration_at_destination(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
         disks.share(instance.uuid)

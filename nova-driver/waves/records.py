@@ -35,6 +35,18 @@ def later_migrations(context: Any, migration: Any) -> list[Any]:
     return [other for other in migrations_of(context, migration.instance_uuid) if other.id > migration.id]
 
 
+def later_destinations(context: Any, migration: Any) -> set[str | None]:
+    """Those of the later moves that may have brought some of the server."""
+    return {later.dest_compute for later in later_migrations(context, migration)
+            if later.status not in ('accepted', 'queued', 'cancelled')}
+
+
+def host_of(context: Any, uuid: str) -> Any:
+    with contextlib.suppress(exception.InstanceNotFound):
+        return objects.Instance.get_by_uuid(context, uuid, expected_attrs=[]).host
+    return None
+
+
 def set_migrating(instance: Any) -> None:
     """Gives back the task that a reset has cleared. It fails while the server has another."""
     if instance.task_state != task_states.MIGRATING:
