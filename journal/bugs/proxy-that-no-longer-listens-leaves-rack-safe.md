@@ -9,7 +9,7 @@
 **Fix.** A connection also counts as accepted if its own port is not one that this kernel gives to clients, or its far port looks like a client's.
 Guests' processes are left out of that rule. The case's script now exits with 0.
 
-**Still open.** A proxy on port 50000 whose client dials from port 800 looks just like a client. The kernel's table does not say which end dialled.
+**Still open.** A proxy on port 50000 whose client dials from port 800 looks just like a client, as does one with [over eight such ports](many-client-connections-shut-a-hosts-agent-out.md). The kernel's table does not say which end dialled.
 
 | considered | why not |
 | --- | --- |

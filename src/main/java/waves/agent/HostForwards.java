@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.proto.Listing;
+import waves.net.Connection;
 
 /**
  * Tells a listing which machines are behind this host's own servers. It looks aside, since storage
@@ -19,6 +20,10 @@ import waves.control.proto.Listing;
 final class HostForwards {
   private static final Logger LOG = LoggerFactory.getLogger(HostForwards.class);
   static final Duration HUNG_AFTER = Duration.ofSeconds(20);
+  private static final Listing UNKNOWN = Listing.newBuilder().setForwardsUnknown(true).build();
+
+  /** The whole listing must fit in one frame. */
+  private static final int MOST_BYTES = Connection.MAX_FRAME_BYTES / 2;
 
   /** It may wait for ever. */
   interface Finder {
@@ -28,7 +33,7 @@ final class HostForwards {
   private final Finder finder;
   private final Stopwatch sinceLook;
   private CompletableFuture<?> lookUp = CompletableFuture.completedFuture(null);
-  private volatile Listing found = Listing.newBuilder().setForwardsUnknown(true).build();
+  private volatile Listing found = UNKNOWN;
   private volatile Listing listed = found;
 
   HostForwards(Finder finder, Ticker ticker) {
@@ -67,7 +72,8 @@ final class HostForwards {
     try {
       Listing.Builder next = Listing.newBuilder();
       finder.forwards().forEach((at, to) -> next.addForwardsBuilder().setAt(at).setTo(to));
-      found = next.build();
+      Listing all = next.build();
+      found = all.getSerializedSize() <= MOST_BYTES ? all : UNKNOWN;
     } catch (IOException e) {
       found = inDoubt();
       LOG.debug("cannot find what this host forwards", e);

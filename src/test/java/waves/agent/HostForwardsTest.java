@@ -12,12 +12,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
+import waves.net.Connection;
 
 class HostForwardsTest {
   private final AtomicLong nanos = new AtomicLong();
   private final CompletableFuture<Void> storageIsBack = new CompletableFuture<>();
   private volatile boolean fails;
   private volatile boolean hangs;
+  private volatile String server = "10.0.0.9#7000";
 
   private final HostForwards forwards =
       new HostForwards(
@@ -35,7 +37,7 @@ class HostForwardsTest {
     } else if (hangs) {
       storageIsBack.join();
     }
-    return ImmutableMultimap.of("10.0.0.1#7000", "10.0.0.9#7000");
+    return ImmutableMultimap.of("10.0.0.1#7000", server);
   }
 
   @AfterEach
@@ -72,7 +74,17 @@ class HostForwardsTest {
   }
 
   @Test
-  void orHangs() {
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void moreThanAListingCanHoldAreUnknown() {
+    lookUntil(false);
+    server = "9".repeat(Connection.MAX_FRAME_BYTES);
+    lookUntil(true);
+
+    assertThat(forwards.forListing().getForwardsList()).isEmpty();
+  }
+
+  @Test
+  void thoseThatWereFoundStandInDoubtOnceALookHangs() {
     lookUntil(false);
     hangs = true;
     while (storageIsBack.getNumberOfDependents() == 0) {

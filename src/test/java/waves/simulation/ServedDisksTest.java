@@ -301,6 +301,23 @@ class ServedDisksTest {
   }
 
   @Test
+  void norWhileItsHypervisorHangs() {
+    Drill drill =
+        listing((host, listing) -> {
+          listing.addServesAt(host);
+          listing.getGuestsBuilderList().forEach(guest -> guest.addDiskServers("b2"));
+          if (host.equals("b2") && looksFail) {
+            listing.clearAnswered().clearGuests();
+          }
+        });
+    assertSafe(drill.evacuate().pass(30), "r0", "r1", "r2");
+    looksFail = true;
+    drill.lookAtRacksAndDisks();
+
+    assertSafe(drill.pass(30));
+  }
+
+  @Test
   void norIsASilentHostKnownToForwardNothingNew() {
     Drill drill = forwardedTo("a1");
     drill.survey(Drill.hall(2).site());

@@ -1,6 +1,8 @@
 package waves.agent.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Range;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
@@ -48,6 +51,9 @@ final class Proxies {
 
   /** Unless they are tuned, systems give their clients the ports from this one on. */
   private static final int FIRST_CLIENT_PORT = 32768;
+
+  /** A process with more ports than this that may have been dialled is a client of many servers. */
+  private static final int MOST_GUESSED = 8;
 
   /**
    * One end of a connection, or a listener.
@@ -113,9 +119,24 @@ final class Proxies {
 
   /** The addresses and ports at which other processes than this may have taken connections. */
   List<String> served(long self, Range<Integer> clientPorts) {
-    return sockets.stream()
-        .filter(one -> one.tcp && !one.listens)
-        .filter(one -> listening.contains(one.near) || mayBeAccepted(one, clientPorts))
+    List<Socket> ends = sockets.stream().filter(one -> one.tcp && !one.listens).toList();
+    Stream<Socket> guessed =
+        ends.stream()
+            .filter(one -> !listening.contains(one.near) && mayBeAccepted(one, clientPorts))
+            .collect(
+                groupingBy(
+                    one ->
+                        List.of(
+                            one.processes,
+                            service(one).toList(),
+                            clientPorts.contains(Integer.parseInt(one.near))),
+                    LinkedHashMap::new,
+                    toList()))
+            .values()
+            .stream()
+            .filter(alike -> alike.stream().map(Socket::near).distinct().count() <= MOST_GUESSED)
+            .flatMap(List::stream);
+    return Stream.concat(ends.stream().filter(one -> listening.contains(one.near)), guessed)
         .filter(one -> !one.processes.contains(String.valueOf(self)))
         .map(Socket::number)
         .distinct()

@@ -65,6 +65,8 @@ final class DiskDependents {
       unlogged.put(host, listing);
       users.listed(host, listing);
       forwards.listed(host, listing);
+    } else {
+      forwards.doubt(host);
     }
   }
 
@@ -303,7 +305,7 @@ final class DiskDependents {
                   servesAt(host).stream().flatMap(DiskDependents.this::usersAt),
                   vms ->
                       Finding.unknown(
-                          "the agent of %s cannot tell whether it forwards the disks of %s; see that it is upgraded, that `ss` works there, and that no mount hangs"
+                          "the agent of %s cannot tell whether it forwards the disks of %s; see that it is upgraded, that `ss` works there, and that no mount or hypervisor hangs"
                               .formatted(host, vms))))
           .reduce(Finding.CLEAR, Finding::and);
     }

@@ -40,9 +40,14 @@ final class Forwards {
     if (listing.getTellsStorage() && !listing.getForwardsUnknown()) {
       unsure.remove(host);
     } else {
-      unsure.add(host);
-      addLogged(host);
+      doubt(host);
     }
+  }
+
+  /** The host's agent is connected, and cannot tell them now. */
+  void doubt(String host) {
+    unsure.add(host);
+    addLogged(host);
   }
 
   void disconnected(String host) {

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -144,6 +146,18 @@ class ProxiesTest {
   @KnownBug(value = "proxy-that-no-longer-listens-leaves-rack-safe", failsWith = "where it serves")
   void evenIfItsPortsLookLikeAClients() {
     assertThat(served(oneShot(50000, 800))).as("where it serves").contains("10.0.0.1:50000");
+  }
+
+  @Test
+  void aClientOfManyServersIsNotTakenForOne() {
+    String bricks =
+        IntStream.range(0, 200)
+            .mapToObj(i ->
+                "tcp ESTAB 0 0 10.0.0.1:%d 10.0.1.%d:49152 users:((\"socat\",pid=3,fd=9))\n"
+                    .formatted(41000 + i, i))
+            .collect(Collectors.joining());
+
+    assertThat(served(bricks + oneShot(10809, 40001))).containsExactly("10.0.0.1:10809");
   }
 
   @Test
