@@ -24,3 +24,6 @@ nothing is lost, and no destination was given the end of the stream. The new QEM
 
 **With the agent dead or frozen,** libvirt still killed the guest. The stream's keeper now stands in: at the agent's death, and after each 5 s without its
 beat. It gives a frozen agent's copy up only if the guest waits to reboot. The tests are `...RunsAgainThoughItsAgentDies` and `...ThoughItsAgentIsFrozen`.
+
+**Open** if the keeper dies with its agent: libvirt then powered the guest off after 30 s. Its system had shut down, so no data is lost. With no process left, nothing can act. A next agent could,
+but it cannot yet tell whether the keeper is restarting the guest at that moment, so that was not built. `andThoughItsKeeperDiesToo` is expected to fail.

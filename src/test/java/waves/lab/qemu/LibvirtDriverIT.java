@@ -2,6 +2,7 @@ package waves.lab.qemu;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -1334,16 +1335,32 @@ final class LibvirtDriverIT extends HypervisorContract {
   @Test
   @Execution(CONCURRENT)
   void aGuestThatRebootsNearTheEndOfItsCopyRunsAgainThoughItsAgentDies() throws IOException {
+    rebootAsTheAgentDies(() -> {});
+    await().atMost(LIMIT).ignoreExceptions().until(() -> runState().equals("running"));
+  }
+
+  /** libvirt kills the guest after 30 s, and a keeper takes about 4 to restart it. */
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(value = "reboot-in-throttled-copy-kills-guest", failsWith = "the rebooting guest")
+  void andThoughItsKeeperDiesToo() throws IOException {
+    rebootAsTheAgentDies(this::killKeeper);
+    var patient = await().atMost(Duration.ofSeconds(6)).ignoreExceptions();
+    assertThatCode(() -> patient.until(() -> runState().equals("running")))
+        .as("the rebooting guest")
+        .doesNotThrowAnyException();
+  }
+
+  private void rebootAsTheAgentDies(Runnable first) throws IOException {
     restartWith(
         "<on_reboot>destroy", "<on_reboot>restart", "<on_poweroff>destroy", "<on_poweroff>restart");
     shakeHands(source, destination);
-    try (ReadableByteChannel out = source.startSending(VM, 1)) {
-      var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
-      enterPowerState(POWER_OFF);
-      await().atMost(LIMIT).until(() -> migrationStatus().equals("pre-switchover"));
-      source.close();
-      await().atMost(LIMIT).ignoreExceptions().until(() -> runState().equals("running"));
-    }
+    ReadableByteChannel out = source.startSending(VM, 1);
+    first.run();
+    var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
+    enterPowerState(POWER_OFF);
+    await().atMost(LIMIT).until(() -> migrationStatus().equals("pre-switchover"));
+    source.close();
   }
 
   @Test
@@ -1707,23 +1724,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
       administer(SOURCE, Libvirt::suspend);
-      ProcessHandle keeper =
-          await()
-              .atMost(LIMIT)
-              .until(
-                  () ->
-                      ProcessHandle.current()
-                          .children()
-                          .filter(child ->
-                              QemuProcess.commandLine(child.pid())
-                                  .matches(
-                                      "(?s)bash.*waves-stream-keeper.*"
-                                          + Pattern.quote(root + "/")
-                                          + ".*"))
-                          .findAny(),
-                  Optional::isPresent)
-              .orElseThrow();
-      keeper.destroyForcibly();
+      killKeeper();
       source.close();
       source = attach(SOURCE, () -> {});
       await().atMost(LIMIT).ignoreExceptions().untilAsserted(this::turnBack);
@@ -1834,6 +1835,26 @@ final class LibvirtDriverIT extends HypervisorContract {
     QemuHazardsIT.flip(image);
     source.settle(WITH_IMAGE, 1, Ending.STAYED);
     assertRunsWithItsImage(nodes, image);
+  }
+
+  private void killKeeper() {
+    ProcessHandle keeper =
+        await()
+            .atMost(LIMIT)
+            .until(
+                () ->
+                    ProcessHandle.current()
+                        .children()
+                        .filter(child ->
+                            QemuProcess.commandLine(child.pid())
+                                .matches(
+                                    "(?s)bash.*waves-stream-keeper.*"
+                                        + Pattern.quote(root + "/")
+                                        + ".*"))
+                        .findAny(),
+                Optional::isPresent)
+            .orElseThrow();
+    keeper.destroyForcibly();
   }
 
   private void killWatchdog() {
