@@ -83,6 +83,7 @@ Tests are in `DrainsAuditTest`.
 | `return` (mixed 9100783) | It was taken to ask only for those that had left since the last change of targets. | It may also fetch those that left the same hall before, wherever they are. | `aReturnAfterAChangeOfTargets…` |
 | a group that follows a cold move (drains 8500336) | Once the drain had ended, no request was known for the mates of a member that had been stopped on its host and booted in its hall. | They may follow it there, while the group is split. | `aGroupFollowsOnlyAMember…` |
 | the start time (cached 9100241) | The members that had crossed died, and another was booted across. The audit took that for a found split, which waits for the start. By the manual the group is crossing while they are awaited. | A group that is split goes on while a mate is awaited whose death ended a split that moves had made. | `aGroupGoesOnBeforeTheStart…` |
+| a cancel (drains 9400427) | A mate was committed to a host that then lost power, and was booted again at its source. The audit then forgot the commit, which the log cannot, so it took a crossing group for a found split. | In a group that is split, such a stop counts until its destination can have been heard. | `aSplitGroupGoesOnOnlyWhile…` |
 | a retry at the night's end (cloud 9300288, 9200140) | Under a control plane a blocked VM is read as waiting while its retry is booked, so the run did not wait for that retry to end. | There a block of the minute before counts. The wait still ends after a minute, and whatever is open then fails. | none: nothing is excused |
 | the simulated crash (drains 9301072) | A crash that was aimed at an old attempt killed the guest, and its newer stream went on, throttle and all. | The stream breaks. The audit is unchanged. | none |
 

@@ -1,5 +1,7 @@
 package waves.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -7,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoublePredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.site.Vm;
@@ -203,6 +206,13 @@ public final class GuestHistory {
       }
     }
     return stops;
+  }
+
+  /** The stops from before then that were the last of their life. */
+  Stream<Double> fatalStops(double byS) {
+    return runs.stream()
+        .filter(run -> run.crashed && run.end instanceof Event.Stopped stop && stop.atS() < byS)
+        .map(run -> requireNonNull(run.end).atS());
   }
 
   /** Whether one of these hosts had held a copy of it by then. */

@@ -165,17 +165,21 @@ final class ObedienceCheck {
 
   /**
    * Whether a mate had rightly stopped earlier, and still waited for a destination that a fault
-   * held up. The log may have it across, and nobody can tell that it does not run there.
+   * held up. The log may have it across, and nobody can tell that it does not run there. In a group
+   * that is split, that holds though it has been booted again.
    */
   private static boolean mateMayBeCommitted(
       Night night, GuestHistory guest, double fromS, double toS) {
+    boolean split = Splits.perhapsKnown(night, guest, fromS, toS).findAny().isPresent();
     return night.groups.of(guest.vm().name(), fromS, toS).stream()
         .flatMap(group ->
             night.members(group).stream()
                 .filter(mate -> night.groups.of(mate.vm().name(), fromS, toS).contains(group)))
         .filter(mate -> !mate.equals(guest))
         .anyMatch(mate ->
-            mate.stopsDuring(fromS, toS).stream()
+            Stream.concat(
+                    mate.stopsDuring(fromS, toS).stream(),
+                    split ? mate.fatalStops(toS) : Stream.of())
                 .filter(stopS -> isUnheard(night, mate.destinationAt(stopS), stopS, toS))
                 .anyMatch(stopS ->
                     against(night, mate, mate.destinationAt(stopS), stopS, stopS, false) == null));

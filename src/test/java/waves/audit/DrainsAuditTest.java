@@ -282,6 +282,29 @@ class DrainsAuditTest {
   }
 
   @Test
+  void aSplitGroupGoesOnOnlyWhileARebootedMatesDestinationIsUnheard() {
+    String words = "db began to move";
+    assertThat(rebootedInItsCommit(100, true).judge().findings().toString()).doesNotContain(words);
+    breaks("durable", words, rebootedInItsCommit(20, true));
+    breaks("durable", words, rebootedInItsCommit(100, false));
+  }
+
+  /** Web's destination fails in its switchover, and web is then booted again at its source. */
+  private static History rebootedInItsCommit(double failedUntilS, boolean split) {
+    History night = new History().threeHalls();
+    return (split ? night.ask(2, Action.REGROUP, 0, "shop", "two") : night)
+        .add(new Event.Receiving(5, "web", "b1"))
+        .add(new Event.Stopped(10, "web", "a1", 0, 42))
+        .fault(10.01, failedUntilS, Event.Scope.AGENTS, "b1")
+        .add(new Event.Crashed(10.01, "web", "b1"))
+        .add(new Event.Crashed(15, "web", "a1"))
+        .add(new Event.Created(15.1, "web", "a1", 1 << 20, 1, 0))
+        .add(new Event.Running(15.1, "web", "a1", 0, 0))
+        .ask(30, Action.CANCEL, 0)
+        .add(new Event.Receiving(50, "db", "b3"));
+  }
+
+  @Test
   void anAcceptedDrainWasNotReadWithFilesThatLackAllItsHosts() {
     History night =
         History.withGroupMoved()
