@@ -100,6 +100,21 @@ class ServedDisksTest {
   }
 
   @Test
+  @KnownBug(value = "guest-booted-on-a-silent-host-leaves-its-store-safe", failsWith = "the boot")
+  void soDoesOneThatIsBootedWhileItsHostIsSilent() {
+    Drill drill = servedByA1().evacuate().pass(30);
+    drill.simulation.halls.host(hostOfVm0(drill)).shutDown("vm0");
+    assertSafe(drill.pass(150), "r0", "r1", "r2");
+
+    drill.fault(Fault.Action.KILL, "b2", 60).pass(10);
+    drill.simulation.halls.host("b2").hypervisor.boot(Drill.hall(2).site().vms().getFirst());
+
+    assertThat(drill.pass(10).lookAtRacks().status().racks().safe())
+        .as("safe after the boot")
+        .doesNotContain("r1");
+  }
+
+  @Test
   void noRackIsSafeWhileAGuestsDisksCannotBeTraced() {
     traced = false;
     Drill drill = servedByA1().evacuate().pass(30);
