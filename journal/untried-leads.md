@@ -8,7 +8,7 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | restores | A backup from before a `--replace` needs `--vouch` and a second `--replace`, which the runbook does not say. Other drains, and the night, can send guests to a host whose program's run the log has lost. |
 | groups | `FullHalls` ignores disk space, and a change of room may make it throw seeds away. `SplitCheck.ofFiles` does not look at stores, and `SplitWays` counts no disks. |
 | plans | A drain's chatter may refuse an unrelated night. It did not show in four small simulated halls. |
-| slow hosts | With one source and one destination, the wrong one is called slow. The simulator named the right one, and a lab has yet to be read for it. |
+| slow hosts | A lab on two crowded cores never named its only destination, which was slow. The simulator did. |
 | the outside check | `checks/promises --scenario disks --seed 207171` failed `recovers` twice on three crowded cores. |
 | requests | `cancel VM` holds it against every open drain, even one whose host it reaches later. `drain --end evacuation` once said "none was due" beside a pending move. A return from a further hall may split a group if one landing settles late. A drain's commit that is reverted after `evacuate` may leave its VM with no request. A split group that only a drain wants is not joined while a member is blocked. |
 | answers | `plan` on a cluster fits though a source's agent is dead, in any hall. Only `survey` and `status` name that host. |

@@ -280,6 +280,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         return NO_FRAME;
       }
       int ready = Math.min(stream.outbox.readyBytes(), lane.mostPayloadBytes());
+      pacer.setHungry(ready < lane.fullPayloadBytes() && !stream.outbox.isBackedUp(), nowS);
       double earliestS =
           Cadence.waitS(lane, ready, Cadence.EARLY_SHARE, unanswered.lastSentAtS(), nowS);
       double dueS = Cadence.waitS(lane, ready, 1, unanswered.lastSentAtS(), nowS);

@@ -38,6 +38,7 @@ final class Pacer {
   private double forgoneForAnswersBytes;
   private double settledBytes;
   private double debtBytes;
+  private boolean hungry;
 
   /** What the leases gave for the time that the clock doubts. */
   private double withheldBytes;
@@ -157,7 +158,13 @@ final class Pacer {
     return givenBytes;
   }
 
-  /** The part of that which was lost while it waited for answers. */
+  /** Notes whether the lane waits for its own hypervisor, which no answer would mend. */
+  void setHungry(boolean waits, double nowS) {
+    fill(nowS);
+    hungry = waits;
+  }
+
+  /** The part of that which was lost while it waited only for answers. */
   double forgoneForAnswersBytes() {
     return forgoneForAnswersBytes;
   }
@@ -231,7 +238,8 @@ final class Pacer {
     double marginBytes = marginBytes();
     double keptBytes =
         Math.min(tokens, Math.max(Math.min(headroom(), marginBytes), burstBytes - lateBytes));
-    forgoneForAnswersBytes += lateBytes > LATE_SHARE * marginBytes ? tokens - keptBytes : 0;
+    forgoneForAnswersBytes +=
+        !hungry && lateBytes > LATE_SHARE * marginBytes ? tokens - keptBytes : 0;
     tokens = keptBytes;
     if (tokens > headroom()) {
       stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), clock.timeS(nowS));

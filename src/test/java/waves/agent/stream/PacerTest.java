@@ -43,6 +43,17 @@ class PacerTest {
     assertThat(pacer.tokens(5)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateAnswersAreBlamedOnlyWhileThereIsMoreToSend(boolean hungry) {
+    pacer.renew(new Lease(1000, 100, 10), 0);
+    pacer.spend(pacer.tokens(1));
+    pacer.setHungry(hungry, 1);
+    pacer.settle(100, 2);
+
+    assertThat(pacer.forgoneForAnswersBytes()).isEqualTo(hungry ? 0 : 1000);
+  }
+
   @Test
   void retransmissionsArePaidForBeforeAnythingMoreGoes() {
     pacer.renew(new Lease(100, 1000, 10), 0);
