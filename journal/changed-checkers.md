@@ -112,4 +112,5 @@ Its reader wrote none of them.
 | `DatagramTest` | As strict for its parts. No test shows a default collector refusing another user, which would need a second one. |
 | two rows on pauses in `docs/promises.md` | No promise is weaker. Under the named fault alone the guest still goes back with no operator, two round trips later. It never could while its source was silent, and may now run sooner at its destination. |
 | `shrink_forbidden` | It only spoils a record for the self-test, and `kept-raw` is unchanged. But the division by zero shows that `disks` 207171 had a landed copy with no connections, which fails `kept-raw`. That verdict was never printed. |
+| 8e5b216c, a rebooted mate | Kept. It holds only in a split group, and ends once the destination can have been heard. |
 | 0cd3191d, the outside check | Kept. One holds more rows against the hypervisors, and the other only adds evidence. |

@@ -2,12 +2,14 @@ package waves.planner;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -16,12 +18,29 @@ import waves.site.Vm;
 public final class Arrivals {
   private Arrivals() {}
 
-  /** The work once these VMs have arrived: where their places are held, or else spread evenly. */
-  public static Backlog after(Set<String> arriving, Backlog backlog) {
+  /** The work once those of these VMs that can have arrived. */
+  public static Backlog after(Set<String> wanted, PlanInput input) {
+    return wanted.isEmpty()
+        ? input.backlog()
+        : arrived(Sets.difference(wanted, blocked(wanted, input)), input.backlog());
+  }
+
+  /** Those that cannot move in. The guests of a host that waits for its turn have no goal yet. */
+  private static Set<String> blocked(Set<String> wanted, PlanInput input) {
+    Backlog all = input.backlog();
+    var inward = new Goal(List.of(all.site().evacuation().from()), "", 0, null, Goal.MOVES);
+    Map<String, Goal> goals = new LinkedHashMap<>();
+    all.site().vms().stream()
+        .map(Vm::name)
+        .filter(wanted::contains)
+        .forEach(vm -> goals.put(vm, all.goals().getOrDefault(vm, inward)));
+    Plan plan = Planner.plan(all.withGoals(goals).narrowed(), input.writes(), input.links());
+    return plan.blocked().stream().map(Blocked::vm).collect(Collectors.toSet());
+  }
+
+  /** Each stands where its place is held. The others are spread evenly. */
+  private static Backlog arrived(Set<String> arriving, Backlog backlog) {
     Site site = backlog.site();
-    if (arriving.isEmpty()) {
-      return backlog;
-    }
     List<String> hall =
         site.hosts().stream()
             .filter(host -> host.hall().equals(site.evacuation().from()))

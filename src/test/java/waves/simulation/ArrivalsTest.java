@@ -3,6 +3,7 @@ package waves.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,7 @@ import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Units;
+import waves.site.Vm;
 import waves.site.VmDisks;
 import waves.world.World;
 
@@ -27,13 +29,19 @@ class ArrivalsTest {
   }
 
   private static Drill draining(long targetGib, int atOnce) {
+    return draining(targetGib, atOnce, UnaryOperator.identity());
+  }
+
+  private static Drill draining(long targetGib, int atOnce, UnaryOperator<Vm> change) {
     Site site =
         Drill.hall(
                 3,
                 vm ->
                     vm.host().equals("a0")
                         ? vm
-                        : vm.on(vm.host().replace('a', 'c'))
+                        : change
+                            .apply(vm)
+                            .on(vm.host().replace('a', 'c'))
                             .withDisks(new VmDisks("", 1L << 30, 0.0)))
             .site()
             .withHosts(List.of(host("a0", 64), host("b0", targetGib), host("c1", 8), host("c2", 8)))
@@ -62,6 +70,21 @@ class ArrivalsTest {
     assertThat(night.plan().blocked())
         .extracting(Blocked::cause)
         .containsExactly(Blocked.Cause.NO_ROOM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void guestsThatCannotMoveInDoNotCount(int atOnce) {
+    Drill drill =
+        draining(
+            10,
+            atOnce,
+            vm ->
+                vm.name().equals("vm1") ? vm.withColdMoveReason("a GPU") : vm.withLimits(0.01, 0));
+    Assessment plan = drill.whatIf().evacuate(later(drill)).plan();
+
+    assertThat(plan.blocked()).isEmpty();
+    assertThat(plan.vms()).isOne();
   }
 
   @Test

@@ -205,8 +205,8 @@ public record WhatIf(
               vm ->
                   ledger.transfers().seedOf(vm) instanceof Transfer seed
                       && !SeedRoom.mayFollow(ledger, ledger.fleet().get(vm), seed));
-      return Arrivals.after(
-          arriving(), SeedReview.outcome(new PlanInput(backlog, writes(), links()), refused));
+      Backlog seeded = SeedReview.outcome(new PlanInput(backlog, writes(), links()), refused);
+      return Arrivals.after(arriving(), new PlanInput(seeded, writes(), links()));
     }
 
     /** The guests that open drains may bring into the hall until its night begins. */
