@@ -8,6 +8,7 @@
 
 **Fix.** A stream that has written nothing for 2 s flushes its copies, and notes their exact times (`OwnWrites`). It compares those before each beat, and before it writes, flushes or closes again.
 If somebody else has written, the attempt fails, and `qemu-nbd` is killed, since a clean end would write its tables over the new file.
+A time that changes within 5 s of the last write is taken as the store's correction. That is a precaution, since no shared file system was run.
 
 | option | why not |
 | --- | --- |

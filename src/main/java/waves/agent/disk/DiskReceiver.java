@@ -222,7 +222,9 @@ final class DiskReceiver implements Inflow {
       }
       noteFailure(file);
     }
-    closedAt.complete(ours ? seed.writtenAt() : List.of());
+    List<FileTime> writtenAt = seed.writtenAt();
+    // A store may have hung in the close for long enough to let somebody else write.
+    closedAt.complete(ours && own.claim() ? writtenAt : List.of());
   }
 
   /** A write that failed may have damaged more than its own blocks, so no checkpoint holds then. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +72,12 @@ final class OwnWrites implements Closeable {
       if (restedAt == null && clock.read() - beat.nanos < LONG_GAP.toNanos()) {
         continue;
       }
-      FileTime written = Files.getLastModifiedTime(seed.images().get(i).path());
-      if (restedAt != null && !written.equals(restedAt.get(i))) {
+      Path image = seed.images().get(i).path();
+      FileTime written = Files.getLastModifiedTime(image);
+      if (restedAt != null
+          && !written.equals(restedAt.get(i))
+          && Pulse.hadEndedBy(
+              (FileTime) Files.getAttribute(image, "unix:ctime"), restedAt.get(i))) {
         disowned = true;
         Files.setLastModifiedTime(file, NEVER);
       } else if (restedAt == null && Pulse.hadEndedBy(written, beat.time)) {
@@ -80,6 +85,9 @@ final class OwnWrites implements Closeable {
         Files.deleteIfExists(file);
       } else {
         beats.put(file, new Beat(clock.read(), beat.time));
+        if (restedAt != null) { // A shared store may correct the time of a write a little later.
+          restedAt.set(i, written);
+        }
       }
     }
     return !disowned;
@@ -110,7 +118,7 @@ final class OwnWrites implements Closeable {
 
   /** All that was claimed up to that count has been flushed. */
   void rest(long flushed) throws IOException {
-    List<FileTime> times = seed.writtenAt();
+    List<FileTime> times = new ArrayList<>(seed.writtenAt());
     synchronized (this) {
       if (mayRest(flushed) && areOwn()) {
         restedAt = times;

@@ -177,12 +177,7 @@ record Seed(
 
   private boolean isOpen() throws IOException {
     FileLocks locks = FileLocks.read();
-    for (Image image : images) {
-      if (locks.has(image.path())) {
-        return true;
-      }
-    }
-    return false;
+    return hasAny(copy -> locks.has(copy.image()) || ImageLocks.isLockedInItsStore(copy.image()));
   }
 
   /** libvirt may have left a copy to another owner, which is then of no use. */

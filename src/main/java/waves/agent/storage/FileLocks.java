@@ -18,9 +18,14 @@ import java.util.regex.Pattern;
 public record FileLocks(Set<String> files) {
   private static final Pattern FILE = Pattern.compile(" (\\p{XDigit}+):(\\p{XDigit}+):(\\d+) ");
 
+  /** The kernel can skip a line if another lock ends while it is read, so it is read thrice. */
   public static FileLocks read() throws IOException {
+    var lines = new StringBuilder();
+    for (int i = 0; i < 3; i++) {
+      lines.append(Files.readString(Path.of("/proc/locks")));
+    }
     return new FileLocks(
-        FILE.matcher(Files.readString(Path.of("/proc/locks")))
+        FILE.matcher(lines)
             .results()
             .map(file ->
                 Integer.parseInt(file.group(1), 16)

@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -7,8 +8,8 @@ import static org.awaitility.Awaitility.await;
 import static waves.agent.disk.DiskPair.setAside;
 
 import com.google.common.collect.Iterables;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -129,7 +130,7 @@ final class DiskIdentityIT {
   @Test
   void aCopyThatAnEarlierServerStillHasOpenGetsNoSecondWriter() throws IOException {
     pair.seed();
-    try (FileChannel _ =
+    try (Closeable _ =
         locked(pair.destination.folders.hidden("").resolve(Seed.prefix(pair.transfer) + 1))) {
       assertThatIOException()
           .isThrownBy(() -> pair.copy(2))
@@ -137,10 +138,14 @@ final class DiskIdentityIT {
     }
   }
 
-  private static FileChannel locked(Path image) throws IOException {
-    FileChannel file = FileChannel.open(image);
-    var _ = file.lock(100, 1, true);
-    return file;
+  /** By another process, since this one's lock would end as soon as the agent closed the file. */
+  private static Closeable locked(Path image) throws IOException {
+    String hold =
+        "import fcntl, sys; f = open(sys.argv[1]); fcntl.lockf(f, fcntl.LOCK_SH, 1, 100);"
+            + " print(flush=True); sys.stdin.read()";
+    Process holder = new ProcessBuilder("python3", "-c", hold, image.toString()).start();
+    assertThat(holder.inputReader(UTF_8).readLine()).isEmpty();
+    return () -> holder.destroyForcibly().onExit().join();
   }
 
   @Test
@@ -182,7 +187,11 @@ final class DiskIdentityIT {
     Workers.Task copyByHand =
         () -> {
           pair.awaitRestOfCopies();
-          pair.write();
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(() ->
+                  Pulse.hadEndedBy(
+                      FileTime.from(Instant.now().minusSeconds(1)), pair.image("b", 0)));
           Files.write(pair.image("b", 0), Files.readAllBytes(pair.image("a", 0)));
           Files.setLastModifiedTime(
               pair.image("b", 0), FileTime.from(Instant.now().minusSeconds(60)));
@@ -227,7 +236,7 @@ final class DiskIdentityIT {
   void aDestinationTakesNoNameFromACopyThatIsOpen() throws IOException {
     pair.copy(2);
     pair.restartAgents();
-    try (FileChannel _ = locked(pair.image("b", 0))) {
+    try (Closeable _ = locked(pair.image("b", 0))) {
       assertThatIOException()
           .isThrownBy(
               () -> pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false));
@@ -243,7 +252,7 @@ final class DiskIdentityIT {
     pair.kill();
     pair.restartAgents();
     writeLater(pair.image("a", 0));
-    try (FileChannel _ = locked(pair.image("a", 1))) {
+    try (Closeable _ = locked(pair.image("a", 1))) {
       pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
     }
     pair.assertWhole("a");
@@ -278,7 +287,7 @@ final class DiskIdentityIT {
   @Test
   void anImageThatIsOpenIsNotSetAside() throws IOException {
     List<Path> old = land();
-    try (FileChannel _ = locked(old.getFirst())) {
+    try (Closeable _ = locked(old.getFirst())) {
       assertThat(setAside(pair.source)).containsExactly(old.getLast());
       assertDeletesOnlyTheLast(old);
     }

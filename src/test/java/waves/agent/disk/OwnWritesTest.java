@@ -79,6 +79,15 @@ final class OwnWritesTest {
   }
 
   @Test
+  void aStoreMayCorrectTheTimeOfTheLastWrite() throws IOException {
+    Instant written = Instant.now().plusSeconds(600);
+    Files.setLastModifiedTime(copy.image(), FileTime.from(written));
+    own.rest(own.claims());
+    Files.setLastModifiedTime(copy.image(), FileTime.from(written.plusMillis(3)));
+    assertThat(own.claim()).isTrue();
+  }
+
+  @Test
   void theCopiesOfAQuietDiskKeepTheirPulse() throws IOException {
     own.rest(own.claims());
     Files.setLastModifiedTime(copy.pulse(), FileTime.from(Instant.now().minusSeconds(600)));
