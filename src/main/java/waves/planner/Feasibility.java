@@ -77,9 +77,7 @@ public record Feasibility(boolean staged, boolean throttled, @Nullable Obstacle 
       why += "staging it would need a max_split_s of %.0f; ".formatted(Math.ceil(2 * splitS));
       return new Feasibility(false, false, loosened(why, members, costs, room));
     } else if (members.stream().anyMatch(member -> member.vm().disks().localBytes() > 0)) {
-      why +=
-          "it is never staged, since its local disks could not turn back in time; raise its VMs'"
-              + " limits";
+      why += "it is never staged, since its local disks could not turn back in time; ";
       return new Feasibility(false, false, loosened(why, members, costs, room));
     } else if (!controls.allowsStaging(site, group)) {
       why += "raise its VMs' limits, or let it cross VM by VM";

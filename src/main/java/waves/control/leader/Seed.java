@@ -41,12 +41,14 @@ final class Seed {
   private long incarnation;
   private double failingSinceS = Flight.NEVER;
   private double freshAtS;
+  private double advancedAtS;
   private double packed = 1;
   private double coreBytesPerS = Double.POSITIVE_INFINITY;
 
   Seed(Transfer transfer, double nowS) {
     this.transfer = transfer;
     freshAtS = nowS - JUST_FRESHENED_S;
+    advancedAtS = nowS;
   }
 
   void hear(TransferReport news, long sourceIncarnation, double nowS) {
@@ -58,9 +60,17 @@ final class Seed {
       packed = Math.min(1, progress.getCompressorOutBytes() / progress.getCompressorInBytes());
       coreBytesPerS = progress.getCompressorInBytes() / progress.getCoreS();
     }
+    if (progress.getCarriedBytes() > progress().getCarriedBytes()) {
+      advancedAtS = nowS;
+    }
     incarnation = sourceIncarnation;
     report = news;
     failingSinceS = news.getFailure().isEmpty() ? Flight.NEVER : Math.min(failingSinceS, nowS);
+  }
+
+  /** When this leader learnt of it, or last heard that it had carried more. */
+  double advancedAtS() {
+    return advancedAtS;
   }
 
   Progress progress() {

@@ -444,7 +444,7 @@ final class SeedPlacer {
     if (!(ledger.diskRules().move(vm) instanceof DiskMove move)) {
       return null;
     } else if (obstacle(vm, move, nowS) instanceof Obstacle obstacle) {
-      return new SeedWait(obstacle, true, 1);
+      return new SeedWait(obstacle, true, 1, move.leftBytes(), Session.LONG_AGO);
     }
     Seed seed = seeds.of(vm.name());
     if (seed != null && seed.isReady(vm.vm().memoryBytes(), nowS)) {
@@ -459,6 +459,10 @@ final class SeedPlacer {
             : "the disks of %s have yet to be copied to %s"
                 .formatted(vm.name(), seed.transfer.getDestination());
     return new SeedWait(
-        new Obstacle(reason, null), false, Math.clamp(leastS / 2, LEAST_WAIT_S, LONGEST_WAIT_S));
+        new Obstacle(reason, null),
+        false,
+        Math.clamp(leastS / 2, LEAST_WAIT_S, LONGEST_WAIT_S),
+        leftBytes,
+        seed == null ? Session.LONG_AGO : seed.advancedAtS());
   }
 }

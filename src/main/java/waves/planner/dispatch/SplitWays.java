@@ -11,6 +11,7 @@ import waves.planner.CrossingTime;
 import waves.planner.Goal;
 import waves.planner.JointConvergence.Member;
 import waves.planner.Needs;
+import waves.planner.SeedWait;
 import waves.planner.WireRate;
 import waves.site.HallPair;
 import waves.site.Host;
@@ -24,8 +25,11 @@ final class SplitWays {
   /** A member that has not switched over this long after it should have is not counted on. */
   static final double OVERDUE_S = 2;
 
-  /** A member with what it has yet to send, if the group goes its way. */
-  private record Leg(Member member, double bytes) {}
+  /** Disks that must be copied first may take this long to begin, or to carry anything. */
+  private static final double SEED_PATIENCE_S = 10;
+
+  /** A member with what it has yet to send, if the group goes its way. Its disks go first. */
+  private record Leg(Member member, double bytes, double diskBytes) {}
 
   private final ClusterView cluster;
   private final Sampler sampler;
@@ -51,11 +55,12 @@ final class SplitWays {
       Vm vm = cluster.vm(name);
       Migration migration = groups.of(name);
       if (vm != null && behind.contains(name)) {
-        stalled |= migration == null || isStalled(migration, nowS);
+        SeedWait disks = migration == null ? cluster.seedWait(name, nowS) : null;
+        stalled |= migration == null ? !isCopying(disks, split, nowS) : isStalled(migration, nowS);
         on.add(
             migration == null
-                ? whole(vm, null)
-                : new Leg(migration.member(), migration.left().bytes()));
+                ? whole(vm, null, disks == null ? 0 : disks.leftBytes())
+                : new Leg(migration.member(), migration.left().bytes(), 0));
       } else if (vm != null && cluster.host(vm.host()).hall().equals(hall)) {
         String left = cluster.cameFrom(name);
         boolean found = outward && vm.host().equals(left);
@@ -69,7 +74,7 @@ final class SplitWays {
                 && cluster.mayEnter(name, left);
         backIsOpen &=
             cluster.reachable(vm.host()) && !cluster.isImpeded(name) && (welcome || canLeave(vm));
-        back.add(whole(vm, home));
+        back.add(whole(vm, home, (double) vm.disks().localBytes()));
       }
     }
     // Members that were found across are taken back only to undo a split that moves have a part in.
@@ -90,6 +95,13 @@ final class SplitWays {
     boolean overdue = migration.schedule().overdueS(nowS) > OVERDUE_S;
     return convergence.strikes() > 2
         || (!migration.isStopping() && (overdue || !migration.isAble() || convergence.isParked()));
+  }
+
+  private boolean isCopying(@Nullable SeedWait disks, Split split, double nowS) {
+    double splitS = (double) (cluster.epochMs() - split.sinceEpochMs()) / 1e3;
+    return disks != null
+        && !disks.blocked()
+        && Math.min(splitS, nowS - disks.advancedAtS()) < SEED_PATIENCE_S;
   }
 
   /** The members that have yet to follow. */
@@ -131,7 +143,21 @@ final class SplitWays {
           new Member(change.apply(was.vm()), was.writes(), was.compression(), was.from(), was.to()),
           leg.bytes);
     }
-    return crossing.timeS() + legs.stream().mapToDouble(this::offerS).max().orElse(0);
+    return disksS(legs, room)
+        + crossing.timeS()
+        + legs.stream().mapToDouble(this::offerS).max().orElse(0);
+  }
+
+  private double disksS(List<Leg> legs, WireRate room) {
+    double timeS = legs.stream().mapToDouble(Leg::diskBytes).sum() / room.bytesPerS();
+    for (Leg leg : legs) {
+      if (leg.diskBytes > 0) {
+        double streamBytesPerS = leg.member.topBytesPerS(cluster.inventory().limits());
+        double readBytesPerS = leg.member.from().disks().mostBytesPerS();
+        timeS = Math.max(timeS, leg.diskBytes / Math.min(streamBytesPerS, readBytesPerS));
+      }
+    }
+    return timeS;
   }
 
   /** A member that has just moved must have that recorded before it can be booked again. */
@@ -183,8 +209,10 @@ final class SplitWays {
             cluster.vm(name) instanceof Vm vm && cluster.host(vm.host()).hall().equals(hall));
   }
 
-  private Leg whole(Vm vm, @Nullable Host to) {
+  private Leg whole(Vm vm, @Nullable Host to, double diskBytes) {
     return new Leg(
-        sampler.of(vm).member(vm, cluster.host(vm.host()), to), (double) vm.memoryBytes());
+        sampler.of(vm).member(vm, cluster.host(vm.host()), to),
+        (double) vm.memoryBytes(),
+        diskBytes);
   }
 }
