@@ -4,10 +4,10 @@
 
 **Cause.** The first return had swapped the halls, so the second `evacuate` had the same halls and went on within it. The last `return` then passed for a repeat.
 
-**Fix.** An `evacuate` that adds VMs to a return that is over begins another evacuation. One that comes earlier still goes on within it. Once that has taken a further VM out, the next `return` is no repeat, and sends back all that left the hall.
+**Fix.** An `evacuate` with files that adds VMs to a return that is over begins another evacuation. One that comes earlier still goes on within it. Once that has taken a further VM out, the next `return` is no repeat, and sends those VMs back. That fix had two faults: [one](second-return-sends-the-other-halls-vms-away.md), [two](evacuate-after-a-return-swaps-the-counters.md).
 
 **A failing run.** The first version began another evacuation although an absent VM's request stood outside the new scope. Seed 693 of `ObedienceTest` lost that request.
 
-**Tests.** `NextEvacuationTest.aHallThatIsEmptiedAfterAReturnHasAReturnOfItsOwn`. The one after it guards the repeat, and passed before too.
+**Tests.** `NextEvacuationTest.aHallThatIsEmptiedAfterAReturnHasAReturnOfItsOwn`. `butAnEvacuateThat…` guards the repeat, and passed before too.
 
-**Cost.** None.
+**Cost.** A night that goes on within a return shares its record and its deadline.

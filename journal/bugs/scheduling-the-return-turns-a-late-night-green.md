@@ -4,7 +4,7 @@
 
 **Cause.** An evacuation has one clock, and `schedule` sets the next one's times on it. Status and the record judged the finished moves by those.
 
-**Fix.** The log keeps the finished evacuation's own times (`FinishedTimes`) until a VM is due again. Its record has those. Status goes on showing a deadline that had passed, unless the operator names another.
+**Fix.** The log keeps the finished evacuation's own times (`FinishedTimes`) until a VM is due for it again. Its record has those. Status goes on showing a deadline that had passed, unless the operator names another.
 To leave the deadline itself unmoved was the other option, but that changes when the next `evacuate` restarts the windows, and does nothing for the record's start or for `--deadline`.
 
 **Tests.** `NextEvacuationTest.theTimesThatAreSetForTheNext…`, `TrueStatusTest.andOneWhoseLateVmIsAskedBack…`.

@@ -38,10 +38,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     boolean goesOn = stock == null || stock.goesOn();
     boolean adds =
         !goesOn || addsVms(next, stock == null ? List.of() : stock.difference().rows(), scope);
-    if (goesOn && adds && isSwappedReturnOver(scope)) {
-      stock =
-          new InventoryChange(
-              ledger, files != null ? files : new Intake(next.inventory()), true, epochMs);
+    if (intake != null && goesOn && adds && isSwappedReturnOver(scope)) {
+      stock = new InventoryChange(ledger, intake, true, epochMs);
       goesOn = false;
     }
     boolean idle = !goesOn || ledger.fleet().vmsLeft() == 0;
@@ -64,9 +62,12 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
       leaveOpenUntil(start != null ? start : ledger.clock().startEpochMs());
     }
     List<VmState> leaving = requests.onOrBoundFor(scope);
-    Reply.Builder reply =
-        send(leaving, Drain.newBuilder().setEmpties(empties).addAllToHalls(next.toHalls()))
-            .setMessage(note);
+    Drain.Builder drain =
+        Drain.newBuilder()
+            .setEmpties(empties)
+            .addAllToHalls(next.toHalls())
+            .setWithFiles(intake != null && !ledger.isFormat4());
+    Reply.Builder reply = send(leaving, drain).setMessage(note);
     requests.liftCancels(scope);
     List<String> ended = ledger.isFormat4() ? List.of() : new MovesBack(ledger).callOff(scope);
     Stream.concat(
@@ -215,7 +216,13 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
 
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
   private Reply.Builder goBack(Evacuate request) throws Refusal {
-    boolean begins = !ledger.fleet().isReturning() || hasOutgrownReturn();
+    boolean outgrown = hasOutgrownReturn();
+    if (outgrown && ledger.fleet().drains().all().stream().noneMatch(Drain::getWithFiles)) {
+      throw new Refusal(
+          "an evacuation has followed the last return with no files, so nothing says which way the links' counters count; repeat `waves evacuate` with files for %s, and then this"
+              .formatted(ledger.fleet().files().fromHall()));
+    }
+    boolean begins = !ledger.fleet().isReturning() || outgrown;
     boolean idle = ledger.fleet().vmsLeft() == 0;
     boolean adds =
         begins

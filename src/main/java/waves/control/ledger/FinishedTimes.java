@@ -17,7 +17,7 @@ public final class FinishedTimes {
         && !ledger.settings().hasFinished()
         && own.acknowledgedEpochMs() != 0
         && own.startEpochMs() <= epochMs
-        && ledger.fleet().vmsLeft() == 0) {
+        && !hasOwnVmDue(ledger.fleet())) {
       ledger.changeSettings(next ->
           next.getFinishedBuilder()
               .setAcknowledgedEpochMs(own.acknowledgedEpochMs())
@@ -32,10 +32,19 @@ public final class FinishedTimes {
   static void review(Ledger ledger) {
     Settings now = ledger.settings();
     if (now.hasFinished()
-        && (ledger.fleet().vmsLeft() > 0
+        && (hasOwnVmDue(ledger.fleet())
             || now.getAcknowledgedEpochMs() != now.getFinished().getAcknowledgedEpochMs())) {
       ledger.changeSettings(Settings.Builder::clearFinished);
     }
+  }
+
+  /** A VM that is asked the other way is no part of it. */
+  private static boolean hasOwnVmDue(Fleet fleet) {
+    if (fleet.vmsLeft() == 0) {
+      return false;
+    }
+    long inward = fleet.index().askedBack.stream().map(fleet::get).filter(VmState::due).count();
+    return fleet.returnsUnswapped() ? inward > 0 : fleet.vmsLeft() > inward;
   }
 
   /** For its record. */

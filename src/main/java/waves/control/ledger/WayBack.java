@@ -48,7 +48,8 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
               && vm.journey().getSwitchedEpochMs() > 0
               && vm.leftHost().equals(vm.home())
               && vm.host().hall().equals(out.getToHall());
-      if (left || movedOut) {
+      // One that the last return asked for belongs where that took it.
+      if ((left || movedOut) && (ledger.isFormat4() || !vm.assignment().hasOriginalHost())) {
         hosts.put(vm.name(), vm.home());
         groups.add(vm.group());
       }

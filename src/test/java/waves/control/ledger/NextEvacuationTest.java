@@ -45,23 +45,54 @@ class NextEvacuationTest {
     assertThat(log.ledger.controls().stagingGroups()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHallThatIsEmptiedAfterAReturnHasAReturnOfItsOwn(boolean meanwhile) {
+  private void beginAReturnBesideALocalVm() {
     log = surveyed(with(SITE, LedgerFixture.vm("local", "b2", "", "")));
     night();
     log.give("evacuate { back: true }");
-    if (meanwhile) {
-      log.give("evacuate {}");
+  }
+
+  private void evacuateWithFiles() {
+    assertAccepted(log.evacuate(log.ledger.fleet().site()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"afterwards", "meanwhile", "after a trial", "after a cancel"})
+  void aHallThatIsEmptiedAfterAReturnHasAReturnOfItsOwn(String when) {
+    beginAReturnBesideALocalVm();
+    if (when.equals("after a cancel")) {
+      log.give("cancel { vms: 'lone' }");
+    }
+    if (when.equals("meanwhile") || when.equals("after a cancel")) {
+      evacuateWithFiles();
     }
     log.cross("lone", "a1", false);
-    log.give("evacuate {}");
+    if (when.equals("after a trial")) {
+      log.give("move { vms: 'local' }");
+    } else {
+      evacuateWithFiles();
+    }
     log.cross("local", "a3", false);
+    evacuateWithFiles();
     log.give("evacuate { back: true }");
 
     assertThat(requireNonNull(log.get("local").goal()).home()).isEqualTo("b2");
-    assertThat(log.get("lone").due()).isEqualTo(meanwhile);
-    assertThat(log.ledger.archive().records()).hasSize(meanwhile ? 2 : 3);
+    assertThat(log.get("lone").due()).isFalse();
+    assertThat(log.ledger.archive().records()).hasSize(when.equals("afterwards") ? 3 : 2);
+  }
+
+  @Test
+  void withoutFilesTheCountersStayAsTheyWereAndThatReturnAsksForSome() {
+    beginAReturnBesideALocalVm();
+    log.cross("lone", "a1", false);
+    log.give("evacuate {}");
+    log.cross("local", "a3", false);
+    assertRefused(log.send("evacuate { back: true }"), "files");
+    assertThat(WayBack.outbound(log.ledger.fleet()).evacuation().from()).isEqualTo("a");
+
+    evacuateWithFiles();
+    log.give("evacuate { back: true }");
+    assertThat(WayBack.outbound(log.ledger.fleet()).evacuation().from()).isEqualTo("b");
+    assertThat(log.boundFor("local")).containsExactly("b");
   }
 
   @Test
@@ -83,6 +114,8 @@ class NextEvacuationTest {
     log.give(
         "set_schedule { start_epoch_ms: 9000000 }",
         "set_schedule { deadline_epoch_ms: 9900000 }",
+        "move { vms: 'lone' back: true }",
+        "cancel { vms: 'lone' }",
         "evacuate { back: true }");
 
     assertThat(Archive.open(log.ledger.archive().records().getFirst()).clock()).isEqualTo(own);
