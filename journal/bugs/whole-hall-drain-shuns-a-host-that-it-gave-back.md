@@ -8,6 +8,8 @@
 
 **Fix.** It is struck only until the drain gives a host back. A group then stays if each member has room, as with any other drain that names its hall.
 
-**Test.** `DrainHallsTest.aDrainOfAWholeHall…`, for lone guests and for a group.
+The first fix missed that a split group passes over such a hall too. Mixed 9301486 still failed with it, and a member could leave for the other hall while its mate stayed. Both now go by one rule.
+
+**Tests.** `DrainHallsTest.aDrainOfAWholeHall…`, for lone guests and for a group, and the next.
 
 **Cost.** None is known.

@@ -167,8 +167,7 @@ public final class HostDrains {
   /** Where the drain sends the guests of a hall. */
   List<String> halls(HostDrainOrBuilder drain, String hall) {
     AskDrain asked = inEffect(drain);
-    boolean isAllOut =
-        emptiesAll(asked, hall) && (drain.getBackCount() == 0 || isFormat4.getAsBoolean());
+    boolean isAllOut = hasAllOut(drain, hall);
     Stream<List<String>> others =
         byId.values().stream()
             .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(inEffect(other), hall))
@@ -182,6 +181,12 @@ public final class HostDrains {
         .filter(halls -> !halls.isEmpty())
         .findFirst()
         .orElse(List.of(hall));
+  }
+
+  /** Whether it took the whole hall at once, and has given no host back. */
+  boolean hasAllOut(HostDrainOrBuilder drain, String hall) {
+    return emptiesAll(inEffect(drain), hall)
+        && (drain.getBackCount() == 0 || isFormat4.getAsBoolean());
   }
 
   /** What was asked, without a limit on the hosts at once that held none back. */

@@ -335,9 +335,8 @@ final class Splits {
   private boolean isAllEmptied(String hall, Set<Claim> claims) {
     return !fleet.drains().waysOutOf(hall).isEmpty()
         || claims.stream()
-            .anyMatch(claim ->
-                HostDrains.emptiesAll(
-                    HostDrains.inEffect(fleet.hostDrains().get(claim.drain())), hall));
+            .anyMatch(
+                claim -> fleet.hostDrains().hasAllOut(fleet.hostDrains().get(claim.drain()), hall));
   }
 
   /** A group that was found split turns back only under no cancel, and to members that are seen. */
