@@ -32,3 +32,4 @@ The other assertions of the drivers' tests were read for an answer that may over
 `aThrottledCopyThatStandsStillIsEndedBeforeItFreezesTheGuest` then failed once, with "the watchdog of a throttled copy ended". Three clocks time that stall: the watchdog's poll,
 its relay with the kernel's timer, and the agent's. Only the first and the last named it, and the agent's starts late on a busy machine. The agent now also names it
 when a watchdog ends in any way after 3.5 s without a read. `QemuHazardsIT.aWatchdogThatDiesOfAStallIsNotTakenForItsCause` shows it.
+With both fixes, `LibvirtDriverIT` passed 4 whole runs and `QemuDriverIT` 3, of which 2 each were at a low priority beside a full CI.
