@@ -8,6 +8,6 @@
 
 **Still open.** A leader that did not ask for the move does not know the ports, and nothing in Neutron ties them to a deleted server. They would have to be logged with the booking.
 
-**Tests.** `NovaTest.aPortThatOutlivesItsServerKeepsNoBinding` and `checks/nova outliving-port`, which both failed before. The second has not been run to its end on the fix. `norUnderANewLeader` is expected to fail.
+**Tests.** `NovaTest.aPortThatOutlivesItsServerKeepsNoBinding` and `checks/nova outliving-port`, which both failed before. Both now pass. `norUnderANewLeader` is expected to fail.
 
 **Cost.** Two writes to a tenant's port, which a server that takes it in that instant could meet.

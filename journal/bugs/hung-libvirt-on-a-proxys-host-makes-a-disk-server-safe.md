@@ -6,6 +6,6 @@
 
 **Fix.** Such a listing puts the host's forwards [in doubt](failed-look-lists-no-forwards.md).
 
-**Test.** `ServedDisksTest.norWhileItsHypervisorHangs`.
+**Test.** `ServedDisksTest.norWhileItsHypervisorHangs`. The case's script now exits with 0.
 
 **Cost.** No rack is safe while the hypervisor hangs on a host that serves some guest's disk.

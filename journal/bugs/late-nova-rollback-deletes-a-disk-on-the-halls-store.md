@@ -15,5 +15,6 @@ It now opens the folder, sees that the server has not moved on, and works only t
 The records alone would be sound too. But with local disks they would leave a folder on every destination that was down, which costs the next move there an attempt.
 
 **Tests.** `checks/nova neighbours-rollback neighbours-preparation`, and `--local late-rollback` for the folder that must go. `stalled-rollback` now waits for the driver's line in the log, since Nova's is no longer written.
+The case's script exited with 0 on the first fix.
 
 **Cost.** An empty file in the folder of each server whose disks have moved.

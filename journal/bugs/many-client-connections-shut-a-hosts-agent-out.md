@@ -9,4 +9,4 @@
 **Fix.** A process with over eight such ports is taken for a client. Ports inside and outside the kernel's range for clients are counted apart, so a proxy with many
 backends is still found at an ordinary port. Forwards that would fill over half a frame are listed as unknown, whatever made them.
 
-**Tests.** `ProxiesTest.aClientOfManyServersIsNotTakenForOne` and `HostForwardsTest.moreThanAListingCanHoldAreUnknown`.
+**Tests.** `ProxiesTest.aClientOfManyServersIsNotTakenForOne` and `HostForwardsTest.moreThanAListingCanHoldAreUnknown`. The case's script now exits with 0.
