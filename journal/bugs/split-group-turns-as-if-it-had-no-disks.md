@@ -14,4 +14,6 @@
 
 **Tests.** `TurningWithDisksTest`. Its second case guards the turn that is right, and passed before too.
 
+Seeds 1 to 60 of `bench/faults --disks` pass with it. Two runs of 120 seeds, of disks and mixed, were cut off at 150 s on crowded cores and gave no result.
+
 **Cost.** A seed that hangs is taken for stalled 10 s later. A group that has turned back counts its disks whole for the way on, though their seeds may still be there.
