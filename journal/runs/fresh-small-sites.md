@@ -1,6 +1,6 @@
 # Fresh small sites, and the reference nights
 
-Both ran once, at d139423a.
+Both ran at d139423a. The reference nights ran again at 884b488f, and printed the same.
 
 ## The reference nights
 
