@@ -443,6 +443,35 @@ class TrueStatusTest {
     assertThat(after.deadlineEpochMs()).isEqualTo(nowEpochMs + 1_000);
   }
 
+  /** vm1 has always lived in hall b, and leaves it after the deadline of a punctual return. */
+  private static Drill movingAfterAReturn() {
+    World world = Drill.hall(2, vm -> vm.name().equals("vm1") ? vm.on("b2") : vm);
+    Drill drill = new Drill(world).evacuate().pass(30);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
+    long deadlineEpochMs = status(drill.pass(30)).epochMs() + 1_000;
+    drill.ask(
+        Command.newBuilder()
+            .setSetSchedule(SetSchedule.newBuilder().setDeadlineEpochMs(deadlineEpochMs)));
+    assertThat(status(drill.pass(5)).late()).isFalse();
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1")));
+    assertThat(drill.pass(30).runs("vm1")).hasSize(2);
+    return drill;
+  }
+
+  @Test
+  void aPunctualReturnIsNotLateOnceALaterMoveIsUndone() {
+    Drill drill = movingAfterAReturn();
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1").setBack(true)));
+
+    assertThat(status(drill.pass(30)).late()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "a-later-move-makes-a-punctual-return-late", failsWith = "the return is late")
+  void norWhileThatVmIsAway() {
+    assertThat(status(movingAfterAReturn()).late()).as("the return is late").isFalse();
+  }
+
   @Test
   void aReturnIsGivenUpThoughItsCancelledVmIsInAFurtherHall() {
     Site two = Drill.hall(2).site();

@@ -31,14 +31,15 @@ final class Dropouts {
 
   /**
    * A move back is not, nor one from outside the hosts that were named. A night that was called off
-   * names none, and status then judges it by every VM.
+   * names none, and status then judges it by every VM. A return names none either, but marks its
+   * own.
    */
   private static boolean isOfNight(Ledger ledger, VmState vm) {
     List<String> hosts = ledger.emptying().getHostsList();
     return vm.askedHall().equals(ledger.fleet().evacuationHall())
         && (vm.assignment().hasOriginalHost()
             || ledger.emptying().getWholeHall()
-            || hosts.isEmpty()
+            || (hosts.isEmpty() && !ledger.fleet().isReturning())
             || hosts.contains(vm.host().name())
             || hosts.contains(vm.home()));
   }
