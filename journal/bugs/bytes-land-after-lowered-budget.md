@@ -47,4 +47,4 @@ host thus pays for the closing. `RepliesTest.aDestinationThatIsThroughWithItsLas
 
 **The finder's script** kept the source frozen until the budget was acknowledged, which is what the fix forbids, so its set-up failed.
 `checks/cases/bytes-land-after-lowered-budget.py` wakes the source by a timer, at the same time as before, and judges the same seconds.
-It passed again at 1c535dc1, with the source frozen, and with a budget of 0, after which no byte landed either way.
+It passed again after [the change to allowances](short-cut-lands-two-allowances.md), with the source frozen, and with a budget of 0, after which no byte landed either way.
