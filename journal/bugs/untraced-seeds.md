@@ -400,14 +400,19 @@ Eleven fail alike at bad2da52, and 9300740 was not tried. Disks 9301296, drains 
 | night 9300740 | the product's | [A pause was given as 0](report-figure-is-off-after-faults.md). |
 | mixed 9301005, 9301605; disks 9301296; drains 9301072; cloud 9300288 | the checks' | [Replaced](../changed-checkers.md#replaced-after-bad2da52). |
 
+The fourteen that were traced pass on their old commits with these fixes and the present audit laid over them.
+
 ## Later searches
 
 | commit | seeds | trials | failed |
 | --- | --- | ---: | ---: |
 | 42c4237a | 9,400,001 to 9,400,250 | 1,500 | 4 |
+| da4ced79 | to 9,400,650 | 2,400 | 1 |
+| a30295d7 | to 9,400,890 | 1,440 | 0 |
 
 | trial | cause |
 | --- | --- |
 | mixed 9400040 | [A guest was booted on a silent host](guest-booted-on-a-silent-host-leaves-its-store-safe.md), and its store's rack stayed safe. |
 | drains 9400005 | [One split group overtook another](split-groups-overtake-each-other.md). |
 | disks 9400091; mixed 9400103 | The event and the move back above, whose fixes that commit lacked. The first was not read. |
+| drains 9400427 | The audit's. It [forgot the commit of a mate](../changed-checkers.md#replaced-after-bad2da52) that was booted again. |
