@@ -18,3 +18,8 @@ Model-run tests left these, and each was then followed. Those that were bugs hav
 | `FullHalls` ignores disk space, and drops seeds | [The first was a bug](bugs/hall-without-disk-space-is-not-called-full.md), and the second costs only time. |
 | `SplitCheck.ofFiles` looks at no store | [A bug](bugs/files-take-a-crossing-groups-store-away.md). |
 | `SplitWays` counts no disks | [A bug](bugs/split-group-turns-as-if-it-had-no-disks.md). |
+
+## Upgrades after these fixes
+
+`tools/upgrade-check` from de4e641b passed at a30295d7. Two more runs were cut off by their own time limits on crowded cores, and gave no verdict: one with `--first leader` at a30295d7, after all three
+schedulers were upgraded, and a plain one at 67eaf5e5.
