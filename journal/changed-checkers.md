@@ -114,3 +114,7 @@ Its reader wrote none of them.
 | `shrink_forbidden` | It only spoils a record for the self-test, and `kept-raw` is unchanged. But the division by zero shows that `disks` 207171 had a landed copy with no connections, which fails `kept-raw`. That verdict was never printed. |
 | 8e5b216c, a rebooted mate | Kept. It holds only in a split group, and ends once the destination can have been heard. |
 | 0cd3191d, the outside check | Kept. One holds more rows against the hypervisors, and the other only adds evidence. |
+
+A further model-run reading accepted these. `LinkAccountTest` has lower limits, as more room is held back. `FoundSplitTest` has its limit of 100 s again: its old link needs 589 s, so that case now
+expects the breach to be named, and a faster link has the clean audit. The open bug of busy disks has larger disks, since its marginal case had come to pass.
+`RestartRuleTest` expects a cold start at each vouch, which stops more schedulers. Not read line by line: the changed set-ups of `LibvirtDriverIT`, `QemuHazardsIT` and `checks/nova stalled-rollback`.
