@@ -4,7 +4,7 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 
 | check | commit | result |
 | --- | --- | --- |
-| `checks/promises`, `five` 310901 | a13b9110 | **failed** `obeyed`, `settings`, `lowered-budget` and `recovers`. A large command had no answer in 120 s. Untraced |
+| `checks/promises`, `five` 310901 | a13b9110 | **failed** `obeyed`, `settings`, `lowered-budget` and `recovers`. A large command had no answer in 120 s. [Traced below](#the-failures-of-the-outside-check) |
 | `disks` 207171 | a13b9110 | **failed** `reasons` and `report-costs`. The check's own self-test then divided by zero |
 | `drains`, `storm`, `crashes` 310901 | a13b9110 | **failed** `report-costs`; `no-traces`, in Jetty's `getAsyncContext`; and `pause`, at 1.01 s |
 | the whole `checks/nova` | a13b9110 | passed all 73 faults and its first nights, then **failed** in `archive`: "gave up on the end of its tap". That is fixed, and [every part has run since](nova.md) |
@@ -15,3 +15,24 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | the ten other scenarios of `checks/promises`, 310901 | a13b9110 | passed |
 | `checks/disks`, under each driver | 56aa311e | passed, with 105 moves each |
 | `tools/upgrade-check`, from four releases | 56aa311e | passed |
+
+## The failures of the outside check
+
+| scenario | cause |
+| --- | --- |
+| `five`, `recovers` | The 4 MB command was logged within 6 s, but on four full cores no answer came within the client's 3 s. It failed so again at d139423a, on four cores. |
+| `five`, the other items | The check's: [its history lacked the last six commands](../changed-checkers.md#the-outside-check). At d139423a `source-kept` failed too, as the lab was stopped in a switchover. |
+| `report-costs`, of two VMs | The check's: it took [a drain's true row](../changed-checkers.md#the-outside-check) for the night's. |
+| `reasons` | A guest was in doubt, since the leader changed while its destination was silent. That is [open](../bugs/guest-stopped-while-destination-or-majority-is-down.md), and the check is unchanged. |
+| `no-traces` | [Mended](../bugs/broken-event-stream-logs-a-trace.md). |
+
+## Later runs
+
+| check | commit | result |
+| --- | --- | --- |
+| `.ci/run`, on an idle machine | d139423a | **failed** in `LibvirtDriverIT`, on a race of the driver that is mended |
+| lint, and the unit tests | 9974e18c, 096f324f | **failed** on a nullness error, and on an expected failure that had come to pass |
+| `.ci/run`, on a crowded machine | 880fa8a5 | one test **failed**, on [a lock that was missed](../bugs/busy-kernel-skips-a-lock.md) |
+| the scripts of earlier bugs, on two crowded cores each | a30295d7 to 58303ff6 | 265 of 271 right, and `staged-group-split-past-limit` shows. Five **set-ups failed**, and were right on four cores |
+| 38 scripts of later finds in the core and the tools | a9e53e88 | 37 right. `a-later-move-makes-a-punctual-return-late` shows |
+| `.ci/run`, idle but for its first five minutes | b2c4c446 | passed |
