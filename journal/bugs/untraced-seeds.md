@@ -416,3 +416,21 @@ The fourteen that were traced pass on their old commits with these fixes and the
 | drains 9400005 | [One split group overtook another](split-groups-overtake-each-other.md). |
 | disks 9400091; mixed 9400103 | The event and the move back above, whose fixes that commit lacked. The first was not read. |
 | drains 9400427 | The audit's. It [forgot the commit of a mate](../changed-checkers.md#replaced-after-bad2da52) that was booted again. |
+
+## The search at b2c4c446
+
+10 of 7,014 trials failed, from seed 9,500,001. **None is traced, and none has a test.** Replay one at that commit with `bench/faults --KIND SEED`.
+Several are in a later evacuation, whose rules had just changed, so they may be regressions. They may also be the audit's faults.
+
+| trial | what the audit said |
+| --- | --- |
+| drains 9500164 | regrouped was split for 635 s from 77 s, over the limit of 150 s. |
+| mixed 9500421 | In evacuation 2, by 20.250 s regrouped had been sent to both hall-c and hall-a. |
+| drains 9500468 | A report gave a pause of 2.75 s for one of 0.04 s. |
+| mixed 9500596 | vm-00000 began to move at 68.938 s though it was cancelled or never asked for. |
+| mixed 9500770 | vm-00014 began to move at 82.632 s though it was cancelled or never asked for. |
+| disks 9500700 | The request for vm-00005 was dropped. |
+| night 9500774 | In evacuation 2, at 21.945 s rb-000 was called safe, while b-0000 held vm-00011. |
+| disks 9500887 | In evacuation 2, at 25.679 s rb-000 was called safe, while its store ceph-b served a disk of vm-00009. |
+| mixed 9500929 | In evacuation 4, vm-00004 began to move at -0.087 s though it was cancelled or never asked for. |
+| mixed 9501082 | In evacuation 4, new-00003 began to move at -1.086 s though it was cancelled or never asked for. |

@@ -36,3 +36,9 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | the scripts of earlier bugs, on two crowded cores each | a30295d7 to 58303ff6 | 265 of 271 right, and `staged-group-split-past-limit` shows. Five **set-ups failed**, and were right on four cores |
 | 38 scripts of later finds in the core and the tools | a9e53e88 | 37 right. `a-later-move-makes-a-punctual-return-late` shows |
 | `.ci/run`, idle but for its first five minutes | b2c4c446 | passed |
+| `bench/faults` | b2c4c446 | **10 of 7,014 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-at-b2c4c446)) |
+| `checks/promises`, `disks` 207171, on six cores | b2c4c446 | **failed** `report-costs`, with a throttle of 3.2 s for 4.9, and `kept-raw`, with a guest whose bytes the relays did not see. Both are untraced |
+| `storm` 310901 | b2c4c446 | **failed** `reasons`, for the cause above |
+| the scripts `stopped-guest-forgotten-at-failover` and `bytes-land-after-lowered-budget` | b2c4c446 | their **set-ups fail**, as before |
+| `five`, `crashes`, `snapshots`, `drains`, `return` | b2c4c446 | passed. The other scenarios, `checks/disks` and a whole hall gave no verdict on this code, for lack of time |
+| `tools/upgrade-check`, from four releases | b2c4c446 | passed |
