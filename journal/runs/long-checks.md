@@ -40,5 +40,5 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | `checks/promises`, `disks` 207171, on six cores | b2c4c446 | **failed** `report-costs`, with a throttle of 3.2 s for 4.9, and `kept-raw`, with a guest whose bytes the relays did not see. Both are untraced |
 | `storm` 310901 | b2c4c446 | **failed** `reasons`, for the cause above |
 | the scripts `stopped-guest-forgotten-at-failover` and `bytes-land-after-lowered-budget` | b2c4c446 | their **set-ups fail**, as before |
-| `five`, `crashes`, `snapshots`, `drains`, `return` | b2c4c446 | passed. The other scenarios, `checks/disks` and a whole hall gave no verdict on this code, for lack of time |
+| `five`, `crashes`, `snapshots`, `drains`, `return`, `steering`, `defects` | b2c4c446 | passed. The other scenarios, `checks/disks` and a whole hall gave no verdict on this code, for lack of time |
 | `tools/upgrade-check`, from four releases | b2c4c446 | passed |
