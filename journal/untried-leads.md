@@ -15,3 +15,4 @@ Model-run tests left these. Each was read in the code, or seen once. [guest-lead
 | disks under faults | After owners' acts and faults of an agent or `qemu-nbd`, two VMs were blocked, one even after `waves move`. Once a doubt has deleted a copy's pulse, a much later `cp` is set aside, and not left. No shared file system's times were tried. |
 | paths and forwards | A lane never raises its packet size again. Spurious forwards may push a real one out of those that are logged. Nova marks its folder only after `pre_live_migration`, so a destination that dies in a download may leave it for good. |
 | returns | A VM that was excluded in a first return once forgot its home when the other hall was evacuated. Hosts that files drop and add again around a `return` may stay closed to older drains. A `prepare` that outlasts a change of target hall may seed a store in a rack that was called safe. |
+| budgets and plans | `HostForwards.find` raises doubt only on an `IOException`. Starvation with very little room, or under repeated short cuts, was not tried. Nor was `evacuate --like` with guests that a drain brings in. |

@@ -10,3 +10,5 @@
 `aHostThatFilesLackedWhenTheHallsTurned…` replaces a test that asked files to open such a host. It asks that the host take the night's guests, and its store their disks.
 
 **Cost.** A host that the files lacked when its hall was asked for stays closed to the drains that were open, until a new drain or `cordon --undo`.
+
+**Left.** An `evacuate`, `move` or `prepare` into such a hall still opens its racks, which is more than the promise allows. That has had no attempt, and has no test.
