@@ -273,12 +273,22 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
-        <configuration><failIfNoSpecifiedTests>false</failIfNoSpecifiedTests></configuration>
+        <configuration>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <environmentVariables>
+            <!-- The tests' real guests are emulated. -->
+            <WAVES_ALLOW_EMULATION>1</WAVES_ALLOW_EMULATION>
+          </environmentVariables>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
+          <environmentVariables>
+            <!-- The tests' real guests are emulated. -->
+            <WAVES_ALLOW_EMULATION>1</WAVES_ALLOW_EMULATION>
+          </environmentVariables>
           <systemPropertyVariables>
             <archive.skipped>${assembly.skipAssembly}</archive.skipped>
             <!-- Only the tests that ask for it run side by side. -->

@@ -125,8 +125,9 @@ class Cluster:
             self.commands[host] = ["agent", "--host", host, "--listen", address, "--hypervisor", hypervisor(host)]
 
     def start(self, name: str) -> None:
-        words = self.waves, *self.commands[name], "--cluster", self.files.get(name, self.file)
-        self.processes[name] = start(self.stack, self.logs / f"{name}.log", *words)
+        # The variable, unlike the option, also suits the earlier releases that a benchmark compares with.
+        words = "env", "WAVES_ALLOW_EMULATION=1", self.waves, *self.commands[name], "--cluster"
+        self.processes[name] = start(self.stack, self.logs / f"{name}.log", *words, self.files.get(name, self.file))
 
     def ask(self, *words: str | Path, check: bool = True) -> str:
         """Runs a command, and returns what it printed. All of that is also in commands.log."""

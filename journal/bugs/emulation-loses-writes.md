@@ -1,6 +1,6 @@
 # Under emulation, memory could arrive wrong
 
-**Fixed** by a hold that does not provoke it. The bug is QEMU's, and by its source not KVM's.
+**Fixed** by a hold that does not provoke it, and by refusing emulated guests unless the operator waives that (see the end). The bug is QEMU's, and by its source not KVM's.
 
 **Cause.** Emulation tracks a page by a flag in the processor's TLB, which the first write clears. A look for dirty pages
 must set it again. `cpu_physical_memory_sync_dirty_bitmap` in QEMU 10.0.2 does so only if the look found some page that
@@ -65,3 +65,9 @@ QEMU's figures do not tell one look from the next between two polls, and the sec
 **Tried: no prompted look under emulation.** With that one change the expected failure no longer showed, and the driver's tests of throttles passed. It was not kept.
 QEMU's timer must never find a look due, so the watchdog ends a copy that has had none for 3.5 s. Every throttled guest with longer rounds would so never move, and those
 are the ones that need a throttle. The race at any look would remain, which nothing outside QEMU can close.
+
+**Refused by default.** The refusal had been declined because it would end all trials on machines without KVM. That only argues for a waiver.
+Both drivers now list an emulated guest with an obstacle, so `survey` and plans name it, and refuse it again when a copy begins. `--allow-emulation` or
+`WAVES_ALLOW_EMULATION=1` on the source's agent lifts that. The destination needs no waiver, since only the source tracks dirty pages.
+`lab-agent` always has it, so that the command lines of an earlier release's lab still work in `tools/upgrade-check`. The expected failure stays, as the test of what the waiver accepts.
+Tests: `anEmulatedGuestIsRefusedUnlessThatIsWaived`, in `OrdinaryQemuIT` and `LibvirtFitIT`.

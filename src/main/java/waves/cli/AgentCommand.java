@@ -126,6 +126,13 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
   String verifyTimeout;
 
   @Option(
+      names = "--allow-emulation",
+      description =
+          "Also migrate guests that run under software emulation, which can lose their writes to"
+              + " memory. For trials only. WAVES_ALLOW_EMULATION=1 does the same.")
+  boolean allowEmulation;
+
+  @Option(
       names = "--check",
       description =
           "Check the options, the certificate and the port, then exit. It touches no guest.")
@@ -155,7 +162,8 @@ sealed class AgentCommand implements Callable<Integer> permits LabAgentCommand {
   }
 
   HypervisorDriver driver() {
-    return HypervisorDriver.of(hypervisor);
+    HypervisorDriver driver = HypervisorDriver.of(hypervisor);
+    return allowEmulation ? driver.allowingEmulation() : driver;
   }
 
   /** Another collector may have the usual port, and moves need no samples. */

@@ -8,7 +8,9 @@ import waves.net.ProcessClock;
 
 @Command(
     name = "lab-agent",
-    description = "Run an agent as a lab does. It can also drive --hypervisor stand-in:SOCKET.",
+    description =
+        "Run an agent as a lab does. It migrates emulated guests, and can drive --hypervisor"
+            + " stand-in:SOCKET.",
     hidden = true,
     sortOptions = false)
 final class LabAgentCommand extends AgentCommand {
@@ -27,6 +29,8 @@ final class LabAgentCommand extends AgentCommand {
   @Override
   HypervisorDriver driver() {
     var standIn = new StandInDriver();
-    return standIn.scheme().equals(hypervisor.getScheme()) ? standIn : super.driver();
+    return standIn.scheme().equals(hypervisor.getScheme())
+        ? standIn
+        : super.driver().allowingEmulation();
   }
 }

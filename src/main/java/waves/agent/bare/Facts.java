@@ -11,6 +11,7 @@ import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.DiskRisks;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
@@ -24,7 +25,8 @@ final class Facts {
 
   private Facts() {}
 
-  static Guest describe(String vm, Qmp qmp, Phase phase, DiskRisks risks, QemuCommands wary)
+  static Guest describe(
+      String vm, Qmp qmp, Phase phase, DiskRisks risks, EmulatedGuests emulated, QemuCommands wary)
       throws IOException {
     State state = state(qmp, phase);
     JsonNode memory = qmp.call("query-memory-size-summary");
@@ -34,7 +36,7 @@ final class Facts {
         memoryBytes(memory),
         memory.path("plugged-memory").asLong(),
         state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp, risks, wary),
+        obstacle(qmp, risks, emulated, wary),
         uuid(qmp));
   }
 
@@ -44,7 +46,8 @@ final class Facts {
   }
 
   /** All that QEMU can tell beforehand against a live move, or nothing. */
-  private static String obstacle(Qmp qmp, DiskRisks risks, QemuCommands wary) throws IOException {
+  private static String obstacle(
+      Qmp qmp, DiskRisks risks, EmulatedGuests emulated, QemuCommands wary) throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.objection().ifPresent(why -> reasons.add("it is under " + why));
     RunState.obstacle(qmp).ifPresent(reasons::add);
@@ -53,6 +56,7 @@ final class Facts {
       MemoryRisks.obstacle(qmp, _ -> false).ifPresent(reasons::add);
       TpmStates.obstacle(qmp).ifPresent(reasons::add);
       risks.obstacle(wary).ifPresent(reasons::add);
+      emulated.obstacle(qmp).ifPresent(reasons::add);
     }
     for (JsonNode reason : qmp.call("query-migrate").path("blocked-reasons")) {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import waves.agent.disk.Folders;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.HostUri;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.UndrivenGuests;
@@ -20,6 +21,16 @@ import waves.site.BadInput;
 public final class QemuDriver implements HypervisorDriver {
   private static final HostUri.Form FORM = new HostUri.Form("qemu", "FOLDER", "start", "PROGRAM");
 
+  private final EmulatedGuests emulated;
+
+  public QemuDriver() {
+    this(EmulatedGuests.fromEnvironment());
+  }
+
+  public QemuDriver(EmulatedGuests emulated) {
+    this.emulated = emulated;
+  }
+
   /** For one of several hosts on a machine. */
   public static URI uri(Path folder, Path start, String only) {
     return FORM.write(new HostUri(folder, start, only));
@@ -28,6 +39,11 @@ public final class QemuDriver implements HypervisorDriver {
   @Override
   public String scheme() {
     return FORM.scheme();
+  }
+
+  @Override
+  public HypervisorDriver allowingEmulation() {
+    return new QemuDriver(EmulatedGuests.ALLOWED);
   }
 
   @Override
@@ -54,6 +70,7 @@ public final class QemuDriver implements HypervisorDriver {
         new Volumes(given.same()),
         new Folders(given.diskFolders(), host),
         undriven,
+        emulated,
         onLost);
   }
 }

@@ -32,6 +32,7 @@ import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskRisks;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
@@ -64,6 +65,7 @@ final class QemuGuest implements DrivenGuest {
   private final Volumes volumes;
   private final QemuDiskMoves diskMoves;
   private final MemoryRoom room;
+  private final EmulatedGuests emulated;
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
@@ -101,8 +103,10 @@ final class QemuGuest implements DrivenGuest {
       Volumes volumes,
       QemuDiskMoves diskMoves,
       MemoryRoom room,
+      EmulatedGuests emulated,
       Claim claim) {
     this.room = room;
+    this.emulated = emulated;
     this.diskMoves = diskMoves;
     this.volumes = volumes;
     this.vm = vm;
@@ -207,7 +211,7 @@ final class QemuGuest implements DrivenGuest {
     if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    return Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, wary(qmp));
+    return Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, emulated, wary(qmp));
   }
 
   @Override
@@ -269,6 +273,7 @@ final class QemuGuest implements DrivenGuest {
   Description description() throws IOException {
     Qmp qmp = requireRunning();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
+    requireNone(emulated.obstacle(qmp));
     return Description.of(
         OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
   }

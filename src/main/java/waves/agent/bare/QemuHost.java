@@ -29,6 +29,7 @@ import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.HostMemory;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
@@ -51,6 +52,7 @@ final class QemuHost extends DrivenHost
   private final Path start;
   private final Volumes volumes;
   private final UndrivenGuests undriven;
+  private final EmulatedGuests emulated;
   private final Claim claim;
   private final QemuDiskMoves diskMoves;
   private final References references;
@@ -67,9 +69,11 @@ final class QemuHost extends DrivenHost
       Volumes volumes,
       Folders diskFolders,
       UndrivenGuests undriven,
+      EmulatedGuests emulated,
       Claim claim) {
     this.volumes = volumes;
     this.undriven = undriven;
+    this.emulated = emulated;
     this.folder = folder;
     this.start = start;
     this.claim = claim;
@@ -90,11 +94,18 @@ final class QemuHost extends DrivenHost
       Volumes volumes,
       Folders diskFolders,
       UndrivenGuests undriven,
+      EmulatedGuests emulated,
       Runnable onLost)
       throws IOException {
     var host =
         new QemuHost(
-            folder, start, volumes, diskFolders, undriven, new Claim(folder.path(), onLost));
+            folder,
+            start,
+            volumes,
+            diskFolders,
+            undriven,
+            emulated,
+            new Claim(folder.path(), onLost));
     try {
       var _ = host.sightings(ATTACH_LIMIT);
       return host;
@@ -314,6 +325,6 @@ final class QemuHost extends DrivenHost
   @Override
   protected QemuGuest of(String vm) {
     return guests.computeIfAbsent(
-        vm, _ -> new QemuGuest(vm, folder, volumes, diskMoves, room, claim));
+        vm, _ -> new QemuGuest(vm, folder, volumes, diskMoves, room, emulated, claim));
   }
 }

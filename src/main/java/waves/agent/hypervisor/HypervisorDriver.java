@@ -17,6 +17,11 @@ public interface HypervisorDriver {
   /** Refuses a URI with which no attachment could ever succeed. It touches no hypervisor. */
   default void check(URI uri) {}
 
+  /** Returns a driver that also migrates emulated guests, whatever the environment says. */
+  default HypervisorDriver allowingEmulation() {
+    return this;
+  }
+
   /**
    * Takes charge of a host's hypervisor. Once this returns, no command of an earlier attachment can
    * take effect, and its migration streams are closed.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.qemu.Claim;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.StreamKeeper;
@@ -39,6 +40,7 @@ final class Attachment implements Closeable {
   final NvramFiles nvramFiles;
   final Ownership ownership = new Ownership(this);
   final Path folder;
+  final EmulatedGuests emulated;
 
   /** By VM, what is set aside for it until its arrival is over. */
   final Map<String, Allotment> arriving = new ConcurrentHashMap<>();
@@ -57,7 +59,9 @@ final class Attachment implements Closeable {
   private CompletableFuture<@Nullable Void> errands = CompletableFuture.allOf();
   private volatile Runnable onDaemonDeath = () -> {};
 
-  Attachment(Path socket, Path folder, Volumes volumes, Runnable onLost) throws IOException {
+  Attachment(Path socket, Path folder, Volumes volumes, EmulatedGuests emulated, Runnable onLost)
+      throws IOException {
+    this.emulated = emulated;
     this.volumes = volumes;
     this.socket = socket;
     this.folder = folder;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import waves.agent.disk.Folders;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.HostUri;
 import waves.agent.qemu.UndrivenGuests;
 import waves.agent.storage.Volumes;
@@ -19,6 +20,16 @@ public final class LibvirtDriver implements HypervisorDriver {
   private static final HostUri.Form FORM =
       new HostUri.Form("libvirt", "SOCKET", "folder", "FOLDER");
 
+  private final EmulatedGuests emulated;
+
+  public LibvirtDriver() {
+    this(EmulatedGuests.fromEnvironment());
+  }
+
+  public LibvirtDriver(EmulatedGuests emulated) {
+    this.emulated = emulated;
+  }
+
   /** For one of several hosts on a machine. */
   public static URI uri(Path socket, Path folder, String only) {
     return FORM.write(new HostUri(socket, folder, only));
@@ -27,6 +38,11 @@ public final class LibvirtDriver implements HypervisorDriver {
   @Override
   public String scheme() {
     return FORM.scheme();
+  }
+
+  @Override
+  public HypervisorDriver allowingEmulation() {
+    return new LibvirtDriver(EmulatedGuests.ALLOWED);
   }
 
   @Override
@@ -41,7 +57,7 @@ public final class LibvirtDriver implements HypervisorDriver {
       throw new IOException("there is no folder " + given.option());
     }
     return LibvirtHost.attach(
-        new Attachment(given.path(), given.option(), new Volumes(given.same()), onLost),
+        new Attachment(given.path(), given.option(), new Volumes(given.same()), emulated, onLost),
         new Folders(given.diskFolders(), host),
         new UndrivenGuests(given.only(), "is not a domain of the libvirt at " + given.path()));
   }

@@ -431,8 +431,9 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private Optional<String> memoryRisk(Domain domain) throws IOException {
-    return MemoryRisks.obstacle(
-        client().monitor(domain), attachment.host(client()).places()::isShared);
+    QemuCommands qmp = client().monitor(domain);
+    Optional<String> risk = MemoryRisks.obstacle(qmp, attachment.host(client()).places()::isShared);
+    return risk.isPresent() ? risk : attachment.emulated.obstacle(qmp);
   }
 
   private SharedFiles sharedFiles(Domain domain, Predicate<String> copied) throws IOException {

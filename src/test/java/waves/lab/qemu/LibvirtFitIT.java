@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
 import static waves.agent.hypervisor.Capable.handshake;
@@ -42,6 +43,8 @@ import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Libvirt;
+import waves.agent.libvirt.LibvirtDriver;
+import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
 import waves.world.GuestLoad;
@@ -408,6 +411,26 @@ final class LibvirtFitIT {
         "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>" + DEVICES);
     assertThat(terms("sealed")).anyMatch(need -> need.contains("TPM"));
     assertThat(objections(terms("sealed"))).isEmpty();
+  }
+
+  @Test
+  void anEmulatedGuestIsRefusedUnlessThatIsWaived() throws IOException {
+    var careful = new LibvirtDriver(EmulatedGuests.REFUSED);
+    URI uri = LibvirtHosts.uri(root, "a");
+    source.close();
+    try (Hypervisor refusing = careful.attach(uri, "a", () -> {})) {
+      await()
+          .untilAsserted(() ->
+              assertThat(refusing.guests())
+                  .filteredOn(guest -> guest.vm().equals("plain"))
+                  .singleElement()
+                  .matches(guest -> guest.obstacle().contains("--allow-emulation")));
+      assertThatThrownBy(() -> handshake(refusing).describe("plain"))
+          .hasMessageContaining("--allow-emulation");
+    } finally {
+      source = careful.allowingEmulation().attach(uri, "a", () -> {});
+    }
+    assertTaken("plain");
   }
 
   @Test

@@ -20,7 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.agent.bare.QemuDriver;
 import waves.agent.hypervisor.Guest;
+import waves.agent.qemu.EmulatedGuests;
 
 /** Guests and hosts of the kinds that a site has. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -52,6 +54,23 @@ final class OrdinaryQemuIT extends OrdinaryQemus {
         .isThrownBy(() -> copy(guest.memoryBytes() - guest.pluggedBytes()))
         .withMessageContaining("needs KVM");
     assertThat(source.guests()).containsExactly(guest);
+  }
+
+  @Test
+  void anEmulatedGuestIsRefusedUnlessThatIsWaived() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    var careful = new QemuDriver(EmulatedGuests.REFUSED);
+    source.close();
+    source = careful.attach(uri("a"), "a", () -> {});
+    assertThat(source.guests().getFirst().obstacle())
+        .contains("--allow-emulation", "WAVES_ALLOW_EMULATION=1");
+    assertThatIOException()
+        .isThrownBy(() -> copy(64 * MIB))
+        .withMessageContaining("--allow-emulation");
+
+    source.close();
+    source = careful.allowingEmulation().attach(uri("a"), "a", () -> {});
+    assertThat(source.guests().getFirst().obstacle()).isEmpty();
   }
 
   @Test
