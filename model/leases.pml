@@ -1,6 +1,6 @@
 /*
  * Two senders, one link with room for one of them, and a change of leader among N replicas (Prover,
- * Granter and Leases in waves.control.leader; Reporter and Source in waves.control.host).
+ * Granter and Leases below waves.control.leader; Reporter and Source in waves.control.host).
  *
  * Leader 0 leads first and never learns that it was deposed. Every message may be late or lost, and
  * any process may stand still for any time. The senders are alike, so only sender 0's clock lags, by

@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import waves.cli.common.Exit;
 import waves.site.BadInput;
 
 /** The {@code waves} command. */
@@ -34,51 +35,57 @@ import waves.site.BadInput;
       "3:the hall cannot be emptied, or not in time"
     })
 public final class Main {
-  /** In the order of the help. The class for {@code plan} is {@code PlanCommand}, and so on. */
-  static final List<String> COMMANDS =
+  /**
+   * The class of each command, below this package and in the order of the help. They are given by
+   * name so that a start loads only the command that it runs.
+   */
+  private static final List<String> CLASSES =
       List.of(
-          "demo",
-          "plan",
-          "simulate",
-          "lab",
-          "audit",
-          "scheduler",
-          "agent",
-          "certs",
-          "invite",
-          "join",
-          "survey",
-          "prepare",
-          "evacuate",
-          "drain",
-          "drains",
-          "move",
-          "return",
-          "status",
-          "why",
-          "pause",
-          "resume",
-          "cancel",
-          "budget",
-          "cordon",
-          "exclude",
-          "schedule",
-          "staging",
-          "limits",
-          "resolve",
-          "racks",
-          "disks",
-          "history",
-          "events",
-          "report",
-          "replicas",
-          "token",
-          "revoke",
-          "generate",
-          "import",
-          "completion",
-          "lab-scheduler",
-          "lab-agent");
+          "rehearse.DemoCommand",
+          "plan.PlanCommand",
+          "rehearse.SimulateCommand",
+          "rehearse.LabCommand",
+          "rehearse.AuditCommand",
+          "servers.SchedulerCommand",
+          "servers.AgentCommand",
+          "install.CertsCommand",
+          "install.InviteCommand",
+          "install.JoinCommand",
+          "survey.SurveyCommand",
+          "steer.PrepareCommand",
+          "steer.EvacuateCommand",
+          "drain.DrainCommand",
+          "status.DrainsCommand",
+          "steer.MoveCommand",
+          "steer.ReturnCommand",
+          "status.StatusCommand",
+          "status.WhyCommand",
+          "steer.PauseCommand",
+          "steer.ResumeCommand",
+          "steer.CancelCommand",
+          "steer.BudgetCommand",
+          "steer.CordonCommand",
+          "steer.ExcludeCommand",
+          "steer.ScheduleCommand",
+          "steer.StagingCommand",
+          "steer.LimitsCommand",
+          "steer.ResolveCommand",
+          "status.RacksCommand",
+          "status.DisksCommand",
+          "status.HistoryCommand",
+          "status.EventsCommand",
+          "status.ReportCommand",
+          "status.ReplicasCommand",
+          "install.TokenCommand",
+          "install.RevokeCommand",
+          "rehearse.GenerateCommand",
+          "survey.ImportCommand",
+          "CompletionCommand",
+          "servers.LabSchedulerCommand",
+          "servers.LabAgentCommand");
+
+  /** The commands' names, in the order of the help. */
+  static final List<String> COMMANDS = CLASSES.stream().map(Main::commandName).toList();
 
   @Option(
       names = {"-h", "--help"},
@@ -101,7 +108,7 @@ public final class Main {
   }
 
   /** Runs a command, and fails it if any of its standard output was lost. */
-  static int run(PrintStream stdout, String... args) {
+  public static int run(PrintStream stdout, String... args) {
     // Unlike picocli's own, this writer reports the errors that the stream swallows.
     // A locale's ASCII would turn names into question marks, in JSON that is read back too.
     var out = new PrintWriter(stdout, true, StandardCharsets.UTF_8);
@@ -115,11 +122,11 @@ public final class Main {
   }
 
   /** Loads only the command that the arguments name, if they name one, for a fast, light start. */
-  static CommandLine commandLine(String... args) {
+  public static CommandLine commandLine(String... args) {
     var root = new CommandLine(new Main());
     boolean named = args.length > 0 && COMMANDS.contains(args[0]);
     for (String name : named ? List.of(args[0]) : COMMANDS) {
-      String type = CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_CAMEL, name) + "Command";
+      String type = CLASSES.get(COMMANDS.indexOf(name));
       Class<?> command = Class.forName(Main.class.getModule(), "waves.cli." + type);
       root.addSubcommand(name, Objects.requireNonNull(command, type));
     }
@@ -127,6 +134,12 @@ public final class Main {
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((error, _) -> misused(error))
         .setExecutionExceptionHandler((error, command, _) -> failed(error, command.getErr()));
+  }
+
+  /** For example, {@code lab-agent} for {@code servers.LabAgentCommand}. */
+  private static String commandName(String type) {
+    String name = type.substring(type.lastIndexOf('.') + 1, type.lastIndexOf("Command"));
+    return CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_HYPHEN, name);
   }
 
   private static int misused(ParameterException error) {

@@ -21,7 +21,7 @@ public final class Notices {
   private Notices() {}
 
   /** Tells both hosts of attempts that began or changed. */
-  static void announce(long era, List<Attempt> changed, SchedulerEffects effects) {
+  public static void announce(long era, List<Attempt> changed, SchedulerEffects effects) {
     if (changed.isEmpty()) {
       return;
     }
@@ -45,7 +45,7 @@ public final class Notices {
   }
 
   /** Tells a host what its report shows that it has missed. */
-  static void correct(
+  public static void correct(
       Attempts attempts, long era, String host, Report report, SchedulerEffects effects) {
     Assignments.Builder notice = null;
     for (int i = 0; i < report.getAttemptsCount(); i++) {

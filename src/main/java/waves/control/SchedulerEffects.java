@@ -7,7 +7,10 @@ import java.util.function.Supplier;
 import waves.control.proto.Entry;
 import waves.control.proto.ToAgent;
 
-/** What a {@link SchedulerCore} asks of the world. No method blocks, or calls the core back. */
+/**
+ * What a {@link waves.control.replica.SchedulerCore} asks of the world. No method blocks, or calls
+ * the core back.
+ */
 public interface SchedulerEffects {
   /**
    * Appends to the log, in the order of the calls, and in the given term or not at all. If an entry
@@ -19,8 +22,8 @@ public interface SchedulerEffects {
   void send(String host, ToAgent message);
 
   /**
-   * Asks for {@link SchedulerCore#wake} at this time, which may be past. It replaces any earlier
-   * request.
+   * Asks for {@link waves.control.replica.SchedulerCore#wake} at this time, which may be past. It
+   * replaces any earlier request.
    */
   void wakeAt(double atS);
 

@@ -13,6 +13,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import waves.planner.cost.Backlog;
+import waves.planner.links.LinkState;
+import waves.planner.model.Writes;
+import waves.planner.placement.Destinations;
+import waves.planner.placement.HostCapacity;
+import waves.planner.work.Blocked;
+import waves.planner.work.Controls;
+import waves.planner.work.Goal;
+import waves.planner.work.Progress;
+import waves.planner.work.Unit;
 import waves.site.Hop;
 import waves.site.Vm;
 

@@ -11,6 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import waves.planner.cost.Backlog;
+import waves.planner.cost.PlannedLinks;
+import waves.planner.work.Blocked;
+import waves.planner.work.Goal;
+import waves.planner.work.Unit;
 import waves.site.HallPair;
 import waves.site.Host;
 import waves.site.Vm;
@@ -19,7 +24,7 @@ import waves.site.Vm;
  * Judges a night beside open drains of hosts. Its figures and its doubt are those of the night
  * alone. The drains count only by the room that they take, and by how long they delay it.
  */
-final class BesideDrains {
+public final class BesideDrains {
   private final Backlog all;
   private final double untilStartS;
   private final Set<String> drained = new HashSet<>();
@@ -30,7 +35,7 @@ final class BesideDrains {
   /** Those of the others whose paths are shut. They take room, but no rate. */
   private final Set<String> shut = new HashSet<>();
 
-  BesideDrains(Backlog backlog, PlannedLinks links) {
+  public BesideDrains(Backlog backlog, PlannedLinks links) {
     all = backlog.atStart();
     untilStartS = (double) (all.epochMs() - backlog.epochMs()) / 1e3;
     Map<String, Host> hosts = Maps.uniqueIndex(all.site().hosts(), Host::name);
@@ -64,12 +69,12 @@ final class BesideDrains {
   }
 
   /** The night's work, at its start. */
-  Backlog alone() {
+  public Backlog alone() {
     return all.without(drained);
   }
 
   /** The plan of {@link #alone}, as the drains change it. */
-  Plan appliedTo(Plan alone, Function<Backlog, Plan> planner) {
+  public Plan appliedTo(Plan alone, Function<Backlog, Plan> planner) {
     if (harmless.size() == drained.size()) {
       return alone;
     }

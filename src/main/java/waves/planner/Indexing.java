@@ -11,6 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import waves.planner.cost.Backlog;
+import waves.planner.cost.Resources;
+import waves.planner.model.Compression;
+import waves.planner.work.DiskMove;
+import waves.planner.work.Goal;
+import waves.planner.work.Storage;
 import waves.site.Host;
 import waves.site.OnDisk;
 import waves.site.Site;
@@ -33,7 +39,7 @@ public final class Indexing {
   private Indexing() {}
 
   /** How much more preparation it takes to index the disks that stay where they are. */
-  static double timeS(Backlog backlog) {
+  public static double timeS(Backlog backlog) {
     return doneAfterS(backlog).values().stream().reduce(0.0, Math::max);
   }
 
@@ -70,7 +76,7 @@ public final class Indexing {
   }
 
   /** The memory that the plan's destinations could read for references. */
-  static double referredBytes(Plan plan) {
+  public static double referredBytes(Plan plan) {
     Backlog backlog = plan.backlog();
     Map<String, Host> hosts = Maps.uniqueIndex(backlog.site().hosts(), Host::name);
     double bytes = 0;

@@ -5,6 +5,7 @@ import java.util.List;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.Forecast.Spell;
+import waves.planner.cost.Job;
 
 /**
  * The end of a rehearsed night. A rehearsal never takes rate from a move, so its last moves end

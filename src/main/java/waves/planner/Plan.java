@@ -10,6 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import waves.planner.cost.Backlog;
+import waves.planner.links.LinkRates;
+import waves.planner.links.Topology;
+import waves.planner.links.Traffic;
+import waves.planner.order.HallTraffic;
+import waves.planner.placement.Destinations;
+import waves.planner.work.Blocked;
+import waves.planner.work.Goal;
+import waves.planner.work.Unit;
+import waves.planner.work.Wave;
 import waves.site.HallPair;
 import waves.site.Hop;
 import waves.site.Site;
@@ -56,7 +66,7 @@ public record Plan(
   }
 
   /** The hops between those, or with no moves the evacuation's. */
-  List<Hop> hops(Topology topology) {
+  public List<Hop> hops(Topology topology) {
     Site site = backlog.site();
     return units.isEmpty()
         ? site.crossings().stream().map(site::outward).toList()
@@ -100,7 +110,7 @@ public record Plan(
   /**
    * The part of it that one request is judged by. Other moves count only as they delay that one's.
    */
-  Plan of(String request) {
+  public Plan of(String request) {
     Predicate<String> own =
         vm -> backlog.goals().get(vm) instanceof Goal goal && goal.drain().equals(request);
     if (backlog.goals().keySet().stream().allMatch(own)) {

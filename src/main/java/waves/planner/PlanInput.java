@@ -1,6 +1,9 @@
 package waves.planner;
 
 import java.util.Map;
+import waves.planner.cost.Backlog;
+import waves.planner.links.LinkState;
+import waves.planner.model.Writes;
 import waves.site.Hop;
 
 /** All that a plan starts from, as {@link Planner#plan} takes it. Any thread may read it. */

@@ -17,7 +17,38 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import waves.planner.Forecast.Kind;
-import waves.planner.Job.PlannedMove;
+import waves.planner.cost.Backlog;
+import waves.planner.cost.CostModel;
+import waves.planner.cost.Impediments;
+import waves.planner.cost.Job;
+import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.Predictor;
+import waves.planner.cost.Resources;
+import waves.planner.links.LinkRates;
+import waves.planner.links.LinkState;
+import waves.planner.links.Traffic;
+import waves.planner.model.Encoding;
+import waves.planner.model.PastMoves;
+import waves.planner.model.Rates;
+import waves.planner.model.Writes;
+import waves.planner.order.CrowdedWindows;
+import waves.planner.order.Ordering;
+import waves.planner.order.SharedWindows;
+import waves.planner.order.SideWork;
+import waves.planner.order.Stranding;
+import waves.planner.order.WindowMisses;
+import waves.planner.placement.Destinations;
+import waves.planner.placement.HallChoice;
+import waves.planner.placement.HallShares;
+import waves.planner.placement.NoRoom;
+import waves.planner.placement.Placement;
+import waves.planner.work.Blocked;
+import waves.planner.work.Goal;
+import waves.planner.work.Obstacle;
+import waves.planner.work.Progress;
+import waves.planner.work.Unit;
+import waves.planner.work.Wave;
 import waves.site.HallPair;
 import waves.site.Hop;
 import waves.site.Host;
@@ -283,7 +314,7 @@ public final class Planner {
     return plan(backlog, measured, states, PastMoves.NONE);
   }
 
-  static Plan plan(
+  public static Plan plan(
       Backlog backlog,
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,

@@ -14,7 +14,21 @@ import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
-import waves.planner.Job.PlannedMove;
+import waves.planner.cost.Allocator;
+import waves.planner.cost.Job;
+import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.Load;
+import waves.planner.cost.Needs;
+import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.Resource;
+import waves.planner.cost.Resources;
+import waves.planner.cost.StartRule;
+import waves.planner.links.LinkRates;
+import waves.planner.links.LinkShares;
+import waves.planner.links.Traffic;
+import waves.planner.order.Bottlenecks;
+import waves.planner.order.HallTraffic;
+import waves.planner.work.Precedence;
 import waves.site.HallPair;
 
 /**
@@ -22,7 +36,7 @@ import waves.site.HallPair;
  * StartRule} lets begin takes what the {@link Allocator} has free on the links, its hosts and its
  * racks, and chatter follows the switchovers. It sets each job's start and end.
  */
-final class Rehearsal implements StartRule {
+public final class Rehearsal implements StartRule {
   /** How many moves may be passed over for want of a host or rack, before the links wait too. */
   private static final int LOOKAHEAD = 512;
 
@@ -269,7 +283,7 @@ final class Rehearsal implements StartRule {
   }
 
   /** How much longer any copying of this length may take. */
-  static double flowDoubtS(double busyS) {
+  public static double flowDoubtS(double busyS) {
     return Math.min(busyS, LEAST_DOUBT_S) + FLOW_DOUBT * busyS;
   }
 

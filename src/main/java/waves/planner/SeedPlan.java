@@ -8,6 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import waves.planner.cost.Backlog;
+import waves.planner.work.DiskMove;
+import waves.planner.work.Obstacle;
+import waves.planner.work.Unit;
 import waves.site.Site;
 import waves.site.Vm;
 

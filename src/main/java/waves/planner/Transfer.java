@@ -1,6 +1,12 @@
 package waves.planner;
 
-import waves.planner.Job.PlannedMove;
+import waves.planner.cost.Job;
+import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.Needs;
+import waves.planner.cost.Resource;
+import waves.planner.model.PauseBudget;
+import waves.planner.model.PreCopy;
+import waves.planner.model.Writes;
 
 /** One move in a {@link Rehearsal}. */
 final class Transfer {

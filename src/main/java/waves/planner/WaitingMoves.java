@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.planner.cost.Job;
+import waves.planner.work.Precedence;
 
 /**
  * The moves of a {@link Rehearsal} that have no share of the links. Each comes up in the plan's

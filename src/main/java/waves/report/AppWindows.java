@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import waves.planner.Assessment;
+import waves.planner.assessment.Assessment;
 import waves.site.OwnFile;
 import waves.site.SwitchWindow;
 import waves.site.Table;

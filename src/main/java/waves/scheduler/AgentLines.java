@@ -12,6 +12,7 @@ import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Keys;
 import waves.net.Revocations;
+import waves.scheduler.logging.EventLog;
 
 /**
  * The agents' connections, one a host. The host is the one that the certificate names: no message

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudHost;
 import waves.control.proto.CloudVm;
+import waves.scheduler.logging.EventLog;
 
 /** Keeps the ledger's rows of a cloud in step with that cloud, while this scheduler leads. */
 public final class CloudFollower {

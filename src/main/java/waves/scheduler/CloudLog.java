@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import waves.control.SchedulerCore;
 import waves.control.proto.CloudChanges;
+import waves.control.replica.SchedulerCore;
 import waves.scheduler.view.StatusCache;
 
 /** Takes a {@link CloudFollower}'s calls to the loop. */

@@ -11,6 +11,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
+import waves.scheduler.logging.EventLog;
 
 /**
  * Counts a leader's committed entries, and writes those that a person would look for to the log.

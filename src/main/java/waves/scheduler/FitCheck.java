@@ -21,14 +21,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
-import waves.control.leader.Misfit;
+import waves.control.leader.impediments.Misfit;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Listing;
 import waves.control.proto.ToAgent;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.scheduler.api.Cpus;
 import waves.site.Evacuation;
 

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Intake;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.SiteIndex;
+import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 

@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import waves.control.SchedulerCore;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
+import waves.control.replica.SchedulerCore;
 import waves.net.ProcessClock;
 import waves.scheduler.http.EventSource;
 

@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import waves.control.SchedulerCore;
+import waves.control.replica.SchedulerCore;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
+import waves.scheduler.logging.EventLog;
 import waves.scheduler.raft.LogListener;
 
 /** Brings the log's entries, snapshots and changes of leadership to the core, on the loop. */

@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.LinkAddresses;
+import waves.control.ledger.inventory.LinkAddresses;
 import waves.control.proto.AgentState;
 import waves.control.proto.Probe;
 import waves.control.proto.Probed;

@@ -19,6 +19,7 @@ import waves.net.AgentAuthority;
 import waves.net.Connection;
 import waves.net.Credentials;
 import waves.net.Revocations;
+import waves.scheduler.logging.EventLog;
 
 /**
  * Renews the certificates of the agents that are connected: one that is past half its life, and one

@@ -20,11 +20,12 @@ import waves.net.Address;
 import waves.net.Connection;
 import waves.net.ProcessClock;
 import waves.net.Role;
-import waves.planner.ClusterView;
-import waves.planner.Dispatcher;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
 import waves.scheduler.counters.CounterPoller;
 import waves.scheduler.counters.CounterSource;
 import waves.scheduler.http.ApiServer;
+import waves.scheduler.logging.EventLog;
 import waves.scheduler.raft.ReplicaConfig;
 
 /** One running scheduler: its replica of the log, its agents' port, its counters and its API. */

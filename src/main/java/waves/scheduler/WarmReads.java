@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
+import waves.scheduler.logging.EventLog;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Json;
 

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 import waves.scheduler.counters.CounterHistory;
 import waves.site.Hop;
 import waves.world.Chatter;

@@ -2,8 +2,8 @@ package waves.simulation;
 
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
-import waves.planner.ClusterView;
-import waves.planner.Dispatcher;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
 
 /** The deciding parts of a simulated cluster, and what they act through. */
 @FunctionalInterface

@@ -12,15 +12,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ControlPlane;
-import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Tuning;
 import waves.control.proto.Entry;
 import waves.control.proto.Snapshot;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
-import waves.planner.Backlog;
-import waves.planner.LinkReading;
+import waves.control.replica.SchedulerCore;
+import waves.planner.cost.Backlog;
+import waves.planner.links.LinkReading;
 import waves.site.Site;
 
 /** A scheduler: the production core, with its effects and its disk. */

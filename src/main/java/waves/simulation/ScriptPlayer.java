@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import waves.audit.evidence.Event;
-import waves.control.ledger.HostDrains;
+import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Command;
 import waves.control.proto.SteerDrain;
 import waves.site.Vm;

@@ -129,7 +129,7 @@ public enum StartCache {
               "-XX:+UseSerialGC",
               "-XX:+UnlockDiagnosticVMOptions",
               "-XX:-AOTRecordTraining",
-              "waves.cli.Training",
+              "waves.cli.rehearse.Training",
               clusterFile.toString()));
       if (this == COMMAND) {
         command.add(ownJar().toString());

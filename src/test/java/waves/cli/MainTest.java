@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
+import waves.cli.common.Exit;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.OldCertificates;

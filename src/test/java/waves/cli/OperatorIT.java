@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import waves.cli.common.Exit;
 import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;

@@ -10,6 +10,12 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import waves.planner.cost.Backlog;
+import waves.planner.work.Controls;
+import waves.planner.work.DrainTerms;
+import waves.planner.work.Goal;
+import waves.planner.work.Progress;
+import waves.planner.work.Unit;
 import waves.site.Site;
 
 class AmendmentTest {

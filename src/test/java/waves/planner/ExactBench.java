@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import waves.audit.Summary;
+import waves.planner.work.Blocked;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;

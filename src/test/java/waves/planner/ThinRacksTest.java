@@ -7,6 +7,9 @@ import static waves.site.Units.MB;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import waves.planner.model.Writes;
+import waves.planner.placement.PlacementTest;
+import waves.planner.work.Blocked;
 
 /** Destinations whose racks' uplinks set the end of the night. */
 class ThinRacksTest {

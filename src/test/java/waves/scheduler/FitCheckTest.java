@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import waves.control.leader.Misfit;
+import waves.control.leader.impediments.Misfit;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.ToAgent;

@@ -23,7 +23,7 @@ import waves.net.Connection;
 import waves.net.Identity;
 import waves.net.Need;
 import waves.net.Redialer;
-import waves.planner.Writes;
+import waves.planner.model.Writes;
 import waves.site.Vm;
 
 /** An agent that joins, lists its guests and answers samples. It reaches no other host. */

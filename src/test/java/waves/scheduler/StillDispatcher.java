@@ -5,15 +5,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import waves.planner.Directives;
-import waves.planner.Dispatcher;
-import waves.planner.LinkRates;
-import waves.planner.LinkReading;
-import waves.planner.Move;
-import waves.planner.Obstacle;
-import waves.planner.Outlook;
-import waves.planner.Waits;
-import waves.planner.Writes;
+import waves.planner.api.Directives;
+import waves.planner.api.Dispatcher;
+import waves.planner.api.Move;
+import waves.planner.api.Outlook;
+import waves.planner.api.Waits;
+import waves.planner.links.LinkRates;
+import waves.planner.links.LinkReading;
+import waves.planner.model.Writes;
+import waves.planner.work.Obstacle;
 import waves.site.Hop;
 
 /** Admits nothing, so that a test sees requests exactly as the log left them. */

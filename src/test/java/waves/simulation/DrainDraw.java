@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.SteerDrain;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Host;
 import waves.site.Site;
 import waves.world.Script;

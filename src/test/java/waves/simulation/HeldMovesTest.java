@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;

@@ -22,7 +22,7 @@ import waves.audit.Night;
 import waves.control.ledger.Archive;
 import waves.control.ledger.DrainJourneys;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
 import waves.control.proto.HostDrain;

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.SetBudget;
 import waves.site.Site;

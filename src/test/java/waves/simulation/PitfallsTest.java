@@ -14,7 +14,7 @@ import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Standing;
 import waves.control.Timing;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;

@@ -12,9 +12,9 @@ import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
-import waves.planner.ClusterView;
-import waves.planner.Dispatcher;
-import waves.planner.Move;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
+import waves.planner.api.Move;
 import waves.world.Fault.Step;
 
 /** Stopped guests are decided whatever planning does, and the night goes on once it works again. */

@@ -7,8 +7,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import waves.audit.evidence.Event;
 import waves.control.proto.Command;
-import waves.planner.ClusterView;
-import waves.planner.Dispatcher;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
 
 /** A read can come between a command and the dispatcher's next turn. */
 class ReasonAfterResumeTest {

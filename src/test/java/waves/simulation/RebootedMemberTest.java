@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.SetVmLimits;
 import waves.control.proto.SplitState;

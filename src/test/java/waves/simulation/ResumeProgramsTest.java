@@ -9,8 +9,8 @@ import waves.KnownBug;
 import waves.control.host.HostEffects;
 import waves.control.proto.EventRecord;
 import waves.control.proto.GuestState;
-import waves.planner.ClusterView;
-import waves.planner.Dispatcher;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
 import waves.scheduler.api.Status;
 import waves.world.Fault;
 

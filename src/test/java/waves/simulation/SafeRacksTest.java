@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;

@@ -10,7 +10,7 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.planner.Directives;
+import waves.planner.api.Directives;
 import waves.site.Site;
 import waves.site.VmDisks;
 import waves.world.World;

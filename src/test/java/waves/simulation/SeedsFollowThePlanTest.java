@@ -28,8 +28,8 @@ import waves.control.proto.SetBudget;
 import waves.control.proto.SteerDrain;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
-import waves.planner.Assessment;
-import waves.planner.Blocked;
+import waves.planner.assessment.Assessment;
+import waves.planner.work.Blocked;
 import waves.scheduler.view.StatusReader;
 import waves.site.Evacuation;
 import waves.site.Flow;
@@ -150,7 +150,7 @@ final class SeedsFollowThePlanTest {
     Assessment plan = drill.whatIf().ofHall(site);
     assertThat(plan.fits()).isTrue();
     assertThat(drill.evacuate().pass(80).runs("vm0")).containsExactly("a0", "b1");
-    assertThat(drill.judge().timeS()).isLessThan(plan.timeS() + plan.doubtS());
+    assertThat(drill.judge().timeS()).isLessThan(requireNonNull(plan.timeS()) + plan.doubtS());
   }
 
   private static Drill seededOnTheOnlyHost(World world) {
@@ -431,7 +431,8 @@ final class SeedsFollowThePlanTest {
     Assessment plan = drill.survey(site);
     Summary night = drill.evacuate().finish();
     assertThat(night.blocked()).isEmpty();
-    assertThat(night.timeS()).isBetween(plan.timeS() / 2, plan.timeS() + plan.doubtS());
+    assertThat(night.timeS())
+        .isBetween(requireNonNull(plan.timeS()) / 2, requireNonNull(plan.timeS()) + plan.doubtS());
   }
 
   @Test
@@ -489,7 +490,7 @@ final class SeedsFollowThePlanTest {
   private static List<String> left(World world) {
     var drill = new Drill(world);
     Assessment plan = drill.survey(world.site());
-    drill.evacuate().pass(30 + 1.5 * plan.timeS());
+    drill.evacuate().pass(30 + 1.5 * requireNonNull(plan.timeS()));
     List<String> left =
         world.site().vms().stream().map(Vm::name).filter(vm -> drill.runs(vm).size() == 1).toList();
     assertThat(left.isEmpty())

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import waves.audit.evidence.Event;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.GuestState;
 import waves.control.proto.Inventory;
 import waves.site.Evacuation;

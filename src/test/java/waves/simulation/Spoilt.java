@@ -7,8 +7,8 @@ import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
 import waves.control.proto.Listing;
 import waves.control.proto.ToScheduler;
-import waves.planner.ClusterView;
-import waves.planner.Dispatcher;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
 
 /** The production parts, with a tap on each dispatcher, scheduler or agent that is made. */
 record Spoilt(

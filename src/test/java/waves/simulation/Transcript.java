@@ -14,12 +14,12 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
-import waves.planner.ClusterView;
-import waves.planner.Directives;
-import waves.planner.Dispatcher;
-import waves.planner.Move;
-import waves.planner.Pace;
-import waves.planner.Waits;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Directives;
+import waves.planner.api.Dispatcher;
+import waves.planner.api.Move;
+import waves.planner.api.Pace;
+import waves.planner.api.Waits;
 import waves.site.Vm;
 
 /** Writes down every effect of every scheduler and agent, among the evidence, in time order. */

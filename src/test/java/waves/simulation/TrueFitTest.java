@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.simulation.PlanAndNightTest.stored;
 
@@ -14,10 +15,10 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.SetBudget;
-import waves.planner.Assessment;
-import waves.planner.Backlog;
-import waves.planner.Blocked;
 import waves.planner.SeedForecast;
+import waves.planner.assessment.Assessment;
+import waves.planner.cost.Backlog;
+import waves.planner.work.Blocked;
 import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
@@ -53,14 +54,14 @@ class TrueFitTest {
     }
     Summary night = drill.evacuate().finish();
     assertThat(night.blocked()).isEmpty();
-    assertThat(night.timeS()).isLessThan(plan.timeS() + plan.doubtS());
+    assertThat(night.timeS()).isLessThan(requireNonNull(plan.timeS()) + plan.doubtS());
   }
 
   @Test
   void guestsThatNeedNearlyAWholeStreamGainLittleOnWhatOthersLeave() throws Exception {
     World world = stored("guests-near-their-streams-rate");
     assertThat(new Drill(world).evacuate().finish().timeS())
-        .isLessThan(1.08 * fromFiles(world, 0).timeS());
+        .isLessThan(1.08 * requireNonNull(fromFiles(world, 0).timeS()));
   }
 
   @ParameterizedTest
@@ -202,7 +203,8 @@ class TrueFitTest {
             .setDrain(AskDrain.newBuilder().addHosts("c0").addToHalls(to).setPriority(1)));
     Assessment beside = drill.pass(1).whatIf().ofHall(site);
     assertThat(beside.fits()).isTrue();
-    assertThat(beside.timeS() + beside.doubtS()).isLessThan(1.1 * (alone.timeS() + alone.doubtS()));
+    assertThat(requireNonNull(beside.timeS()) + beside.doubtS())
+        .isLessThan(1.1 * (requireNonNull(alone.timeS()) + alone.doubtS()));
     assertThat(beside.diskBytes()).isEqualTo(alone.diskBytes());
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 
 class SiteReaderTest {
   private static final String HEADER = "vm,host,memory_gib,vcpus\n";

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Listing;
-import waves.planner.SampledTraffic;
+import waves.planner.links.SampledTraffic;
 import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Site;

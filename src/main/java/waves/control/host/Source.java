@@ -1,6 +1,6 @@
 package waves.control.host;
 
-import static waves.planner.PauseBudget.NEAR_AIM;
+import static waves.planner.model.PauseBudget.NEAR_AIM;
 
 import java.util.List;
 import java.util.function.ToDoubleFunction;

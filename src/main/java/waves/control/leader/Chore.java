@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import java.util.function.LongSupplier;
+import waves.control.leader.grants.Peak;
 
 /**
  * A kind of work on the leader's thread that no stopped guest needs, such as steering or answering

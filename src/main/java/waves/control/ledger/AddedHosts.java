@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import waves.control.ledger.Intake.Difference;
+import waves.control.ledger.inventory.Intake.Difference;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.Drains;
 import waves.control.proto.AgentState;
 import waves.site.Host;
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.FleetIndex;
 import waves.control.proto.Allowance;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;

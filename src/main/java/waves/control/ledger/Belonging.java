@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import java.util.Map;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;

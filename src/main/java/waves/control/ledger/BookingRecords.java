@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import com.google.common.base.Ascii;
 import java.util.List;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingChanges;

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingTable;
 import waves.site.Host;

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Booking;
 import waves.control.proto.Guest;
 import waves.control.proto.Reconcile;

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.CloudChanges;
 
 /** Applies what has changed in the cloud. It visits only the VMs that the record names. */

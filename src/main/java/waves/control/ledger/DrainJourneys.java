@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.DrainJourney;
 import waves.control.proto.Journey;

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.List;
+import waves.control.ledger.rows.VmState;
 
 /** Dates the VMs that the evacuation may cease to count, so that a late night stays late. */
 final class Dropouts {

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
+import waves.control.ledger.rows.VmTable;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord;
@@ -13,7 +15,7 @@ import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Host;
 
 /**

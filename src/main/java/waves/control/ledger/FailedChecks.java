@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import waves.control.ledger.rows.DrainPauses;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cost;

@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import waves.control.ledger.rows.EvacuationClock;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Settings;
 import waves.control.proto.Settings.Finished;
 

@@ -14,7 +14,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.VmState.Absentee;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.Drains;
+import waves.control.ledger.rows.FleetIndex;
+import waves.control.ledger.rows.GroupState;
+import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.VmState;
+import waves.control.ledger.rows.VmState.Absentee;
+import waves.control.ledger.rows.VmTable;
 import waves.control.proto.AgentState;
 import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
@@ -24,7 +32,7 @@ import waves.control.proto.Journey;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.SplitState;
-import waves.planner.Obstacle;
+import waves.planner.work.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -114,7 +122,7 @@ public final class Fleet {
     return requireNonNull(find(vm), vm);
   }
 
-  List<VmState> get(Collection<String> names) {
+  public List<VmState> get(Collection<String> names) {
     return names.stream().map(this::get).toList();
   }
 
@@ -322,7 +330,7 @@ public final class Fleet {
   }
 
   /** Adds a VM, or gives it another row. Then have {@link Splits} review its groups. */
-  void declare(Vm row, Source source) {
+  public void declare(Vm row, Source source) {
     if (find(row.name()) instanceof VmState old) {
       declare(old.id(), row, source, old.observed(), old.request());
     } else {
@@ -345,7 +353,7 @@ public final class Fleet {
   }
 
   /** After a change of owner or presence, have {@link Splits} review the VM's group. */
-  void observe(String vm, Consumer<ObservedVm.Builder> change) {
+  public void observe(String vm, Consumer<ObservedVm.Builder> change) {
     VmState old = get(vm);
     ObservedVm.Builder row = old.observed().toBuilder().setId(old.id());
     change.accept(row);
@@ -482,7 +490,7 @@ public final class Fleet {
   }
 
   /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
-  void remove(List<VmState> leaving) {
+  public void remove(List<VmState> leaving) {
 
     for (VmState vm : leaving) {
       VmState old = requireNonNull(byName.remove(vm.name()));

@@ -4,6 +4,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.VmState;
 import waves.site.Host;
 import waves.site.Vm;
 

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Assignment;
 
 /** Says when the evacuation's requests reach into a hall that it neither empties nor fills. */

@@ -6,7 +6,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Request.Kind;
+import waves.control.ledger.rows.Request;
+import waves.control.ledger.rows.Request.Kind;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
 import waves.control.proto.SplitState;
@@ -15,8 +17,9 @@ import waves.site.Host;
 /**
  * The moves into the hall that is being emptied which can still begin with no further command. A VM
  * that was asked back may go to any host, and one of a host drain, or whose move undoes one, to any
- * that is not {@link Drains#closes closed}. A declared group that is split may turn back by itself,
- * but {@link #mayEnter} keeps that to hosts which were never called empty.
+ * that is not {@link waves.control.ledger.rows.Drains#closes closed}. A declared group that is
+ * split may turn back by itself, but {@link #mayEnter} keeps that to hosts which were never called
+ * empty.
  *
  * @param returning the first of the VMs that were asked back and may yet need a host, if any
  * @param groupByHost the hosts that are kept for a group's way back

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.GroupState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.site.Constraint;
 

@@ -12,6 +12,15 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.history.EventHistory;
+import waves.control.ledger.history.History;
+import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.EvacuationClock;
+import waves.control.ledger.rows.FleetIndex;
+import waves.control.ledger.rows.HostKeys;
+import waves.control.ledger.rows.Transfers;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
@@ -19,9 +28,9 @@ import waves.control.proto.Era;
 import waves.control.proto.Reply;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
-import waves.planner.Backlog;
-import waves.planner.Controls;
-import waves.planner.Goal;
+import waves.planner.cost.Backlog;
+import waves.planner.work.Controls;
+import waves.planner.work.Goal;
 import waves.site.Host;
 
 /**

@@ -2,6 +2,9 @@ package waves.control.ledger;
 
 import java.util.Collection;
 import java.util.List;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.DeclaredVm.Source;
 import waves.site.Limits;
 import waves.site.Vm;

@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import java.util.List;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.ObservedVm.Check;
 import waves.site.Subnets;
 import waves.site.Vm;

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import java.util.List;
 import java.util.stream.Stream;
+import waves.control.ledger.inventory.SiteIndex;
 import waves.control.proto.Attempt;
 import waves.site.Host;
 import waves.site.Shell;

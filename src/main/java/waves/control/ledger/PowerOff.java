@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.rows.GroupState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Guest;

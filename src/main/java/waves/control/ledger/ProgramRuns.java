@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import com.google.common.collect.Iterables;
 import java.util.List;
+import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.DrainPause;
 import waves.control.proto.HostDrain;
 import waves.control.proto.ProgramRun;

@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import waves.control.ledger.HostDrains.Claim;
-import waves.control.ledger.Request.Hold;
-import waves.control.ledger.Request.Kind;
-import waves.control.ledger.Request.State;
-import waves.control.ledger.VmState.Standing;
+import waves.control.ledger.rows.GroupState;
+import waves.control.ledger.rows.HostDrains.Claim;
+import waves.control.ledger.rows.Request;
+import waves.control.ledger.rows.Request.Hold;
+import waves.control.ledger.rows.Request.Kind;
+import waves.control.ledger.rows.Request.State;
+import waves.control.ledger.rows.VmState;
+import waves.control.ledger.rows.VmState.Standing;
 import waves.control.proto.Undo;
 
 /**

@@ -2,9 +2,10 @@ package waves.control.ledger;
 
 import java.util.Objects;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.SetAside;
 import waves.control.proto.Transfer;
-import waves.planner.DiskMove;
+import waves.planner.work.DiskMove;
 import waves.site.Host;
 import waves.site.Site;
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.Forward;
 import waves.control.proto.Guest;

@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import waves.control.ledger.rows.Transfers;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.DeleteSetAside;
 import waves.control.proto.DiskCopy;

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Check;
 import waves.site.Subnets;

@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import waves.control.ledger.rows.EvacuationClock;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Inventory;
 import waves.control.proto.VmSpec;
 import waves.site.Evacuation;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.VmSpec;
 import waves.site.Vm;
 

@@ -2,11 +2,11 @@ package waves.planner.dispatch;
 
 import java.util.Comparator;
 import java.util.List;
-import waves.planner.Load;
-import waves.planner.Needs;
-import waves.planner.Resource;
-import waves.planner.Resource.Kind;
-import waves.planner.Resources;
+import waves.planner.cost.Load;
+import waves.planner.cost.Needs;
+import waves.planner.cost.Resource;
+import waves.planner.cost.Resource.Kind;
+import waves.planner.cost.Resources;
 
 /** What each host and rack has yet to carry on the wire, as last counted. */
 final class Backlogs {

@@ -3,8 +3,8 @@ package waves.planner.dispatch;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Destinations;
-import waves.planner.Unit;
+import waves.planner.placement.Destinations;
+import waves.planner.work.Unit;
 import waves.site.Host;
 
 /** The books of the plans in force. A VM is booked by its side plan if it has one. */

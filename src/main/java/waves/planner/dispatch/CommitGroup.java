@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import waves.planner.ClusterView;
-import waves.planner.JointConvergence.Member;
-import waves.planner.Precedence;
+import waves.planner.api.ClusterView;
+import waves.planner.cost.JointConvergence.Member;
+import waves.planner.work.Precedence;
 import waves.site.HallPair;
 import waves.site.Vm;
 

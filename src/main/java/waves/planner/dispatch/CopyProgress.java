@@ -1,13 +1,13 @@
 package waves.planner.dispatch;
 
-import waves.planner.Copy;
-import waves.planner.Encoding;
-import waves.planner.MemoryBytes;
-import waves.planner.MemoryRate;
-import waves.planner.Move;
-import waves.planner.Move.Stage;
-import waves.planner.WireRate;
-import waves.planner.Writes;
+import waves.planner.api.Move;
+import waves.planner.api.Move.Stage;
+import waves.planner.model.Copy;
+import waves.planner.model.Encoding;
+import waves.planner.model.MemoryBytes;
+import waves.planner.model.MemoryRate;
+import waves.planner.model.WireRate;
+import waves.planner.model.Writes;
 
 /** One attempt as its reports show it, in bytes of memory. Its rounds correct the guest's rates. */
 final class CopyProgress {

@@ -6,9 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import waves.planner.ClusterView;
 import waves.planner.Plan;
-import waves.planner.Topology;
+import waves.planner.api.ClusterView;
+import waves.planner.links.Topology;
 import waves.site.HallPair;
 
 /**

@@ -1,10 +1,10 @@
 package waves.planner.dispatch;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.Compression;
-import waves.planner.JointConvergence.Member;
-import waves.planner.Writes;
+import waves.planner.cost.JointConvergence.Member;
 import waves.planner.dispatch.WriteFit.Sample;
+import waves.planner.model.Compression;
+import waves.planner.model.Writes;
 import waves.site.Host;
 import waves.site.Units;
 import waves.site.Vm;

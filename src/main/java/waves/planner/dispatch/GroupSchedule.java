@@ -4,12 +4,12 @@ import static waves.planner.dispatch.MemberSchedule.SLACK_S;
 
 import java.util.Comparator;
 import java.util.List;
-import waves.planner.Copy;
-import waves.planner.Load;
-import waves.planner.PauseBudget;
-import waves.planner.Timetable;
-import waves.planner.Timetable.Layout;
-import waves.planner.Timetable.Step;
+import waves.planner.cost.Load;
+import waves.planner.cost.Timetable;
+import waves.planner.cost.Timetable.Layout;
+import waves.planner.cost.Timetable.Step;
+import waves.planner.model.Copy;
+import waves.planner.model.PauseBudget;
 
 /**
  * Times a group's members so that they finish together. A guest's writes cost bytes from the start

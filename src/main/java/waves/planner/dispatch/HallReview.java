@@ -4,10 +4,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.Set;
-import waves.planner.ClusterView;
-import waves.planner.Goal;
-import waves.planner.LinkRates;
 import waves.planner.Plan;
+import waves.planner.api.ClusterView;
+import waves.planner.links.LinkRates;
+import waves.planner.work.Goal;
 import waves.site.HallPair;
 
 /** Holds a plan's choice of halls against the room that the paths to them have now. */

@@ -1,7 +1,7 @@
 package waves.planner.dispatch;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.MemoryRate;
+import waves.planner.model.MemoryRate;
 
 /**
  * Whether what a group has left is falling, whatever the model says: while it catches up, and from

@@ -2,7 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.HashMap;
 import java.util.Map;
-import waves.planner.Obstacle;
+import waves.planner.work.Obstacle;
 
 /**
  * The VMs whose copies have been interrupted again and again, and got nowhere. They go on trying,

@@ -4,8 +4,8 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Feasibility;
-import waves.planner.Obstacle;
+import waves.planner.cost.Feasibility;
+import waves.planner.work.Obstacle;
 import waves.site.Vm;
 
 /**

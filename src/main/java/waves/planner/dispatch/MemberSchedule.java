@@ -1,10 +1,10 @@
 package waves.planner.dispatch;
 
 import java.util.Comparator;
-import waves.planner.PauseBudget;
-import waves.planner.Timetable;
-import waves.planner.Timetable.Slot;
-import waves.planner.Timetable.Step;
+import waves.planner.cost.Timetable;
+import waves.planner.cost.Timetable.Slot;
+import waves.planner.cost.Timetable.Step;
+import waves.planner.model.PauseBudget;
 
 /** One member's part of a {@link GroupSchedule}: its slot, and the rate that it wants now. */
 final class MemberSchedule {

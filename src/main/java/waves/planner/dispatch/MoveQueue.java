@@ -17,9 +17,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Obstacle;
-import waves.planner.Precedence;
-import waves.planner.Resources;
+import waves.planner.cost.Resources;
+import waves.planner.work.Obstacle;
+import waves.planner.work.Precedence;
 import waves.site.HallPair;
 import waves.site.Vm;
 

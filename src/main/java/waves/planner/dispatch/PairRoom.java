@@ -2,8 +2,8 @@ package waves.planner.dispatch;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import waves.planner.CostModel;
-import waves.planner.WireRate;
+import waves.planner.cost.CostModel;
+import waves.planner.model.WireRate;
 
 /**
  * The room that the paths from one hall to another have, now and lately, and what moves cost there.

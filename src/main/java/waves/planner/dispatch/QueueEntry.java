@@ -6,11 +6,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Needs;
-import waves.planner.Obstacle;
-import waves.planner.Precedence;
-import waves.planner.Unit;
-import waves.planner.WireRate;
+import waves.planner.cost.Needs;
+import waves.planner.model.WireRate;
+import waves.planner.work.Obstacle;
+import waves.planner.work.Precedence;
+import waves.planner.work.Unit;
 
 /** A unit's place in the {@link MoveQueue}, and its record, which outlives plans. */
 final class QueueEntry {

@@ -8,17 +8,17 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.planner.Allocator;
-import waves.planner.ClusterView.PressingSeed;
-import waves.planner.LinkShares;
-import waves.planner.Move;
-import waves.planner.Move.Stage;
-import waves.planner.Needs;
 import waves.planner.NightEnd;
-import waves.planner.Pace;
-import waves.planner.Precedence;
-import waves.planner.Timetable.Step;
+import waves.planner.api.ClusterView.PressingSeed;
+import waves.planner.api.Move;
+import waves.planner.api.Move.Stage;
+import waves.planner.api.Pace;
+import waves.planner.cost.Allocator;
+import waves.planner.cost.Needs;
+import waves.planner.cost.Timetable.Step;
 import waves.planner.dispatch.GroupSchedule.Phase;
+import waves.planner.links.LinkShares;
+import waves.planner.work.Precedence;
 import waves.site.HallPair;
 
 /**

@@ -2,7 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Obstacle;
+import waves.planner.work.Obstacle;
 import waves.site.Shell;
 import waves.site.Vm;
 

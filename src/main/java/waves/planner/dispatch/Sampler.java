@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.planner.ClusterView;
-import waves.planner.Compression;
-import waves.planner.Directives.Sampling;
-import waves.planner.Unit;
-import waves.planner.Writes;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Directives.Sampling;
+import waves.planner.model.Compression;
+import waves.planner.model.Writes;
+import waves.planner.work.Unit;
 import waves.site.Vm;
 
 /**

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import waves.planner.ClusterView.Split;
-import waves.planner.Controls;
-import waves.planner.Obstacle;
+import waves.planner.api.ClusterView.Split;
+import waves.planner.work.Controls;
+import waves.planner.work.Obstacle;
 import waves.site.Vm;
 
 /**

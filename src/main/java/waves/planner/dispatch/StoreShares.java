@@ -7,10 +7,10 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.planner.Allocator;
-import waves.planner.Load;
-import waves.planner.Needs;
-import waves.planner.Resource;
+import waves.planner.cost.Allocator;
+import waves.planner.cost.Load;
+import waves.planner.cost.Needs;
+import waves.planner.cost.Resource;
 
 /**
  * Chooses which moves send references where a shared store cannot serve them all: those that spare

@@ -2,10 +2,10 @@ package waves.planner.dispatch;
 
 import java.util.ArrayList;
 import java.util.List;
-import waves.planner.Allocator;
-import waves.planner.LinkShares;
-import waves.planner.Needs;
-import waves.planner.Precedence;
+import waves.planner.cost.Allocator;
+import waves.planner.cost.Needs;
+import waves.planner.links.LinkShares;
+import waves.planner.work.Precedence;
 import waves.site.HallPair;
 
 /**

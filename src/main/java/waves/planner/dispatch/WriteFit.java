@@ -1,6 +1,6 @@
 package waves.planner.dispatch;
 
-import waves.planner.Writes;
+import waves.planner.model.Writes;
 
 /**
  * Finds the {@link Writes} that explain a guest's samples. A short window gives the rate. A longer

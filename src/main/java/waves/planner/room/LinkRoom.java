@@ -1,8 +1,8 @@
 package waves.planner.room;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.LinkReading;
-import waves.planner.LinkState;
+import waves.planner.links.LinkReading;
+import waves.planner.links.LinkState;
 import waves.site.Link;
 import waves.site.Shell;
 

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 
 /**
  * What tenants and chatter put on one link. Where the switch does not count migration apart, that

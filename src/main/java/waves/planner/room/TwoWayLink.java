@@ -1,7 +1,7 @@
 package waves.planner.room;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.LinkState;
+import waves.planner.links.LinkState;
 import waves.site.Hop;
 
 /** Both directions of one link, each with its own counters and its own room. */

@@ -15,7 +15,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Inventories;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;

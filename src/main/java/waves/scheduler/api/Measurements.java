@@ -3,9 +3,9 @@ package waves.scheduler.api;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Compression;
-import waves.planner.Impediments.Refusal;
-import waves.planner.LinkState;
+import waves.planner.cost.Impediments.Refusal;
+import waves.planner.links.LinkState;
+import waves.planner.model.Compression;
 
 /**
  * What the present leader has measured.

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Outlook;
+import waves.planner.api.Outlook;
 import waves.site.Units;
 
 /**

@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 
 /**
  * One port's recent samples, and the rates between them. Many switches refresh their counters only

@@ -3,8 +3,8 @@ package waves.scheduler.counters;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import waves.planner.LinkReading;
-import waves.scheduler.EventLog;
+import waves.planner.links.LinkReading;
+import waves.scheduler.logging.EventLog;
 
 /**
  * Reads one source for ever. While it fails there are no readings, so the last ones age and the

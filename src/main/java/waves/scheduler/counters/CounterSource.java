@@ -3,7 +3,7 @@ package waves.scheduler.counters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 
 /** Somewhere to read links' counters. One thread uses it. */
 public interface CounterSource {

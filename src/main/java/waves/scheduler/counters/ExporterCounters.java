@@ -16,7 +16,7 @@ import java.util.function.DoubleSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 import waves.scheduler.counters.CounterHistory.Sample;
 import waves.scheduler.counters.LinkPorts.Port;
 

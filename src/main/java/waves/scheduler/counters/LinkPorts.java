@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import waves.planner.LinkReading;
-import waves.planner.LinkReading.Kind;
-import waves.planner.LinkState;
+import waves.planner.links.LinkReading;
+import waves.planner.links.LinkReading.Kind;
+import waves.planner.links.LinkState;
 
 /**
  * Makes one link's reading of its ports'. Each port has its own history, since each switch

@@ -18,7 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 import waves.site.Json;
 
 /**

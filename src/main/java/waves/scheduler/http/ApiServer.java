@@ -34,11 +34,11 @@ import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Role;
-import waves.scheduler.EventLog;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.Problem;
 import waves.scheduler.api.Transport;
+import waves.scheduler.logging.EventLog;
 import waves.site.BadInput;
 import waves.site.Json;
 

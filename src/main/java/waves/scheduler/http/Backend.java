@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import waves.control.Veto;
-import waves.control.ledger.Intake;
+import waves.control.ledger.inventory.Intake;
 import waves.control.proto.Command;
 import waves.control.proto.HostKey;
 import waves.control.proto.PastEvacuation;

@@ -3,8 +3,8 @@ package waves.scheduler.http;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
-import waves.scheduler.EventLog;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.logging.EventLog;
 
 /** Bounds the requests' bodies, each alone and all together. */
 final class Bodies {

@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Intake;
+import waves.control.ledger.inventory.Intake;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;

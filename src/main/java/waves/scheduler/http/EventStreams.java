@@ -14,12 +14,12 @@ import org.eclipse.jetty.server.ConnectionMetaData;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
 import waves.net.KernelSocket;
-import waves.scheduler.EventLog;
 import waves.scheduler.api.Cursor;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.EventLine.Kind;
 import waves.scheduler.api.EventLine.LastEvent;
 import waves.scheduler.api.Transport;
+import waves.scheduler.logging.EventLog;
 import waves.site.BadInput;
 import waves.site.Json;
 

@@ -21,7 +21,7 @@ import waves.control.ControlPlane.Standing;
 import waves.control.proto.Booking;
 import waves.scheduler.Cloud;
 import waves.scheduler.CloudFollower;
-import waves.scheduler.EventLog;
+import waves.scheduler.logging.EventLog;
 import waves.scheduler.openstack.ComputeServices.Compute;
 import waves.site.Problems;
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import waves.control.proto.Booking;
-import waves.scheduler.EventLog;
+import waves.scheduler.logging.EventLog;
 
 /**
  * Tells of the ports that were active before a move and are not afterwards. It holds no booking,

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import waves.control.ControlPlane.Standing;
 import waves.control.proto.Booking;
-import waves.scheduler.EventLog;
+import waves.scheduler.logging.EventLog;
 import waves.site.Json;
 
 /**

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.site.Constraint;
 
 /**

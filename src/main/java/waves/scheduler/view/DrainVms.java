@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import java.util.Map;
 import java.util.Set;
 import waves.control.ledger.DrainJourneys;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
 import waves.scheduler.api.VmStatus;

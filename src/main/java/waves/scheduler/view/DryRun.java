@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.SiteIndex;
+import waves.control.ledger.inventory.SiteIndex;
 
 /** Makes a status from any replica's ledger, only to warm up the code of a read. */
 public final class DryRun {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.scheduler.api.Status;

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.VmState;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;

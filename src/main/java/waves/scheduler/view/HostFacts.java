@@ -2,8 +2,8 @@ package waves.scheduler.view;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.LinkAddresses;
 import waves.control.ledger.PowerOff;
+import waves.control.ledger.inventory.LinkAddresses;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
 import waves.report.Notice;

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import waves.control.leader.Evidence;
-import waves.control.leader.Finding;
-import waves.planner.Dispatcher;
-import waves.planner.Outlook;
-import waves.planner.Waits;
+import waves.control.leader.poweroff.Evidence;
+import waves.control.leader.storage.Finding;
+import waves.planner.api.Dispatcher;
+import waves.planner.api.Outlook;
+import waves.planner.api.Waits;
 import waves.site.Store;
 
 /**

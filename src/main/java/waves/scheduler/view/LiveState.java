@@ -6,16 +6,16 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.leader.DiskFolders;
-import waves.control.leader.HypervisorTimes;
 import waves.control.leader.LeaderView;
-import waves.control.leader.SeedFacts;
-import waves.control.leader.SeedFinding;
+import waves.control.leader.moves.HypervisorTimes;
+import waves.control.leader.seeds.SeedFacts;
+import waves.control.leader.seeds.SeedFinding;
+import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Step;
-import waves.planner.Dispatcher;
-import waves.planner.Impediments;
-import waves.planner.Move;
+import waves.planner.api.Dispatcher;
+import waves.planner.api.Move;
+import waves.planner.cost.Impediments;
 
 /** The ledger and the moves under way. Only the decision loop may look at them. */
 record LiveState(

@@ -1,7 +1,7 @@
 package waves.scheduler.view;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.Obstacle;
+import waves.planner.work.Obstacle;
 
 /**
  * Why a VM is where it is, and the command that would free it.

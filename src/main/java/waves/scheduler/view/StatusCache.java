@@ -7,10 +7,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
-import waves.planner.Dispatcher;
-import waves.planner.LinkReading;
-import waves.planner.Outlook;
-import waves.planner.Waits;
+import waves.planner.api.Dispatcher;
+import waves.planner.api.Outlook;
+import waves.planner.api.Waits;
+import waves.planner.links.LinkReading;
 import waves.scheduler.api.Status;
 
 /** What one scheduler keeps between reads. Its methods are for the leader's thread. */

@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.planner.Obstacle;
+import waves.planner.work.Obstacle;
 import waves.report.Notice;
 import waves.report.Report.Tone;
 import waves.scheduler.api.DiskStatus;

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.control.SchedulerCore;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
 import waves.control.Tuning;
@@ -16,6 +15,7 @@ import waves.control.proto.Entry;
 import waves.control.proto.Report;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.control.replica.SchedulerCore;
 import waves.planner.dispatch.WaveDispatcher;
 
 class BusyLeaderTest implements SchedulerEffects {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.Disks;
 import waves.control.proto.Entry;

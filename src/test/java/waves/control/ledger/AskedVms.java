@@ -2,6 +2,8 @@ package waves.control.ledger;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.Drain;
 import waves.control.proto.ObservedVm;

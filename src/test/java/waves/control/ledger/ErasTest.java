@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.control.ledger.history.EventHistory;
 import waves.control.proto.Era;
 import waves.control.proto.EventRecord;
 

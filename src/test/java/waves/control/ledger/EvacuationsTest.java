@@ -7,6 +7,8 @@ import static waves.control.proto.Reply.Result.REFUSED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.rows.EvacuationClock;
 import waves.control.proto.Action;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Cancel;

@@ -19,7 +19,7 @@ import waves.control.proto.ProgramFailed;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.Reply;
 import waves.control.proto.SteerDrain;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Link;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;

@@ -8,6 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Attempt;
@@ -27,7 +31,7 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Settle;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Limits;
@@ -36,9 +40,9 @@ import waves.site.Site;
 import waves.site.Vm;
 
 /** A ledger of four hosts. After each entry it checks that a snapshot would have done the same. */
-final class LedgerFixture {
+public final class LedgerFixture {
   static final long GIB = 1L << 30;
-  static final Site SITE =
+  public static final Site SITE =
       new Site(
           List.of(new Link("link", "old", "new", 5e9, 0)),
           new Limits(0.7, 1e10, 1e9, 0.3, 0.99, 600, 4, false),
@@ -51,7 +55,7 @@ final class LedgerFixture {
               vm("spare", "a2", "", "")),
           List.of());
 
-  final Ledger ledger = new Ledger();
+  public final Ledger ledger = new Ledger();
   private long epochMs = 1_000;
 
   /** From before the last entry, so that an inventory is at times compared with stale files. */
@@ -68,7 +72,7 @@ final class LedgerFixture {
     command(first);
   }
 
-  static LedgerFixture surveyed(Site site) {
+  public static LedgerFixture surveyed(Site site) {
     return new LedgerFixture(Command.newBuilder().setSurvey(Inventories.encode(site)));
   }
 

@@ -7,6 +7,7 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.history.Details;
 import waves.control.proto.Abort;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Allowance;

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Revert;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Moment;
 import waves.site.Vm;
 

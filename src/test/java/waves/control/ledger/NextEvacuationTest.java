@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.rows.EvacuationClock;
 import waves.control.proto.Command;
 import waves.site.Evacuation;
 

@@ -6,6 +6,7 @@ import static waves.control.ledger.RandomEntries.VMS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingChanges;
@@ -20,7 +21,7 @@ import waves.control.proto.Seeding;
 import waves.control.proto.SteerDrain;
 import waves.control.proto.Transfer;
 import waves.control.proto.VmSpec;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 
 /** The part of {@link RandomEntries} that draws disks, clouds, eras, windows and checks. */
 record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {

@@ -12,6 +12,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.VmState;
+import waves.control.ledger.rows.VmTable;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.DrainPause;
@@ -20,7 +24,7 @@ import waves.control.proto.HostDrain;
 import waves.control.proto.Reply;
 import waves.control.proto.SplitState;
 import waves.control.proto.SteerDrain;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Host;
 
 /**

@@ -23,7 +23,7 @@ import java.util.zip.GZIPOutputStream;
 import waves.control.proto.Entry;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Snapshot;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 
 /**
  * Random logs that a release applied, each with a digest of the ledger after every entry, and with

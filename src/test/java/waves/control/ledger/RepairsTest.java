@@ -6,6 +6,8 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;

@@ -6,13 +6,14 @@ import static waves.control.ledger.LedgerFixture.SITE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Outcome;
 import waves.control.proto.PublishedMove;
 import waves.control.proto.Reconcile;
-import waves.planner.Goal;
+import waves.planner.work.Goal;
 import waves.site.Moment;
 import waves.site.Site;
 import waves.site.VmRules;

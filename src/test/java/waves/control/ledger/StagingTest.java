@@ -7,6 +7,7 @@ import static waves.control.ledger.LedgerFixture.vm;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;

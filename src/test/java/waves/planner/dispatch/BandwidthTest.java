@@ -7,12 +7,12 @@ import static waves.site.Units.MB;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.planner.Compression;
-import waves.planner.Load;
-import waves.planner.Needs;
-import waves.planner.Resources;
-import waves.planner.Topology;
-import waves.planner.WireRate;
+import waves.planner.cost.Load;
+import waves.planner.cost.Needs;
+import waves.planner.cost.Resources;
+import waves.planner.links.Topology;
+import waves.planner.model.Compression;
+import waves.planner.model.WireRate;
 import waves.site.Host;
 import waves.site.Limits;
 

@@ -10,8 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.planner.Directives.Sampling;
-import waves.planner.Writes;
+import waves.planner.api.Directives.Sampling;
+import waves.planner.model.Writes;
 
 class DirtyRateEstimatorTest {
   private final Sampler sampler = new Sampler(new StillClusterView());

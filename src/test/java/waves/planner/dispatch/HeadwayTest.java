@@ -3,8 +3,8 @@ package waves.planner.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import waves.planner.MemoryRate;
 import waves.planner.dispatch.Headway.Mark;
+import waves.planner.model.MemoryRate;
 
 class HeadwayTest {
   private final Headway headway = new Headway();

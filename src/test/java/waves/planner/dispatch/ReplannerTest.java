@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import waves.planner.SampledTraffic;
-import waves.planner.Topology;
+import waves.planner.links.SampledTraffic;
+import waves.planner.links.Topology;
 import waves.site.Flow;
 
 class ReplannerTest implements SampledTraffic {

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.KnownBug;
-import waves.planner.Controls;
-import waves.planner.LinkReading;
-import waves.planner.LinkReading.Kind;
 import waves.planner.dispatch.StillClusterView;
+import waves.planner.links.LinkReading;
+import waves.planner.links.LinkReading.Kind;
+import waves.planner.work.Controls;
 
 class RoomsTest {
   private static final double CAPACITY = 5000 * MB;

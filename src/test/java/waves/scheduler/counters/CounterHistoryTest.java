@@ -10,7 +10,7 @@ import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 import waves.scheduler.counters.CounterHistory.Sample;
 
 /** Switches that cache their counters. The link carries 100 bytes a second unless a test says. */

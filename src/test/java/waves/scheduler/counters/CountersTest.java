@@ -10,7 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 
 class CountersTest {
   private final ExporterCounters exporter;

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.planner.LinkReading;
+import waves.planner.links.LinkReading;
 import waves.site.BadInput;
 
 class PrometheusCountersTest {

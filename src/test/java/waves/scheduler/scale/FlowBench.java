@@ -20,7 +20,7 @@ import waves.control.flows.TrafficEstimate;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
-import waves.planner.HallTraffic;
+import waves.planner.order.HallTraffic;
 import waves.site.Addresses;
 import waves.site.Site;
 import waves.site.Vm;

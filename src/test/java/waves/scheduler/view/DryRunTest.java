@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import waves.control.ledger.Inventories;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
 import waves.control.proto.Command;

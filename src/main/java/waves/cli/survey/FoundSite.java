@@ -1,0 +1,159 @@
+package waves.cli.survey;
+
+import static waves.site.Dedicated.ORDINARY_MIB;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import waves.cli.status.StatusText;
+import waves.scheduler.api.FoundHosts;
+import waves.scheduler.api.FoundHosts.FoundGuest;
+import waves.scheduler.api.FoundHosts.FoundHost;
+import waves.site.BadInput;
+import waves.site.Dedicated;
+import waves.site.Evacuation;
+import waves.site.Host;
+import waves.site.HostDisks;
+import waves.site.Limits;
+import waves.site.Link;
+import waves.site.Site;
+import waves.site.SiteCheck;
+import waves.site.Units;
+import waves.site.Vm;
+import waves.site.VmDisks;
+import waves.site.VmRules;
+
+/** Makes a site of what the agents report, and says what it had to assume. */
+final class FoundSite {
+  private static final String UNKNOWN = "unknown";
+  private static final double ASSUMED_PORT_GBPS = 10;
+  private static final double ASSUMED_UPLINK_GBPS = 100;
+
+  /** The share of a host's memory that is left to its own kernel and programs. */
+  private static final double RESERVE = 1.0 / 16;
+
+  private FoundSite() {}
+
+  /** Each link is written HALL,HALL,GBPS. */
+  static Site of(FoundHosts found, List<String> links, Consumer<String> notes) {
+    if (found.hosts().isEmpty()) {
+      throw new BadInput("No agent has reported its host yet. See `waves join`.");
+    }
+    note(found, host -> host.hall().isEmpty(), "No --hall was given to", notes);
+    note(found, host -> host.rack().isEmpty(), "No --rack was given to", notes);
+    note(
+        found,
+        host -> host.portBytesPerS() == 0,
+        "A port of %.0f Gbps is assumed for".formatted(ASSUMED_PORT_GBPS),
+        notes);
+    note(
+        found,
+        host -> host.guests().stream().anyMatch(guest -> guest.vcpus() == 0),
+        "One vCPU is assumed, unless a cloud knows better, for each paused guest of",
+        notes);
+    Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
+    List<Vm> vms = new ArrayList<>();
+    boolean hugePages = found.hosts().stream().anyMatch(FoundSite::hasHugePages);
+    Map<String, String> hostByVm = new HashMap<>();
+    for (FoundHost host : found.hosts()) {
+      for (FoundGuest guest : host.guests()) {
+        if (hostByVm.put(guest.vm(), host.host()) instanceof String other) {
+          throw new BadInput(
+              "Both %s and %s have a guest %s. If it is moving, try again; otherwise rename one."
+                  .formatted(other, host.host(), guest.vm()));
+        }
+        vms.add(vm(guest, host, limits, hugePages));
+      }
+    }
+    Set<String> used = new TreeSet<>();
+    vms.forEach(vm -> used.addAll(vm.rules().dedicated().amounts().keySet()));
+    List<Host> hosts =
+        found.hosts().stream().map(host -> host(host).withDedicated(offered(host, used))).toList();
+    return SiteCheck.require(
+        new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
+  }
+
+  private static boolean hasHugePages(FoundHost host) {
+    return host.dedicated().contains("huge");
+  }
+
+  /** Ordinary memory needs a limit of its own only beside huge pages. The host lives on it too. */
+  private static Dedicated offered(FoundHost host, Set<String> used) {
+    Dedicated all = Dedicated.parse(host.dedicated());
+    Map<String, Long> amounts = new HashMap<>(all.stating(used).amounts());
+    amounts.remove(ORDINARY_MIB);
+    if (hasHugePages(host) && all.amounts().get(ORDINARY_MIB) instanceof Long mib) {
+      amounts.put(ORDINARY_MIB, (long) (mib * (1 - RESERVE)));
+    }
+    return Dedicated.of(amounts);
+  }
+
+  private static Host host(FoundHost host) {
+    return new Host(
+            host.host(),
+            host.hall().isEmpty() ? UNKNOWN : host.hall(),
+            host.rack().isEmpty() ? UNKNOWN : host.rack(),
+            (long) (Math.floor(4 * host.memoryBytes() * (1 - RESERVE) / Units.GIB) / 4 * Units.GIB),
+            host.cores(),
+            host.portBytesPerS() > 0 ? host.portBytesPerS() : ASSUMED_PORT_GBPS * Units.GBPS)
+        .withDisks(
+            host.diskBytes() > 0 ? new HostDisks(host.diskBytes(), null) : HostDisks.UNSTATED);
+  }
+
+  private static Vm vm(FoundGuest guest, FoundHost host, Limits limits, boolean hugePages) {
+    Map<String, Long> taken = new HashMap<>(Dedicated.parse(guest.dedicated()).amounts());
+    if (!hugePages) {
+      taken.remove(ORDINARY_MIB);
+    }
+    return new Vm(
+            guest.vm(),
+            host.host(),
+            guest.memoryBytes(),
+            Math.max(1, guest.vcpus()),
+            "",
+            "",
+            "",
+            limits.maxDowntimeS(),
+            limits.maxThrottle(),
+            null,
+            null,
+            List.of())
+        .withUuid(guest.uuid())
+        .withRules(VmRules.NONE.withDedicated(Dedicated.of(taken)))
+        .withDisks(VmDisks.UNSTATED.withBytes(guest.localDiskBytes()));
+  }
+
+  private static List<Link> links(List<String> given, List<Host> hosts) {
+    Set<String> halls =
+        hosts.stream().map(Host::hall).collect(Collectors.toCollection(TreeSet::new));
+    List<Link> links = new ArrayList<>();
+    for (String link : given) {
+      List<String> parts = Splitter.on(',').trimResults().splitToList(link);
+      Double gbps = parts.size() == 3 ? Doubles.tryParse(parts.get(2)) : null;
+      if (gbps == null || !halls.containsAll(parts.subList(0, 2))) {
+        throw new BadInput(
+            "--link %s should be HALL,HALL,GBPS. The halls are %s."
+                .formatted(link, String.join(", ", halls)));
+      }
+      links.add(
+          new Link("link-" + (links.size() + 1), parts.get(0), parts.get(1), gbps * Units.GBPS, 0));
+    }
+    return links;
+  }
+
+  private static void note(
+      FoundHosts found, Predicate<FoundHost> which, String what, Consumer<String> notes) {
+    List<String> names = found.hosts().stream().filter(which).map(FoundHost::host).toList();
+    if (!names.isEmpty()) {
+      notes.accept(what + " " + StatusText.names(names) + ".");
+    }
+  }
+}

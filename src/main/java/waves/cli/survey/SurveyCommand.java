@@ -1,0 +1,507 @@
+package waves.cli.survey;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import waves.cli.common.Ahead;
+import waves.cli.common.Exit;
+import waves.cli.common.NewFolder;
+import waves.cli.common.Progress;
+import waves.cli.status.StatusText;
+import waves.cli.status.SteeringCommand;
+import waves.cli.text.PlanText;
+import waves.control.leader.seeds.SeedFinding;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.proto.Command.Builder;
+import waves.control.proto.Inventory;
+import waves.planner.assessment.Assessment;
+import waves.planner.model.Compression;
+import waves.scheduler.api.Ack;
+import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.Cpus;
+import waves.scheduler.api.FoundHosts;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.LedgerCopy;
+import waves.scheduler.api.Measurements;
+import waves.scheduler.api.Paths;
+import waves.scheduler.api.SampledFlows;
+import waves.scheduler.api.Status;
+import waves.scheduler.api.VmStatus;
+import waves.scheduler.api.WhatIf;
+import waves.site.BadInput;
+import waves.site.OnDisk;
+import waves.site.Site;
+import waves.site.SiteReader;
+import waves.site.SiteWriter;
+import waves.site.Times;
+import waves.site.Vm;
+import waves.world.GuestLoad;
+import waves.world.GuestMemory;
+import waves.world.LinkLoad;
+import waves.world.Steps;
+import waves.world.World;
+import waves.world.WorldWriter;
+
+@Command(
+    name = "survey",
+    description = "Give a cluster the inventory, check it and measure. Nothing moves.")
+final class SurveyCommand extends SteeringCommand {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final int MOST_PATHS_SHOWN = 5;
+  private static final int MOST_REASONS_SHOWN = 20;
+
+  /** Longer than the samples of one guest take. */
+  private static final int MOST_QUIET_PERIODS = 50;
+
+  @Parameters(paramLabel = "SITE", arity = "0..1", description = "The site's folder.")
+  @Nullable Path givenSite;
+
+  @Option(
+      names = "--write-site",
+      paramLabel = "DIR",
+      description = "Only write a new site, from what the agents report.")
+  @Nullable Path newSite;
+
+  @Option(
+      names = "--link",
+      paramLabel = "HALL,HALL,GBPS",
+      description = "A link of that site. They are named link-1, link-2 and so on.")
+  List<String> links = List.of();
+
+  @Option(
+      names = "--for",
+      paramLabel = "TIME",
+      defaultValue = "10m",
+      description = "The longest to wait for measurements. Default: ${DEFAULT-VALUE}.")
+  String longest;
+
+  @Option(
+      names = "--write-lab",
+      description = "Write the measurements to SITE/lab, which must not exist, to rehearse with.")
+  boolean writeLab;
+
+  @Option(
+      names = "--write-traffic",
+      paramLabel = "FILE",
+      description =
+          "Wait for precise flow rates, and write them as a traffic.csv to this new file.")
+  @Nullable Path trafficFile;
+
+  /** What a survey found. {@code lab} is where the measurements were written. */
+  record Survey(
+      List<String> problems,
+      List<VmStatus> coldMoves,
+      Paths paths,
+      Cpus cpus,
+      Measurements measurements,
+      TrafficSurvey traffic,
+      Assessment plan,
+      @Nullable String lab) {}
+
+  /** A site that was written, and the hosts that it lacks. */
+  record Written(String site, int vms, int hosts, List<String> unheard) {}
+
+  private Inventory inventory = Inventory.getDefaultInstance();
+
+  @Override
+  public int run(ApiClient client) throws IOException, InterruptedException {
+    if (givenSite != null && newSite == null && links.isEmpty()) {
+      return survey(client, givenSite);
+    } else if (newSite != null && givenSite == null && !writeLab && trafficFile == null) {
+      return writeSite(client, newSite);
+    }
+    throw new BadInput(
+        "Give either a SITE to survey, or --write-site DIR with its --link options.");
+  }
+
+  private int writeSite(ApiClient client, Path folder) throws IOException {
+    NewFolder.require(folder);
+    FoundHosts found = client.found();
+    Site site =
+        CloudSurvey.complete(
+            FoundSite.of(found, links, spec.commandLine().getErr()::println),
+            client.ledger().cloud());
+    SiteWriter.write(site, folder);
+    var written =
+        new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
+    print(
+        written,
+        out -> {
+          out.printf(
+              "%s: %,d VMs on %,d hosts, with no declared groups and the usual limits. Check it,"
+                  + " then run: waves survey %1$s%n",
+              folder, written.vms(), written.hosts());
+          if (!found.unheard().isEmpty()) {
+            out.println(
+                "PROBLEM  Left out, as they do not report: " + StatusText.names(found.unheard()));
+          }
+        });
+    return found.unheard().isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  private int survey(ApiClient client, Path siteDir) throws IOException, InterruptedException {
+    // Finds the leader while the files are read.
+    new Ahead<>(client::status);
+    Site files = SiteReader.read(siteDir, spec.commandLine().getErr()::println);
+    double longestS = Times.seconds(longest);
+    Path lab = siteDir.resolve("lab");
+    if (writeLab) {
+      requireNew(lab);
+    }
+    if (trafficFile != null) {
+      requireNew(trafficFile);
+    }
+    inventory = Inventories.encode(files);
+    Ack ack = send(client);
+    if (!ack.accepted()) {
+      print(ack, out -> describe(ack, out));
+      return exitStatus(ack);
+    }
+    if (!ack.message().isEmpty()) {
+      spec.commandLine().getErr().println("Note: " + ack.message() + ".");
+    }
+    long began = System.nanoTime();
+    Measurements measured = measure(client, longestS);
+    List<HostStatus> hosts = afterRollCall(client);
+    double leftS = longestS - (System.nanoTime() - began) / 1e9;
+    SampledFlows sampled =
+        trafficFile == null ? client.traffic() : TrafficSurvey.precise(client, leftS);
+    Site site = sampled.appliedTo(files);
+    if (writeLab) {
+      WorldWriter.writeLab(world(site, measured).withSite(files), lab);
+    }
+    var trying = new Ahead<>(client::paths);
+    Cpus cpus = client.cpus();
+    // The leader now knows what the destinations lack, and the plan must too.
+    Measurements latest =
+        cpus.misfits().isEmpty() && measured.refused().isEmpty() ? measured : client.measurements();
+    var known =
+        new Ahead<>(() ->
+            new Known(
+                client.status(),
+                ImmutableList.copyOf(
+                    Iterables.concat(
+                        client.vms(VmStatus.State.GONE),
+                        client.vms(VmStatus.State.UNKNOWN),
+                        client.coldMoves())),
+                latest));
+    Paths paths = trying.get();
+    LedgerCopy ledger = client.ledger();
+    var planning = new Ahead<>(() -> new WhatIf(ledger, latest, sampled, 0).ofHall(files));
+    List<String> problems = problems(files, hosts, known.get());
+    addColdMoves(problems, known.get().vms(), cpus);
+    problems.addAll(CloudSurvey.problems(ledger.cloud(), known.get().status(), known.get().vms()));
+    paths.failures().stream()
+        .limit(MOST_PATHS_SHOWN)
+        .map(SurveyCommand::words)
+        .forEach(problems::add);
+    cpus.misfits().stream()
+        .limit(MOST_REASONS_SHOWN)
+        .map(SurveyCommand::words)
+        .forEach(problems::add);
+    if (cpus.misfits().size() > MOST_REASONS_SHOWN) {
+      problems.add(
+          "Destinations lack %,d more things: see --json."
+              .formatted(cpus.misfits().size() - MOST_REASONS_SHOWN));
+    }
+    if (writeLab) {
+      add(
+          problems,
+          "A rehearsal leaves out disks that have to move, until vms.csv has their disk_gib",
+          ledger.vmsWithUnstatedDisks(files));
+    }
+    add(problems, "No word on what guests need", cpus.unanswered());
+    add(
+        problems,
+        "Upgrade the agent, which is too old to share a stream with others",
+        ledger.outdatedAgents());
+    add(
+        problems,
+        "Its disks cannot be copied (see waves disks)",
+        ledger.seeds().stream()
+            .filter(seed -> seed.failure() != null)
+            .map(SeedFinding::vm)
+            .toList());
+    if (trafficFile != null && sampled.coverage().seenShare() > 0) {
+      SiteWriter.writeTraffic(site.traffic(), trafficFile);
+    } else if (trafficFile != null) {
+      problems.add(
+          "No flow between VMs was sampled, so %s was not written.".formatted(trafficFile));
+    }
+    Assessment plan = await(planning, files.vms().size());
+    List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
+    var survey =
+        new Survey(
+            problems,
+            cold,
+            paths,
+            cpus,
+            measured,
+            TrafficSurvey.of(sampled, site, plan),
+            plan,
+            writeLab ? lab.toString() : null);
+    print(survey, out -> describe(survey, site, out));
+    return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  /** The plan of a very large site takes minutes. */
+  private static Assessment await(Ahead<Assessment> planning, int vms)
+      throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    try (Progress progress = new Progress()) {
+      while (!planning.endsWithin(PERIOD)) {
+        long seconds = Duration.ofNanos(System.nanoTime() - began).toSeconds();
+        progress.update(1, "surveyed; planning %,d VMs, for %d s so far".formatted(vms, seconds));
+      }
+    }
+    return planning.get();
+  }
+
+  private static void requireNew(Path path) {
+    if (Files.exists(path)) {
+      throw new BadInput(path + " exists. Move it away first: a survey overwrites nothing.");
+    } else if (!Files.isDirectory(path.toAbsolutePath().resolveSibling("."))) {
+      throw new BadInput(path + " is in no folder that exists.");
+    }
+  }
+
+  @Override
+  public void ask(Builder command, ApiClient client) {
+    command.setSurvey(inventory);
+  }
+
+  /** Waits until all is measured, or no more is coming. */
+  private static Measurements measure(ApiClient client, double longestS)
+      throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    int most = -1;
+    int quiet = 0;
+    try (Progress progress = new Progress()) {
+      while (true) {
+        Measurements now = client.measurements();
+        int guests = fresh(now);
+        quiet = guests == most ? quiet + 1 : 0;
+        most = guests;
+        boolean counted = now.links().stream().allMatch(link -> link.countersAgeS() != null);
+        if ((guests >= now.wanted() && counted && now.uncheckedHosts() == 0)
+            || quiet >= MOST_QUIET_PERIODS
+            || (System.nanoTime() - began) / 1e9 >= longestS) {
+          return now;
+        }
+        progress.update(
+            (double) guests / Math.max(1, now.wanted()),
+            "%,d of %,d guests measured".formatted(guests, now.wanted()));
+        Thread.sleep(PERIOD);
+      }
+    }
+  }
+
+  /** How many guests this survey has measured. */
+  private static int fresh(Measurements measured) {
+    return Math.max(0, measured.guests().size() - measured.outdatedGuests());
+  }
+
+  /** The hosts, once a new leader has heard each agent or given it up, which takes seconds. */
+  private static List<HostStatus> afterRollCall(ApiClient client)
+      throws IOException, InterruptedException {
+    while (true) {
+      List<HostStatus> hosts = client.hosts();
+      if (hosts.stream().noneMatch(host -> host.awaited() && !host.connected())) {
+        return hosts;
+      }
+      Thread.sleep(PERIOD);
+    }
+  }
+
+  /** {@code vms} are those that do not run, or cannot move live. */
+  record Known(Status status, List<VmStatus> vms, Measurements measurements) {}
+
+  static List<String> problems(Site files, List<HostStatus> all, Known known) {
+    Set<String> listed = files.vms().stream().map(Vm::name).collect(Collectors.toSet());
+    Measurements measured = known.measurements();
+    List<HostStatus> hosts = all.stream().filter(host -> !host.off()).toList();
+    List<String> problems = new ArrayList<>();
+    add(
+        problems,
+        "No agent is connected",
+        hosts.stream().filter(host -> !host.connected()).map(HostStatus::host).toList());
+    add(
+        problems,
+        "The hypervisor does not answer",
+        hosts.stream()
+            .filter(host -> host.connected() && host.overdue())
+            .map(HostStatus::host)
+            .toList());
+    add(
+        problems,
+        "The agent has no address of its own for a link (--advertise one for each, by its name in"
+            + " the files, or describe links that share their routes as one)",
+        hosts.stream()
+            .filter(host -> !host.unreachableLinks().isEmpty())
+            .map(host -> host.host() + " " + host.unreachableLinks())
+            .toList());
+    add(
+        problems,
+        "No counters (see the scheduler's --counters)",
+        measured.links().stream()
+            .filter(link -> link.countersAgeS() == null)
+            .map(Status.LinkStatus::link)
+            .toList());
+    add(
+        problems,
+        "The link is down",
+        measured.links().stream()
+            .filter(link -> link.countersAgeS() != null && link.capacityBytesPerS() == 0)
+            .map(Status.LinkStatus::link)
+            .toList());
+    add(
+        problems,
+        "In the inventory, but not running",
+        known.vms().stream()
+            .filter(vm -> vm.state() == VmStatus.State.GONE || vm.state() == VmStatus.State.UNKNOWN)
+            .map(VmStatus::vm)
+            .filter(listed::contains)
+            .toList());
+    add(problems, "Its rack will not be safe to power off", measured.servedAfterwards());
+    add(
+        problems,
+        "Strays, which will not be moved (see waves status)",
+        known.status().hosts().strays().stream()
+            .map(stray -> stray.guest() + " on " + stray.host())
+            .toList());
+    add(
+        problems,
+        "An agent is or was connected, but hosts.csv lacks its host",
+        known.status().hosts().unlisted());
+    known.status().hosts().failing().forEach(host -> problems.add(host.reason()));
+    if (measured.uncheckedHosts() > 0) {
+      problems.add(
+          "%,d hosts did not check their guests in time.".formatted(measured.uncheckedHosts()));
+    }
+    if (fresh(measured) < measured.wanted()) {
+      problems.add(
+          "%,d guests were not measured. Try a longer --for, then see their agents' logs."
+              .formatted(measured.wanted() - fresh(measured)));
+    }
+    return problems;
+  }
+
+  /** A line for each of the first reasons, but for what a misfit's own line says. */
+  private static void addColdMoves(List<String> problems, List<VmStatus> vms, Cpus cpus) {
+    Set<String> told =
+        cpus.misfits().stream()
+            .flatMap(misfit -> misfit.vms().stream())
+            .collect(Collectors.toSet());
+    Map<String, List<String>> byReason = new LinkedHashMap<>();
+    for (VmStatus vm : vms) {
+      if (vm.coldMove() instanceof VmStatus.ColdMove cold && !told.contains(vm.vm())) {
+        boolean shown = byReason.size() < MOST_REASONS_SHOWN || byReason.containsKey(cold.reason());
+        byReason.computeIfAbsent(shown ? cold.reason() : "", _ -> new ArrayList<>()).add(vm.vm());
+      }
+    }
+    byReason.forEach((reason, names) ->
+        problems.add(
+            "Cannot move live (see waves status --cold): %s%s"
+                .formatted(StatusText.names(names), reason.isEmpty() ? "" : " (" + reason + ")")));
+  }
+
+  private static String words(Paths.Failure path) {
+    return "%s cannot reach %s over %s, at %s: %s"
+        .formatted(path.source(), path.destination(), path.link(), path.address(), path.error());
+  }
+
+  private static String words(Cpus.Misfit misfit) {
+    return "%s cannot take %s, as %s. %s"
+        .formatted(
+            StatusText.names(misfit.hosts()),
+            StatusText.names(misfit.vms()),
+            misfit.reason(),
+            misfit.otherHosts() == 0
+                ? "No destination can: mend that, or move them cold."
+                : "They will go to the other destinations.");
+  }
+
+  private static void add(List<String> problems, String what, List<String> names) {
+    if (!names.isEmpty()) {
+      problems.add(what + ": " + StatusText.names(names));
+    }
+  }
+
+  private static World world(Site site, Measurements measured) {
+    Map<String, Long> memory = new HashMap<>();
+    site.vms().forEach(vm -> memory.put(vm.name(), vm.memoryBytes()));
+    Map<String, Steps<GuestLoad>> guests = new HashMap<>();
+    Map<String, Steps<GuestMemory>> memories = new HashMap<>();
+    for (Measurements.Guest guest : measured.guests()) {
+      if (guest.compression() instanceof Compression sample) {
+        double packed = Math.min(1, sample.packed());
+        OnDisk onDisk =
+            sample.onDisk() instanceof OnDisk known
+                ? new OnDisk(known.share(), Math.clamp(known.packedRest(), 0.001, 1))
+                : new OnDisk(0, packed);
+        var found = new GuestMemory(packed, sample.coreBytesPerS(), onDisk);
+        memories.put(guest.vm(), Steps.constant(found));
+      }
+      long all = memory.getOrDefault(guest.vm(), 0L);
+      long hot = guest.hotBytes() >= 1 ? Math.min(all, Math.round(guest.hotBytes())) : all;
+      guests.put(
+          guest.vm(),
+          Steps.constant(new GuestLoad(guest.dirtyBytesPerS(), hot, guest.tailBytesPerS())));
+    }
+    Map<String, Steps<LinkLoad>> links = new HashMap<>();
+    for (Status.LinkStatus link : measured.links()) {
+      if (link.countersAgeS() != null) {
+        links.put(
+            link.link(),
+            Steps.constant(new LinkLoad(link.capacityBytesPerS(), link.tenantBytesPerS())));
+      }
+    }
+    return new World(site, guests, links, site.traffic(), List.of()).withMemories(memories);
+  }
+
+  private static void describe(Survey survey, Site site, PrintWriter out) {
+    Measurements measured = survey.measurements();
+    if (site.hasEvacuation()) {
+      out.printf("Measured %,d of %,d guests.%n", fresh(measured), measured.wanted());
+    } else {
+      out.println("Guests are measured once a drain asks for them.");
+    }
+    Paths paths = survey.paths();
+    out.printf(
+        "%,d of %,d paths %s the halls are open.%n",
+        paths.tried() - paths.failures().size(),
+        paths.tried(),
+        site.hasEvacuation() ? "between" : "within and between");
+    if (survey.cpus().checked() > 0) {
+      out.printf(
+          "The destinations were asked about the processors and definitions of %,d guests.%n",
+          survey.cpus().checked());
+    }
+    if (survey.problems().isEmpty()) {
+      out.println("Every agent and hypervisor answers.");
+    }
+    survey.problems().forEach(problem -> out.println("PROBLEM  " + problem));
+    survey.traffic().print(out);
+    StatusText.printLinks(measured.links(), out);
+    out.println();
+    PlanText.printVerdict(site, survey.plan(), out);
+    if (survey.lab() != null) {
+      out.printf("%nWrote %s. Rehearse with: waves simulate SITE --out DIR%n", survey.lab());
+    }
+  }
+}

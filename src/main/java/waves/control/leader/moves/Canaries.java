@@ -1,0 +1,75 @@
+package waves.control.leader.moves;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import waves.control.leader.impediments.UnprovedNetworks;
+import waves.control.leader.leases.Flight;
+import waves.control.ledger.FailedChecks;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.Networks;
+import waves.control.ledger.Vlans;
+import waves.control.ledger.rows.VmState;
+import waves.control.proto.Outcome;
+import waves.control.proto.Step;
+import waves.site.Subnets;
+
+/**
+ * Bounds the guests that a bad destination can cut off. Those that have switched over and await
+ * their check, with those that have failed it, are at most one more than a drain may lose. So the
+ * first few of a drain go ahead alone, and a fault that only later guests meet costs no more.
+ */
+public record Canaries(Ledger ledger, Collection<Flight> flights) {
+  /** Whether the unit may stop now. A larger group goes alone, and a split one never waits. */
+  boolean allow(List<Flight> unit) {
+    long checked = unit.stream().filter(flight -> flight.attempt.hasCheck()).count();
+    if (checked == 0 || ledger.fleet().isSplit(unit.getFirst().vm.affinityGroup())) {
+      return true;
+    }
+    List<Flight> awaited = flights.stream().filter(Canaries::awaitsCheck).toList();
+    return (awaited.isEmpty()
+            || awaited.size() + checked <= FailedChecks.untilPause(ledger, unit.getFirst().attempt))
+        && unit.stream()
+            .allMatch(flight -> !flight.attempt.hasCheck() || hasPlace(flight, unit, awaited));
+  }
+
+  private boolean hasPlace(Flight flight, List<Flight> unit, List<Flight> awaited) {
+    boolean unprobed = UnprovedNetworks.isUnprobed(flight, flights);
+    String hall = flight.destination().hall();
+    Fleet fleet = ledger.fleet();
+    VmState vm = fleet.get(flight.vm.name());
+    return fit(
+            new Vlans(fleet, hall).places(vm, unprobed),
+            unit,
+            awaited,
+            mate -> Vlans.mayShare(vm, fleet.get(mate.vm.name())))
+        && Subnets.of(flight.vm).stream()
+            .allMatch(network ->
+                fit(
+                    Networks.places(ledger, flight.vm, network, hall, unprobed),
+                    unit,
+                    awaited,
+                    mate -> Subnets.of(mate.vm).contains(network)));
+  }
+
+  private static boolean fit(
+      long places, List<Flight> unit, List<Flight> awaited, Predicate<Flight> counts) {
+    long ahead = awaited.stream().filter(counts).count();
+    return ahead == 0 ? places > 0 : ahead + unit.stream().filter(counts).count() <= places;
+  }
+
+  /** A move that waits for a failed host would hold up all others for as long. */
+  private static boolean awaitsCheck(Flight flight) {
+    if (!flight.attempt.hasCheck() || !flight.sender.connected) {
+      return false;
+    }
+    return flight.attempt.getOutcome() == Outcome.LANDED
+        ? !flight.attempt.getSourceSettled() && flight.reports.source().getTrouble().isEmpty()
+        : (flight.isSwitching() || flight.attempt.getOutcome() == Outcome.COMMITTED)
+            && flight.receiver.connected
+            && flight.reports.destinationStep() != Step.IN_DOUBT
+            && flight.reports.destination().getTrouble().isEmpty()
+            && !flight.attempt.getDoubted();
+  }
+}

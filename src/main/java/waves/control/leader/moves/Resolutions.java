@@ -1,0 +1,185 @@
+package waves.control.leader.moves;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import waves.control.leader.agents.AgentRegistry;
+import waves.control.leader.leases.Flight;
+import waves.control.leader.log.Outbox;
+import waves.control.ledger.Ledger;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
+import waves.site.Host;
+
+/** Checks the operator's word in a {@code resolve} against what the agents say. */
+public final class Resolutions {
+  /** The longest that a word on a VM waits for the hosts to list their guests afresh. */
+  private static final double RELISTING_S = 2;
+
+  /** A stream that was answered so lately has a live host at its far end. */
+  private static final double ANSWERED_S = 3;
+
+  private record Held(Command command, DoubleConsumer submit, long relist, double untilS) {}
+
+  private final Ledger ledger;
+  private final AgentRegistry registry;
+  private final Flights flights;
+  private final double rollCallEndsAtS;
+  private final List<Held> held = new ArrayList<>();
+
+  /** While a command is submitted, its own request for listings. Others may have followed it. */
+  private long relist;
+
+  public Resolutions(Ledger ledger, AgentRegistry registry, Flights flights, double electedAtS) {
+    this.ledger = ledger;
+    this.registry = registry;
+    this.flights = flights;
+    rollCallEndsAtS = electedAtS + AgentRegistry.ROLL_CALL_S;
+  }
+
+  /** Submits once the agents have had their chance to contradict the command. */
+  public void whenKnown(Command command, DoubleConsumer submit, double nowS) {
+    Flight flight = inDoubt(command);
+    if (flight == null) {
+      submitIfKnown(new Held(command, submit, 0, nowS), nowS);
+      return;
+    }
+    registry.relistAll();
+    submitIfKnown(new Held(command, submit, flight.sender.relist, nowS + RELISTING_S), nowS);
+  }
+
+  public void tick(double nowS) {
+    if (!held.isEmpty()) {
+      List<Held> earlier = List.copyOf(held);
+      held.clear();
+      earlier.forEach(each -> submitIfKnown(each, nowS));
+    }
+  }
+
+  private void submitIfKnown(Held each, double nowS) {
+    // A new leader cannot yet tell a dead host from one that it has not heard.
+    boolean unheard =
+        each.command.hasResolveHostOff()
+            && nowS < rollCallEndsAtS
+            && !registry.isConnected(each.command.getResolveHostOff());
+    boolean unlisted = nowS < each.untilS && (registry.relisting() > 0 || registry.isCallingRoll());
+    if (unheard || unlisted) {
+      held.add(each);
+    } else {
+      relist = each.relist;
+      each.submit.accept(nowS);
+    }
+  }
+
+  /**
+   * Vetoes a command that the agents contradict, and ties a word on a VM to the attempt in doubt.
+   *
+   * @return what must follow the entry, in place of {@code answer}
+   */
+  public Outbox.Then check(Entry.Builder entry, Outbox.Then answer, double nowS) {
+    Command command = entry.getCommand();
+    Flight flight = inDoubt(command);
+    String objection =
+        switch (command.getBodyCase()) {
+          case RESOLVE_VM -> againstResuming(command.getResolveVm(), flight);
+          case RESOLVE_HOST_OFF -> againstOff(command.getResolveHostOff(), nowS);
+          default -> null;
+        };
+    if (objection != null) {
+      entry.setVeto(objection);
+    } else if (flight != null) {
+      entry.setResolves(flights.revertOf(flight));
+      flight.resolving++;
+      return (applied, atS) -> {
+        flight.resolving--;
+        answer.run(applied, atS);
+      };
+    }
+    return answer;
+  }
+
+  private @Nullable Flight inDoubt(Command command) {
+    if (!command.hasResolveVm()) {
+      return null;
+    }
+    return flights.all().stream()
+        .filter(flight -> flight.vm.name().equals(command.getResolveVm()))
+        .filter(flights::isInDoubt)
+        .findAny()
+        .orElse(null);
+  }
+
+  private @Nullable String againstResuming(String vm, @Nullable Flight flight) {
+    if (flight == null) {
+      return "the destination of %s has not reported it gone; if that host is off, resolve the host"
+          .formatted(vm);
+    }
+    String source = flight.sender.host;
+    if (holdsOnlyCopy(flight)) {
+      return "%s holds the only copy of %s, which this would end; mend what stops it and resume it there by hand, or end that copy yourself"
+          .formatted(flight.receiver.host, vm);
+    } else if (ledger.agent(source).getOff()) {
+      return null;
+    }
+    boolean listed =
+        flight.sender.isThroughWith(flight.sender.relist)
+            || (relist != 0 && flight.sender.isThroughWith(relist));
+    if (!registry.reachable(source) || !listed) {
+      return "%s does not answer, so it is not known to hold its copy of %s; start its agent, or if that host is off, resolve the host first"
+          .formatted(source, vm);
+    }
+    if (flight.reports.source().getCopy() == GuestState.ABSENT
+        && !flight.attempt.getDoubted()
+        && ledger.agent(flight.receiver.host).getOff()) {
+      return null; // No copy is left that could run beside another.
+    }
+    // The source's own report says what it holds, and its listing may be from before the stop.
+    return ledger.fleet().site().hosts().stream()
+        .map(Host::name)
+        .filter(host -> !host.equals(source) && holdsAnother(host, flight))
+        .findFirst()
+        .map(host ->
+            "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
+                .formatted(vm, host, source))
+        .orElse(null);
+  }
+
+  /** Whether the destination has the guest whole, and the source has nothing to resume. */
+  private boolean holdsOnlyCopy(Flight flight) {
+    return !ledger.agent(flight.receiver.host).getOff()
+        && flight.reports.destination().getCopy() == GuestState.PAUSED
+        && (ledger.agent(flight.sender.host).getOff()
+            || flight.reports.source().getCopy() == GuestState.ABSENT);
+  }
+
+  /** A revert ends the destination's own stopped copy, and no other. */
+  private boolean holdsAnother(String host, Flight flight) {
+    Listing listing = registry.currentListing(host);
+    boolean ownStopped =
+        host.equals(flight.receiver.host)
+            && flight.reports.destination().getCopy() != GuestState.ABSENT;
+    return listing != null
+        && listing.getGuestsList().stream()
+            .filter(guest -> guest.getVm().equals(flight.vm.name()))
+            .anyMatch(guest -> !ownStopped || guest.getState() == GuestState.RUNNING);
+  }
+
+  private @Nullable String againstOff(String host, double nowS) {
+    if (registry.isConnected(host)) {
+      return "the agent of %s still answers; if that host has just lost power, repeat this once status calls it silent"
+          .formatted(host);
+    }
+    return flights.undecided().stream()
+        .filter(flight -> flight.receiver.host.equals(host) && flight.round() > 0)
+        .filter(flight ->
+            nowS - flight.measuredAtS() + flight.reports.progress().getPeerSilentS() < ANSWERED_S)
+        .findAny()
+        .map(flight ->
+            "%s still answers %s, which is sending it a guest; if it has just lost power, repeat this in a few seconds"
+                .formatted(host, flight.sender.host))
+        .orElse(null);
+  }
+}

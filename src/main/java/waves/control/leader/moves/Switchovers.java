@@ -1,0 +1,425 @@
+package waves.control.leader.moves;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.Timing;
+import waves.control.leader.agents.LossWatch;
+import waves.control.leader.agents.WallClockCheck;
+import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LastCall;
+import waves.control.leader.leases.Leases;
+import waves.control.leader.leases.Session;
+import waves.control.leader.log.Outbox;
+import waves.control.ledger.Admissions;
+import waves.control.ledger.Ledger;
+import waves.control.proto.Abort;
+import waves.control.proto.Commit;
+import waves.control.proto.Entry;
+import waves.control.proto.Step;
+import waves.planner.api.Move.Stage;
+import waves.planner.model.Encoding;
+import waves.planner.model.PauseBudget;
+import waves.planner.model.WireRate;
+import waves.site.HallPair;
+import waves.site.Site;
+import waves.site.SwitchWindow;
+
+/**
+ * Orders switchovers and decides them, for one VM or a whole declared group. An order is not
+ * logged: a new leader needs only the sources' reports, and never waits for its leases to decide.
+ */
+public final class Switchovers {
+  /** An attempt is given up once either host has been silent for this long. */
+  private static final double SILENT_S = 30;
+
+  /** Or once the log has been too slow to stop it for this long. */
+  private static final double SLOW_LOG_S = 30;
+
+  private static final double TURN_POLL_S = 0.01;
+  private static final double WINDOW_POLL_S = 0.1;
+
+  /** A new leader waits this long to hear from the rest of a group that is part stopped. */
+  private static final double ROLL_CALL_S = 0.25;
+
+  /**
+   * A lane with a sliver of the rate may never pay for its handshake, and must not be waited for.
+   */
+  private static final double MOST_OPENING_SHARE = 0.02;
+
+  private static final double FRESH_S = 0.75 * Timing.JUST_HEARD_S;
+
+  /** Looks at a unit, and returns when it should be looked at again. */
+  private interface Review {
+    double of(List<Flight> unit, boolean whole, double nowS);
+  }
+
+  private final Ledger ledger;
+  private final LossWatch losses;
+  private final Outbox outbox;
+  private final WallClockCheck clocks;
+  private final Leases leases;
+  private final StopGate gate;
+  private final Canaries canaries;
+  private final RightOfWay rightOfWay;
+  private final Set<Session> toGrant;
+  private final LongSupplier epochMs;
+  private final double rollCallEndsAtS;
+  private @Nullable Encoding encoding;
+  private long encodedRevision;
+
+  public Switchovers(
+      Ledger ledger,
+      LossWatch losses,
+      Outbox outbox,
+      WallClockCheck clocks,
+      Leases leases,
+      StopGate gate,
+      Canaries canaries,
+      RightOfWay rightOfWay,
+      Set<Session> toGrant,
+      LongSupplier epochMs,
+      double electedAtS) {
+    this.epochMs = epochMs;
+    this.ledger = ledger;
+    this.losses = losses;
+    this.outbox = outbox;
+    this.clocks = clocks;
+    this.leases = leases;
+    this.gate = gate;
+    this.canaries = canaries;
+    this.rightOfWay = rightOfWay;
+    this.toGrant = toGrant;
+    rollCallEndsAtS = electedAtS + ROLL_CALL_S;
+  }
+
+  /**
+   * Commits or aborts what can be. It needs nothing from the dispatcher.
+   *
+   * @return the next time at which a switchover under way runs out
+   */
+  public double decide(Collection<Flight> undecided, double nowS) {
+    HallPair halls = null;
+    double roundTripS = 0;
+    for (Flight flight : undecided) {
+      if (!flight.halls().equals(halls)) {
+        halls = flight.halls();
+        roundTripS = leases.accounts().roundTripS(halls);
+      }
+      abortIfBroken(flight, roundTripS, nowS);
+    }
+    return eachUnit(undecided, Flight::isSwitching, this::decideUnit, nowS);
+  }
+
+  /** Stops the units that are fit and whose turn it is, and returns when to look again. */
+  public double order(Collection<Flight> undecided, double nowS) {
+    for (Flight flight : undecided) {
+      flight.switchover.reconsider();
+    }
+    return eachUnit(undecided, Flight::near, this::orderUnit, nowS);
+  }
+
+  /** Reviews each lone VM that is chosen, and each group of which a member is. */
+  private double eachUnit(
+      Collection<Flight> undecided, Predicate<Flight> chosen, Review review, double nowS) {
+    double dueAtS = Flight.NEVER;
+    Map<String, List<Flight>> groups = new LinkedHashMap<>();
+    for (Flight flight : undecided) {
+      if (flight.switchover.isDeciding() || !chosen.test(flight)) {
+        continue;
+      }
+      if (flight.commitsAlone()) {
+        dueAtS = Math.min(dueAtS, review.of(List.of(flight), true, nowS));
+      } else {
+        groups.computeIfAbsent(flight.vm.affinityGroup(), _ -> new ArrayList<>());
+      }
+    }
+    if (!groups.isEmpty()) {
+      for (Flight flight : undecided) {
+        List<Flight> unit = groups.get(flight.vm.affinityGroup());
+        if (unit != null && !flight.switchover.isDeciding() && !flight.commitsAlone()) {
+          unit.add(flight);
+        }
+      }
+      for (List<Flight> unit : groups.values()) {
+        dueAtS = Math.min(dueAtS, review.of(unit, isWhole(unit), nowS));
+      }
+    }
+    return dueAtS;
+  }
+
+  private void abortIfBroken(Flight flight, double roundTripS, double nowS) {
+    if (flight.reports.failed()) {
+      String failure = flight.reports.source().getFailure();
+      abort(
+          List.of(flight), failure.isEmpty() ? flight.reports.destination().getFailure() : failure);
+    } else if (!PauseBudget.canKeep(flight.vm.maxDowntimeS(), roundTripS)
+        && PauseBudget.canKeep(flight.vm.maxDowntimeS())) {
+      abort(
+          List.of(flight),
+          "a round trip of %.0f ms between the halls is too long for its pause limit"
+              .formatted(1000 * roundTripS));
+    } else if (nowS - flight.seenAtS > SILENT_S) {
+      Session silent = flight.sender.silentS(nowS) > SILENT_S ? flight.sender : flight.receiver;
+      if (silent.silentS(nowS) > SILENT_S) {
+        abort(List.of(flight), "the agent of " + silent.host + " does not answer");
+      }
+    }
+  }
+
+  private boolean isWhole(List<Flight> unit) {
+    Flight first = unit.getFirst();
+    return unit.size()
+        == ledger.fleet().toCross(first.vm.affinityGroup(), first.destination().hall()).size();
+  }
+
+  private static double limitS(List<Flight> unit) {
+    double limitS = Flight.NEVER;
+    for (Flight flight : unit) {
+      limitS = Math.min(limitS, flight.vm.maxDowntimeS());
+    }
+    return limitS;
+  }
+
+  /** As the gate says, or sooner where the decision has far to go. */
+  private double giveUpS(List<Flight> unit, double nowS) {
+    double limitS = limitS(unit);
+    double landingS = 0;
+    for (Flight flight : unit) {
+      landingS = Math.max(landingS, flight.distances().landingS(gate.commitS(nowS)));
+    }
+    double gateS =
+        RightOfWay.isLarge(unit) ? gate.giveUpLargeS(limitS, nowS) : gate.giveUpS(limitS, nowS);
+    return Math.min(gateS, PauseBudget.giveUpS(limitS) - landingS);
+  }
+
+  private double decideUnit(List<Flight> unit, boolean whole, double nowS) {
+    double beganAtS = Flight.NEVER;
+    double orderedS = Flight.NEVER;
+    // Only for a stop that an earlier leader ordered, whose time may be long over.
+    double answerDueAtS = Session.LONG_AGO;
+    boolean allHeard = true;
+    boolean ready = true;
+    for (Flight flight : unit) {
+      beganAtS = Math.min(beganAtS, flight.switchover.sinceS());
+      ready &=
+          flight.reports.sourceStep() == Step.READY
+              && flight.receiver.connected
+              && !flight.lastCall.awaitsDestination();
+      if (flight.lastCall.awaitsDestination() && !flight.lastCall.isOrdered()) {
+        answerDueAtS = Math.max(answerDueAtS, flight.lastCall.beganAtS() + ROLL_CALL_S);
+      }
+      orderedS = Math.min(orderedS, flight.switchover.giveUpS());
+      allHeard &= flight.reports.sourceHeard();
+    }
+    if (whole && ready) {
+      commit(unit, nowS);
+      return Flight.NEVER;
+    }
+    // An abort of a large group takes as long as its commit, so its order's time is never cut.
+    boolean asOrdered = RightOfWay.isLarge(unit) && orderedS < Flight.NEVER;
+    double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(unit, nowS)));
+    dueAtS = Math.max(dueAtS, answerDueAtS);
+    if (!allHeard) {
+      dueAtS = Math.max(dueAtS, rollCallEndsAtS);
+    }
+    if (whole && nowS < dueAtS) {
+      return dueAtS;
+    }
+    callOff(unit, whole);
+    return Flight.NEVER;
+  }
+
+  private double orderUnit(List<Flight> unit, boolean whole, double nowS) {
+    double limitS = limitS(unit);
+    double travelS =
+        unit.stream().mapToDouble(flight -> flight.distances().travelS()).max().orElseThrow();
+    double giveUpS = giveUpS(unit, nowS);
+    double longestS = Math.min(gate.copyS(limitS, nowS), withMarginS(unit, giveUpS - travelS));
+    if (!whole || longestS <= 0 || !isFitToStop(unit, longestS, nowS)) {
+      return Flight.NEVER;
+    }
+    double stopAtS = unit.getFirst().stopDueAtS(nowS);
+    if (nowS < stopAtS) {
+      return stopAtS;
+    }
+    if (!isWindowOpen(unit, nowS) || !canaries.allow(unit)) {
+      defer(unit, false, nowS);
+      return nowS + WINDOW_POLL_S;
+    }
+    if (rightOfWay.clearAhead(unit, limitS, nowS)) {
+      return nowS + TURN_POLL_S;
+    }
+    double copyS = unit.stream().mapToDouble(this::finalCopyS).max().orElseThrow();
+    if (!gate.admit(unit, limitS, copyS + travelS, nowS)) {
+      defer(unit, gate.isLogSlow(limitS, nowS), nowS);
+      return nowS + TURN_POLL_S;
+    }
+    // Most of a large group is ready early, and an abort then takes as long as a commit.
+    double allowedS =
+        Math.min(
+            Math.min(giveUpS, gate.lastChanceS(limitS, nowS)),
+            RightOfWay.isLarge(unit)
+                ? limitS
+                : StopGate.withSlackS(limitS, copyS + travelS, needsLonger(unit)));
+    for (Flight flight : unit) {
+      flight.switchover.order(finalCopyS(flight), allowedS, nowS);
+      // A large group has no time to spare.
+      flight.lastCall.order(!RightOfWay.isLarge(unit) && LastCall.suits(flight, limitS));
+      toGrant.add(flight.sender);
+    }
+    rightOfWay.stopping(unit, nowS);
+    return nowS + allowedS;
+  }
+
+  /**
+   * On a long path the last report is old, and its guest may gain less meanwhile than it has so
+   * far. So the final copy gets less than all the time left, though never less than plans count on.
+   */
+  private static double withMarginS(List<Flight> unit, double leftS) {
+    double pathS = unit.getFirst().distances().pathS();
+    return Math.clamp(PauseBudget.copyS(limitS(unit), pathS), leftS - pathS / 2, leftS);
+  }
+
+  /** With disks, a round ends before the guest stops, and another follows its memory. */
+  private boolean needsLonger(List<Flight> unit) {
+    return unit.stream()
+        .anyMatch(flight ->
+            flight.attempt.hasDisks()
+                || !ledger.fleet().get(flight.vm.name()).journey().getLastFailure().isEmpty());
+  }
+
+  private double finalCopyS(Flight flight) {
+    return PauseBudget.finalCopyS(
+        (flight.remainingBytes() - flight.leadBytes()) / memoryBytesPerS(flight));
+  }
+
+  private double memoryBytesPerS(Flight flight) {
+    if (encoding == null || encodedRevision != ledger.revision()) {
+      encodedRevision = ledger.revision();
+      Site site = ledger.fleet().site();
+      encoding = Encoding.of(ledger.assumesMtu() ? site.withAssumedMtu() : site);
+    }
+    return flight.memoryBytesPerS(
+        encoding.memory(new WireRate(flight.likelyBytesPerS())).bytesPerS());
+  }
+
+  private void defer(List<Flight> unit, boolean logIsSlow, double nowS) {
+    double waitedS = 0;
+    for (Flight flight : unit) {
+      waitedS = Math.max(waitedS, flight.switchover.defer(logIsSlow, nowS));
+    }
+    if (waitedS > SLOW_LOG_S) {
+      abort(
+          unit,
+          "the schedulers take %.0f ms to commit, which is too long for its pause limit"
+              .formatted(1000 * gate.fearedCommitS(limitS(unit), nowS)));
+    }
+  }
+
+  private boolean isFitToStop(List<Flight> unit, double copyS, double nowS) {
+    for (Flight flight : unit) {
+      double ageS = nowS - flight.measuredAtS();
+      double bytesPerS = memoryBytesPerS(flight);
+      double leftBytes =
+          flight.remainingBytes()
+              - flight.leadBytes()
+              + Math.max(0, flight.dirtyBytesPerS() - bytesPerS) * ageS;
+      if (flight.stage() != Stage.COPYING
+          || !flight.able()
+          || flight.lease.isYielding()
+          || !flight.near()
+          || bytesPerS <= 0
+          || leftBytes > bytesPerS * copyS
+          || ageS + flight.reports.progress().getPeerSilentS() > FRESH_S
+          || flight.sender.leaseLeftS(nowS) < Timing.LEASE_S / 2
+          || openingBytesPerS(flight) > MOST_OPENING_SHARE * bytesPerS) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The rate of the lanes that are still opening, or waiting for their allowance. */
+  private static double openingBytesPerS(Flight flight) {
+    return flight.lease.lanes.stream()
+        .filter(lane ->
+            lane.carriedBytes == 0 || 2 * lane.grantedAllowanceBytes < lane.wantedAllowanceBytes)
+        .mapToDouble(lane -> Math.min(lane.targetBytesPerS, lane.grantedBytesPerS))
+        .sum();
+  }
+
+  /** Members that never stopped copy on. One that stops late is called off in its turn. */
+  private void callOff(List<Flight> unit, boolean whole) {
+    for (Flight flight : unit) {
+      flight.switchover.callOff();
+    }
+    leases.changed();
+    abort(
+        unit.stream().filter(flight -> flight.reports.stopped()).toList(),
+        whole
+            ? "the switchover was not ready within the pause limit"
+            : "another member of its group failed in the switchover");
+  }
+
+  private void commit(List<Flight> unit, double nowS) {
+    unit.forEach(flight -> flight.switchover.committing(nowS));
+    Commit.Builder commit = Commit.newBuilder();
+    unit.forEach(flight -> commit.addAttempts(flight.cost()));
+    double finalCopyS =
+        unit.stream().mapToDouble(flight -> flight.switchover.finalCopyS()).max().orElseThrow();
+    if (!Double.isNaN(finalCopyS)) {
+      commit.setFinalCopyS(finalCopyS);
+    }
+    decide(unit, Entry.newBuilder().setCommit(commit));
+  }
+
+  void abort(List<Flight> flights, String reason) {
+    List<Flight> open =
+        flights.stream()
+            .filter(flight -> !flight.switchover.isDeciding() && !mayRunElsewhere(flight))
+            .toList();
+    if (!open.isEmpty()) {
+      Abort.Builder abort = Abort.newBuilder().setReason(reason);
+      open.forEach(flight -> abort.addAttempts(flight.cost()));
+      decide(open, Entry.newBuilder().setAbort(abort));
+    }
+  }
+
+  private boolean mayRunElsewhere(Flight flight) {
+    return losses.awaitsWordOn(flight.attempt)
+        && (!flight.reports.sourceHeard() || flight.reports.sourceStep() == Step.READY);
+  }
+
+  private void decide(List<Flight> flights, Entry.Builder record) {
+    flights.forEach(flight -> flight.switchover.submitted());
+    outbox.submit(record, (_, _) -> flights.forEach(flight -> flight.switchover.applied()));
+  }
+
+  /**
+   * A clock can jump, so one of the unit's hosts must agree with this leader's. Where they differ
+   * among themselves, other hosts are asked.
+   */
+  private boolean isWindowOpen(List<Flight> unit, double nowS) {
+    SwitchWindow window =
+        Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
+            .forCommitting(
+                unit.stream().map(flight -> flight.vm).toList(),
+                ledger.fleet().site().limits(),
+                ledger.settings().getAcknowledgedEpochMs());
+    long ownMs = epochMs.getAsLong();
+    Predicate<Session> agrees = host -> window.allowsStop(host.epochMs.orElse(ownMs));
+    List<Session> hosts =
+        unit.stream().flatMap(flight -> Stream.of(flight.sender, flight.receiver)).toList();
+    return window.allowsStop(ownMs)
+        && hosts.stream().anyMatch(agrees)
+        && (hosts.stream().allMatch(agrees) || clocks.mostAllow(window::allowsStop, nowS));
+  }
+}

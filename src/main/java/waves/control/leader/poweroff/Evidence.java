@@ -1,0 +1,57 @@
+package waves.control.leader.poweroff;
+
+import waves.control.leader.storage.Finding;
+import waves.control.ledger.PowerOff.State;
+import waves.control.ledger.PowerOff.Verdict;
+import waves.control.proto.AskDrain;
+
+/**
+ * What a leader's witnesses say of one host, and the one rule that weighs them. A host is safe or
+ * empty only if the log and its listing have no objection, and every witness is clear. Reads,
+ * events and commands all repeat these verdicts. Any thread may read it.
+ *
+ * @param proof whether it has listed its guests for this read, or is off and was dialled in vain
+ * @param cloud whether a control plane may be putting a guest there
+ * @param outsiders whether a host that the inventory lacks may stand in its rack
+ * @param rackDisks what it and the stores of its rack serve
+ * @param drainDisks what it and the stores that its drains take down serve
+ */
+public record Evidence(
+    Finding proof, Finding cloud, Finding outsiders, Finding rackDisks, Finding drainDisks) {
+  private static final Finding UNASKED = Finding.unknown("no leader has checked it");
+
+  /** For a host that no witness was asked about. */
+  public static final Evidence NONE = new Evidence(UNASKED, UNASKED, UNASKED, UNASKED, UNASKED);
+
+  /** What the log says of the guests of a host that files have dropped. */
+  public static final Verdict NO_VMS = new Verdict(State.EMPTY, null);
+
+  /** Whether it may lose power with its rack, given the verdict on its own guests. */
+  public Verdict forRack(Verdict guests) {
+    return weigh(guests, rackDisks);
+  }
+
+  /** Whether it is empty for a drain that has it out. */
+  public Verdict forDrain(Verdict guests, AskDrain drain) {
+    return weigh(guests, disksAtRisk(drain));
+  }
+
+  /** The operator may have said that the storage survives the drain. */
+  public Finding disksAtRisk(AskDrain drain) {
+    return drain.getRedundantStorage() ? Finding.CLEAR : drainDisks;
+  }
+
+  private Verdict weigh(Verdict guests, Finding disks) {
+    if (guests.reason() != null) {
+      return guests;
+    } else if (disks.kind() == Finding.Kind.OCCUPIED) {
+      return new Verdict(State.OCCUPIED, disks.reason());
+    }
+    Finding all = outsiders.and(disks).and(proof).and(cloud);
+    return switch (all.kind()) {
+      case CLEAR -> guests;
+      case UNKNOWN -> new Verdict(State.UNKNOWN, all.reason());
+      case RESERVED, OCCUPIED -> new Verdict(State.RESERVED, all.reason());
+    };
+  }
+}

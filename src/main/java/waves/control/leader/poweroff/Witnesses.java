@@ -1,0 +1,207 @@
+package waves.control.leader.poweroff;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import waves.control.leader.agents.AgentRegistry;
+import waves.control.leader.storage.DiskDependents;
+import waves.control.leader.storage.Finding;
+import waves.control.ledger.Census;
+import waves.control.ledger.Fleet;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.PowerOff;
+import waves.control.ledger.SafeRacks;
+import waves.control.ledger.rows.HostDrains;
+import waves.control.proto.AskDrain;
+import waves.control.proto.HostDrain;
+import waves.control.proto.Listing;
+import waves.site.Host;
+import waves.site.Shell;
+import waves.site.Store;
+
+/** Gathers the {@link Evidence} on hosts and stores at one moment, for one round of listings. */
+public final class Witnesses {
+  final SafeRacks racks;
+  private final Ledger ledger;
+  private final AgentRegistry registry;
+  private final RackCheck check;
+  private final Function<Host, Finding> cloud;
+  private final long round;
+  private final DiskDependents.Testimony disks;
+  private final Function<Host, Finding> outsiders;
+  private final Map<String, Boolean> vacantRacks = new HashMap<>();
+
+  /** By host, the stores that go down with it by one of its drains. */
+  private final ListMultimap<String, Store> takenDown = ArrayListMultimap.create();
+
+  /** The hosts that are out with their whole rack. */
+  private final Set<String> outByRack = new HashSet<>();
+
+  /** Those of them that are out for their rack's sake, and not only for their whole hall's. */
+  private final Set<String> outByOneRack = new HashSet<>();
+
+  Witnesses(
+      Ledger ledger,
+      AgentRegistry registry,
+      RackCheck check,
+      Function<Host, Finding> cloud,
+      long round) {
+    this.ledger = ledger;
+    this.registry = registry;
+    this.check = check;
+    this.cloud = cloud;
+    this.round = round;
+    racks = new SafeRacks(ledger);
+    disks = registry.dependents.testify();
+    outsiders = check.outsiders(round);
+    ledger.fleet().hostDrains().all().forEach(this::note);
+  }
+
+  /** A store that stands beside none of the hosts that are out counts against them all. */
+  private void note(HostDrain drain) {
+    Fleet fleet = ledger.fleet();
+    AskDrain asked = HostDrains.inEffect(drain);
+    Set<String> withRack =
+        new HashSet<>(drain.getOutCount() == 0 ? List.of() : drain.getWithRackList());
+    if (asked.getAtOnce() == 0 && (asked.getRacksCount() > 0 || asked.getHostsCount() == 0)) {
+      withRack.addAll(drain.getOutList());
+    }
+    outByRack.addAll(withRack);
+    if (asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() > 0) {
+      outByOneRack.addAll(withRack);
+    }
+    for (Store store : fleet.site().stores()) {
+      if (ledger.diskRules().drained().containsEntry(drain.getId(), store.name())) {
+        List<String> beside =
+            drain.getOutList().stream()
+                .filter(name ->
+                    fleet.findHost(name) instanceof Host host
+                        && store.standsIn(host.hall(), host.rack()))
+                .toList();
+        (beside.isEmpty() ? drain.getOutList() : beside)
+            .forEach(host -> takenDown.put(host, store));
+      }
+    }
+  }
+
+  /** By name, on the hosts of the hall that is being emptied, and on those that drains have out. */
+  public Map<String, Evidence> ofHosts() {
+    Fleet fleet = ledger.fleet();
+    Map<String, Evidence> all = new HashMap<>();
+    fleet.racksToEmpty().values().forEach(host -> all.put(host.name(), of(host)));
+    ledger.controls().emptied().forEach(name -> all.computeIfAbsent(name, this::of));
+    return all;
+  }
+
+  /** On the stores of the hall that is being emptied. */
+  public Map<Store, Finding> ofStores() {
+    String hall = ledger.fleet().site().evacuation().from();
+    return Maps.toMap(
+        Iterables.filter(ledger.fleet().site().stores(), store -> store.hall().equals(hall)),
+        this::ofStore);
+  }
+
+  private Finding ofStore(Store store) {
+    return disks
+        .ofStore(store)
+        .and(
+            ledger.diskRules().filled().get(store.name()) instanceof String drain
+                ? new Finding(
+                    Finding.Kind.RESERVED,
+                    "drain %s may send disks to store %s".formatted(drain, store.name()))
+                : Finding.CLEAR);
+  }
+
+  /** The log has no VMs on a host that files have dropped, so its listing says all. */
+  private Evidence of(String name) {
+    if (ledger.fleet().findHost(name) instanceof Host host) {
+      return of(host);
+    }
+    Finding proof = check.proof(name, round);
+    Listing listing = registry.currentListing(name);
+    if (listing == null ? !ledger.agent(name).getOff() : Census.holdsGuest(listing)) {
+      proof =
+          Finding.unknown(
+              "the inventory no longer has %s, which %s; put it back, say that it is off with `%s`, or give it up with `%s`"
+                  .formatted(
+                      name,
+                      listing == null ? "does not answer" : "holds guests",
+                      Shell.option("waves resolve --host-off", name),
+                      Shell.option("waves drain --skip", name)));
+    }
+    Finding served = withTakenDown(disks.ofHost(name), name);
+    return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served);
+  }
+
+  private Finding withTakenDown(Finding own, String host) {
+    return takenDown.get(host).stream().map(disks::ofStore).reduce(own, Finding::and);
+  }
+
+  private Evidence of(Host host) {
+    String name = host.name();
+    boolean vacant = ledger.fleet().residents(name).isEmpty();
+    boolean drained = vacant && ledger.controls().emptied().contains(name);
+    boolean inVacantRack =
+        vacant
+            && host.hall().equals(ledger.fleet().site().evacuation().from())
+            && vacantRacks.computeIfAbsent(host.rack(), check::isVacant);
+    Finding own = disks.ofHost(name);
+    Finding ofRack = own;
+    Finding ofDrain = own;
+    for (Store store : ledger.fleet().site().stores()) {
+      if (store.standsIn(host.hall(), host.rack())) {
+        ofRack = ofRack.and(ofStore(store));
+        ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
+      }
+    }
+    if (inVacantRack
+        && ledger.diskRules().exposedRacks().get(host.rack()) instanceof String store) {
+      ofRack =
+          ofRack.and(
+              new Finding(
+                  Finding.Kind.RESERVED,
+                  "store %s is the moves_to of another, and may yet get disks; evacuate this rack too, or change that in site.yaml"
+                      .formatted(store)));
+    }
+    if (outByRack.contains(name)) {
+      ofDrain =
+          ofDrain.and(
+              outByOneRack.contains(name) ? disks.inAnyRack(host.hall()) : disks.inAnyHall());
+    }
+    return new Evidence(
+        drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
+        vacant ? cloud.apply(host) : Finding.CLEAR,
+        inVacantRack || outByRack.contains(name) ? outsiders.apply(host) : Finding.CLEAR,
+        ofRack.and(disks.anywhere()).and(disks.inAnyRack(host.hall())),
+        drained ? withTakenDown(ofDrain, name) : Finding.CLEAR);
+  }
+
+  PowerOff.Verdict forRack(Host host) {
+    return of(host).forRack(guestsOf(host));
+  }
+
+  PowerOff.Verdict forDrain(String name, HostDrain drain) {
+    PowerOff.Verdict guests =
+        ledger.fleet().findHost(name) instanceof Host host ? guestsOf(host) : Evidence.NO_VMS;
+    return of(name).forDrain(guests, drain.getAsked());
+  }
+
+  private PowerOff.Verdict guestsOf(Host host) {
+    String name = host.name();
+    return racks.judge(
+        host,
+        PowerOff.Sight.of(
+            ledger.agent(name),
+            registry.reachable(name),
+            registry.awaits(name),
+            registry.currentListing(name),
+            ""));
+  }
+}

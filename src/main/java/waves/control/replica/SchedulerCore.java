@@ -1,0 +1,208 @@
+package waves.control.replica;
+
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import waves.control.Notices;
+import waves.control.SchedulerEffects;
+import waves.control.Tuning;
+import waves.control.Veto;
+import waves.control.leader.Leader;
+import waves.control.leader.LeaderView;
+import waves.control.ledger.Invariants;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.inventory.Intake;
+import waves.control.proto.CloudChanges;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.HostKey;
+import waves.control.proto.Reply;
+import waves.control.proto.Snapshot;
+import waves.control.proto.ToScheduler;
+import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
+import waves.planner.links.LinkReading;
+
+/**
+ * One scheduler replica's decisions: the ledger always, and a {@link Leader} while it leads. One
+ * thread drives it, passing the time of a monotonic clock.
+ */
+public final class SchedulerCore {
+  private final Tuning tuning;
+  private final Function<ClusterView, Dispatcher> dispatchers;
+  private final SchedulerEffects effects;
+  private final Set<String> connected = new LinkedHashSet<>();
+  private final StoredLedger stored = new StoredLedger();
+  private @Nullable Leader leader;
+
+  public SchedulerCore(
+      Tuning tuning, Function<ClusterView, Dispatcher> dispatchers, SchedulerEffects effects) {
+    this.tuning = tuning;
+    this.dispatchers = dispatchers;
+    this.effects = effects;
+  }
+
+  /** This replica's copy, which may be behind. Answer clients through {@link #read}. */
+  public Ledger ledger() {
+    return stored.get();
+  }
+
+  /** The index of this replica's latest event. */
+  public long lastEvent() {
+    return stored.lastEvent();
+  }
+
+  public Snapshot snapshot() {
+    return beginSnapshot().get();
+  }
+
+  /** The state now, for any thread to gather later. */
+  public Supplier<Snapshot> beginSnapshot() {
+    return stored.snapshot();
+  }
+
+  public void restore(Snapshot snapshot) {
+    lostLeadership();
+    stored.restore(snapshot);
+    Invariants.ofAll(ledger())
+        .forEach(breach -> effects.faulted(new IllegalStateException(breach)));
+  }
+
+  /** A committed entry, in the log's order, with the term in which it was appended. */
+  public void applied(long term, Entry entry, double nowS) {
+    applied(term, entry, null, nowS);
+  }
+
+  /** For a caller that has already made the {@link Intake} of the entry's command. */
+  public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
+    Ledger.Applied applied = stored.apply(entry, intake);
+    applied.faults().forEach(effects::faulted);
+    Notices.announce(stored.era(), applied.attempts(), effects);
+    if (leader != null) {
+      leader.applied(term, entry, applied, nowS);
+    }
+  }
+
+  /** At most once a term, and only after every entry of earlier terms has been applied. */
+  public void becameLeader(long term, double nowS) {
+    lostLeadership();
+    leader = new Leader(term, stored.takeOver(), tuning, dispatchers, effects, connected, nowS);
+  }
+
+  /**
+   * This leader is about to stand again. It stops no more guests, and says when none is stopped.
+   */
+  public void windDown(Runnable ready, double nowS) {
+    if (leader != null) {
+      leader.windDown(ready, nowS);
+    }
+  }
+
+  /** It has won the very next term, so its leases stand, and guests may be stopped again. */
+  public void carryOn() {
+    if (leader != null) {
+      leader.carryOn();
+    }
+  }
+
+  public void lostLeadership() {
+    Leader former = leader;
+    leader = null;
+    if (former != null) {
+      former.resign();
+    }
+  }
+
+  public void connected(String host, double nowS) {
+    connected.add(host);
+    Notices.remind(stored.attempts(), stored.era(), host, effects);
+    if (leader != null) {
+      leader.connected(host);
+    }
+  }
+
+  public void disconnected(String host, double nowS) {
+    connected.remove(host);
+    if (leader != null) {
+      leader.disconnected(host, nowS);
+    }
+  }
+
+  /** A message from the agent that has proved itself to be this host's. */
+  public void received(String host, ToScheduler message, double nowS) {
+    if (message.hasReport()) {
+      Notices.correct(stored.attempts(), stored.era(), host, message.getReport(), effects);
+    }
+    if (leader != null) {
+      leader.received(host, message, nowS);
+    }
+  }
+
+  public void cloudChanged(CloudChanges changes, Consumer<Boolean> logged) {
+    log(Entry.newBuilder().setCloud(changes), logged);
+  }
+
+  public void offerKey(HostKey key, Consumer<Boolean> logged) {
+    log(Entry.newBuilder().setHostKey(key), logged);
+  }
+
+  private void log(Entry.Builder entry, Consumer<Boolean> logged) {
+    if (leader == null) {
+      logged.accept(false);
+    } else {
+      leader.log(entry, logged);
+    }
+  }
+
+  public void counted(LinkReading reading, double nowS) {
+    if (leader != null) {
+      leader.counted(reading, nowS);
+    }
+  }
+
+  public void wake(double nowS) {
+    if (leader != null) {
+      leader.wake(nowS);
+    }
+  }
+
+  /** Replies once the command has committed, or once this replica is known not to lead. */
+  public void command(Command command, Veto veto, Consumer<Reply> replyTo, double nowS) {
+    if (leader == null) {
+      replyTo.accept(Reply.getDefaultInstance());
+    } else {
+      leader.command(command, veto, replyTo, nowS);
+    }
+  }
+
+  /** Shows all that committed before the call, or nothing if this replica does not lead. */
+  public void read(Consumer<Optional<LeaderView>> reader, double nowS) {
+    if (leader == null) {
+      reader.accept(Optional.empty());
+    } else {
+      leader.read(reader, nowS);
+    }
+  }
+
+  /** As {@link #read}, and a rack is safe in it only on listings that were made meanwhile. */
+  public void readRacks(Consumer<Optional<LeaderView>> reader, double nowS) {
+    if (leader == null) {
+      reader.accept(Optional.empty());
+    } else {
+      leader.readRacks(reader, nowS);
+    }
+  }
+
+  /** The same for what guests elsewhere have open, which is too dear for a read that is polled. */
+  public void readRacksAndDisks(Consumer<Optional<LeaderView>> reader, double nowS) {
+    if (leader == null) {
+      reader.accept(Optional.empty());
+    } else {
+      leader.readRacksAndDisks(reader, nowS);
+    }
+  }
+}

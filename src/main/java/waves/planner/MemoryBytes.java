@@ -1,6 +1,0 @@
-package waves.planner;
-
-/** An amount of a guest's memory. Convergence and pauses are reckoned in these. */
-public record MemoryBytes(double bytes) {
-  public static final MemoryBytes NONE = new MemoryBytes(0);
-}

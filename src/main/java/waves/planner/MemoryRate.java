@@ -1,4 +1,0 @@
-package waves.planner;
-
-/** Bytes of a guest's memory a second: what it writes, or how fast it is copied. */
-public record MemoryRate(double bytesPerS) {}

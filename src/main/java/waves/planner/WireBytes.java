@@ -1,4 +1,0 @@
-package waves.planner;
-
-/** An amount on a link, with all its headers. Budgets are reckoned in these. */
-public record WireBytes(double bytes) {}

@@ -1,0 +1,183 @@
+package waves.planner.placement;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import waves.planner.cost.Backlog;
+import waves.planner.cost.Impediments;
+import waves.planner.cost.Job;
+import waves.planner.work.Obstacle;
+import waves.site.Constraint;
+import waves.site.Host;
+import waves.site.Shell;
+import waves.site.Units;
+import waves.site.Vm;
+
+/** Says why a job has no destination. */
+public final class NoRoom {
+  /**
+   * What the hall's hosts are to one shape.
+   *
+   * @param suitable those that no constraint bars while they are empty
+   * @param largeEnough those of them that could then hold it
+   * @param apart the hosts, or racks, among them that have none of its spread group
+   * @param inTheWay the constraints that bar those with room, if all of those are barred
+   */
+  private record Hosts(long suitable, long largeEnough, long apart, List<Constraint> inTheWay) {}
+
+  private final Map<Map.Entry<String, Shape>, Hosts> byShape = new HashMap<>();
+  private final Backlog backlog;
+  private final Destinations book;
+  private final List<Host> cordoned;
+  private final List<Host> failing;
+  private final List<Host> drained;
+  private final ListMultimap<String, Vm> stoppedByGroup;
+
+  public NoRoom(Backlog backlog, Destinations book) {
+    this.backlog = backlog;
+    this.book = book;
+    cordoned = backlog.cordoned();
+    failing = backlog.failing();
+    drained =
+        backlog.site().hosts().stream()
+            .filter(host -> backlog.controls().emptied().contains(host.name()))
+            .toList();
+    stoppedByGroup =
+        Multimaps.index(Iterables.filter(backlog.site().vms(), Vm::takesNoRoom), Vm::spreadGroup);
+  }
+
+  public Obstacle obstacle(Job job, Vm misfit) {
+    String hall = job.hall;
+    for (Host host : failing) {
+      Obstacle fault = backlog.impediments().closing(host.name());
+      if (fault != null && job.halls.contains(host.hall()) && couldHold(host, misfit)) {
+        return new Obstacle("no sound host has room for it: " + fault.reason(), fault.fix());
+      }
+    }
+    String everywhere =
+        job.halls.size() > 1
+            ? "it fits in none of %s: ".formatted(String.join(", ", job.halls))
+            : "";
+    String reason = everywhere + reason(job, misfit, hall);
+    for (Host host : cordoned) {
+      if (job.halls.contains(host.hall()) && couldHold(host, misfit)) {
+        return new Obstacle(
+            reason + "; or lift a cordon", Shell.command("waves cordon --undo", host.name()));
+      }
+    }
+    for (Host host : drained) {
+      if (job.halls.contains(host.hall())
+          && !host.name().equals(misfit.host())
+          && couldHold(host, misfit)) {
+        return new Obstacle(
+            "%s; or have %s given back by the drain that keeps it".formatted(reason, host.name()),
+            "waves drains");
+      }
+    }
+    for (Vm mate : stoppedByGroup.get(misfit.spreadGroup())) {
+      if (book.hall(hall).stream().anyMatch(free -> free.host.name().equals(mate.host()))) {
+        return new Obstacle(
+            "%s; or say that %s is gone, which has stopped and keeps its spread group off %s"
+                .formatted(reason, mate.name(), mate.host()),
+            Shell.option("waves resolve --gone", mate.name()));
+      }
+    }
+    return new Obstacle(reason, null);
+  }
+
+  private String reason(Job job, Vm misfit, String hall) {
+    List<HostCapacity> capacities = book.hall(hall);
+    String who = misfit.name() + (job.declared ? " of group " + job.name : "");
+    String size =
+        "%.0f GiB and %.0f vCPUs"
+            .formatted(Math.ceil(misfit.memoryBytes() / Units.GIB), Math.ceil(misfit.vcpus()));
+    if (misfit.disks().localBytes() > 0) {
+      size +=
+          ", with %,.0f GiB of local disks beside any that are set aside"
+              .formatted(Math.ceil(misfit.disks().localBytes() / Units.GIB));
+    }
+    if (!misfit.rules().dedicated().isEmpty()) {
+      size += ", with dedicated " + misfit.rules().dedicated();
+    }
+    if (capacities.isEmpty()) {
+      return "%s has no host that takes new VMs; add one".formatted(hall);
+    }
+    Hosts hosts =
+        byShape.computeIfAbsent(Map.entry(hall, Shape.of(misfit)), _ -> count(capacities, misfit));
+    String needs = Impediments.words(misfit.rules().needs());
+    String among = needs.isEmpty() ? "" : ", among the hosts with " + needs;
+    if (capacities.stream()
+        .allMatch(free -> misfit.rules().emptiedHosts().contains(free.host.name()))) {
+      return "every host of %s that takes VMs is being evacuated, or has been since this move was asked for; send it elsewhere, repeat its move back, or end its drain and ask for it again"
+          .formatted(hall);
+    } else if (hosts.suitable == 0
+        && misfit.rules().needs().stream().anyMatch(Impediments::isRefusal)) {
+      return "%s needs a host with %s, and %s has none that takes VMs; mend one, or add one"
+          .formatted(who, needs, hall);
+    } else if (hosts.suitable == 0) {
+      return "%s needs %s, and no host that takes VMs in %s has them all; add or label one, or change its needs"
+          .formatted(who, needs, hall);
+    }
+    if (hosts.largeEnough == 0) {
+      return "%s needs %s, more than any host in %s has%s; add a larger host, or shrink the VM"
+          .formatted(who, size, hall, among);
+    }
+    if (!misfit.spreadGroup().isEmpty() && spreadMembers(job, misfit) > hosts.apart) {
+      return "%s has no %s left in %s apart from spread group %s%s; add a %2$s, or split that group"
+          .formatted(
+              who,
+              misfit.rules().spreadByRack() ? "rack" : "host",
+              hall,
+              misfit.spreadGroup(),
+              among);
+    }
+    if (!hosts.inTheWay.isEmpty()) {
+      return "%s is kept off every host with room in %s by %s; add hosts, or loosen that rule"
+          .formatted(
+              who,
+              hall,
+              hosts.inTheWay.stream().map(rule -> rule.words(misfit)).collect(joining(" or ")));
+    }
+    return job.declared
+        ? "%s has no room left for all of group %s%s; add hosts there, or free some"
+            .formatted(hall, job.name, among)
+        : "%s has no room left for its %s%s; add hosts there, or free some"
+            .formatted(hall, size, among);
+  }
+
+  private boolean couldHold(Host host, Vm vm) {
+    return host.memoryBytes() >= vm.memoryBytes()
+        && host.disks().spaceBytes() >= (double) vm.disks().localBytes()
+        && host.dedicated().lack(vm.rules().dedicated()) == 0
+        && Constraint.broken(vm, host, List.of()) == null
+        && host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
+  }
+
+  private Hosts count(List<HostCapacity> capacities, Vm vm) {
+    List<HostCapacity> roomy = capacities.stream().filter(host -> host.hasRoom(vm)).toList();
+    boolean allBarred = roomy.stream().noneMatch(capacity -> capacity.fits(vm));
+    return new Hosts(
+        capacities.stream().filter(capacity -> capacity.suits(vm)).count(),
+        capacities.stream().filter(capacity -> couldHold(capacity.host, vm)).count(),
+        capacities.stream()
+            .filter(capacity -> capacity.broken(vm) == null)
+            .map(free -> vm.rules().spreadByRack() ? free.host.rack() : free.host.name())
+            .distinct()
+            .count(),
+        Constraint.HARD.stream()
+            .filter(
+                rule -> allBarred && roomy.stream().anyMatch(host -> rule.equals(host.broken(vm))))
+            .toList());
+  }
+
+  private static long spreadMembers(Job job, Vm vm) {
+    return job.moves.stream()
+        .filter(move -> move.vm.spreadGroup().equals(vm.spreadGroup()))
+        .count();
+  }
+}

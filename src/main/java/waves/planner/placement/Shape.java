@@ -1,0 +1,28 @@
+package waves.planner.placement;
+
+import java.util.List;
+import waves.site.Dedicated;
+import waves.site.Vm;
+
+/** All that decides whether a VM fits a host. */
+record Shape(
+    long memoryBytes,
+    double vcpus,
+    long diskBytes,
+    Dedicated dedicated,
+    String spreadGroup,
+    List<String> needs,
+    List<String> ownHosts,
+    List<String> emptiedHosts) {
+  static Shape of(Vm vm) {
+    return new Shape(
+        vm.memoryBytes(),
+        vm.vcpus(),
+        vm.disks().localBytes(),
+        vm.rules().dedicated(),
+        vm.spreadGroup(),
+        vm.rules().needs(),
+        vm.rules().ownHosts(),
+        vm.rules().emptiedHosts());
+  }
+}

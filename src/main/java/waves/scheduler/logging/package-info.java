@@ -1,0 +1,5 @@
+/** The scheduler's own log lines. */
+@NullMarked
+package waves.scheduler.logging;
+
+import org.jspecify.annotations.NullMarked;
