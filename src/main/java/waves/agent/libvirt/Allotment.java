@@ -63,21 +63,37 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     }
   }
 
-  static Allotment of(Element domain) {
+  static Allotment of(Element domain) throws IOException {
+    return of(domain, Topology.OWN);
+  }
+
+  /** What the definition takes on that host, whose mounts give unsized huge pages their size. */
+  static Allotment of(Element domain, Topology host) throws IOException {
+    List<Pool> memory = new ArrayList<>();
+    for (Element cell : children(child(child(domain, "cpu"), "numa"), "cell")) {
+      int id = (int) number(cell.getAttribute("id"));
+      memory.add(pool(domain, id, number(cell.getAttribute("memory")), host));
+    }
+    if (memory.isEmpty()) { // The domain's total includes its memory devices, unlike its cells.
+      memory.add(pool(domain, 0, number(Xml.text(domain, "memory")), host));
+    } else {
+      for (Element device : children(child(domain, "devices"), "memory")) {
+        if (device.getAttribute("model").matches("dimm|virtio-mem")) {
+          memory.add(poolOfDevice(domain, device, host));
+        }
+      }
+    }
+    return new Allotment(ownCpus(domain), memory);
+  }
+
+  /** The {@link #cpus} of a definition. */
+  static SortedSet<Integer> ownCpus(Element domain) {
     long vcpus = number(Xml.text(domain, "vcpu"));
     List<Element> pins = children(child(domain, "cputune"), "vcpupin");
     SortedSet<Integer> cpus =
         numbers(pins.size() < vcpus ? Xml.attribute(domain, "vcpu", "cpuset") : "");
     pins.forEach(pin -> cpus.addAll(numbers(pin.getAttribute("cpuset"))));
-    List<Pool> memory = new ArrayList<>();
-    for (Element cell : children(child(child(domain, "cpu"), "numa"), "cell")) {
-      memory.add(
-          pool(domain, (int) number(cell.getAttribute("id")), number(cell.getAttribute("memory"))));
-    }
-    if (memory.isEmpty()) {
-      memory.add(pool(domain, 0, number(Xml.text(domain, "memory"))));
-    }
-    return new Allotment(cpus.size() <= vcpus ? cpus : new TreeSet<>(), memory);
+    return cpus.size() <= vcpus ? cpus : new TreeSet<>();
   }
 
   /** What the plan adds up. Memory that may lie on several nodes counts on none of them. */
@@ -156,7 +172,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
    * Pins a definition to the CPUs that {@link #fit} chose, wherever it names its own and no others.
    */
   static void repin(Element domain, Map<Integer, Integer> instead) {
-    Set<Integer> own = of(domain).cpus;
+    Set<Integer> own = ownCpus(domain);
     for (Element part : Xml.descendants(domain)) {
       Set<Integer> named = numbers(part.getAttribute("cpuset"));
       if (own.containsAll(named) && named.stream().anyMatch(instead::containsKey)) {
@@ -179,10 +195,37 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     return memory.stream().filter(pool::covers).mapToLong(Pool::kib).sum();
   }
 
+  /**
+   * A DIMM or virtio-mem device is backed like the guest's node that it is plugged into, unless it
+   * names its own page size or host nodes. Of virtio-mem, only the plugged part takes room.
+   */
+  private static Pool poolOfDevice(Element domain, Element device, Topology host)
+      throws IOException {
+    Element target = child(device, "target");
+    long kib =
+        device.getAttribute("model").equals("dimm")
+            ? number(Xml.text(target, "size"))
+            : Math.max(number(Xml.text(target, "current")), number(Xml.text(target, "requested")));
+    Pool ofCell = pool(domain, (int) number(Xml.text(target, "node")), kib, host);
+    long pageKib = number(Xml.text(child(device, "source"), "pagesize"));
+    SortedSet<Integer> nodes = numbers(Xml.text(child(device, "source"), "nodemask"));
+    return new Pool(
+        pageKib == 0 ? ofCell.pageKib : hugeOrPlain(pageKib),
+        nodes.isEmpty() ? ofCell.nodes : nodes,
+        kib);
+  }
+
+  private static long hugeOrPlain(long pageKib) {
+    return pageKib > SMALL_PAGE_KIB ? pageKib : 0;
+  }
+
   /** A setting for one of the guest's own nodes outranks one for all. */
-  private static Pool pool(Element domain, int cell, long kib) {
+  private static Pool pool(Element domain, int cell, long kib, Topology host) throws IOException {
     Element huge = child(child(domain, "memoryBacking"), "hugepages");
-    long pageKib = huge != null && child(huge, "page") == null ? HostMemory.USUAL_HUGE_PAGE_KIB : 0;
+    long pageKib =
+        huge != null && child(huge, "page") == null
+            ? new HostMemory(host.sys()).defaultHugePageKib()
+            : 0;
     for (Element page : children(huge, "page")) {
       if (page.hasAttribute("nodeset")
           ? numbers(page.getAttribute("nodeset")).contains(cell)
@@ -198,7 +241,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
             .orElse(child(tuning, "memory"));
     boolean bound = binding != null && binding.getAttribute("mode").matches("|strict|restrictive");
     return new Pool(
-        pageKib > SMALL_PAGE_KIB ? pageKib : 0,
+        hugeOrPlain(pageKib),
         numbers(binding != null && bound ? binding.getAttribute("nodeset") : ""),
         kib);
   }

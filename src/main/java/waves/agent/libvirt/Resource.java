@@ -72,7 +72,10 @@ record Resource(Kind kind, String name) implements Need {
     for (Element binding : children(child(domain, "numatune"), "memory|memnode")) {
       all.add(new Resource(Kind.NODES, binding.getAttribute("nodeset")));
     }
-    Set<Integer> ownCpus = Allotment.of(domain).cpus(); // Others can be given in their place.
+    for (Element device : children(child(domain, "devices"), "memory")) {
+      all.add(new Resource(Kind.NODES, Xml.text(child(device, "source"), "nodemask").strip()));
+    }
+    Set<Integer> ownCpus = Allotment.ownCpus(domain); // Others can be given in their place.
     all.removeIf(resource ->
         resource.name.isEmpty()
             || (resource.kind == Kind.CPUS

@@ -1,9 +1,13 @@
 package waves.agent.qemu;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import waves.site.Dedicated;
 
@@ -14,7 +18,9 @@ import waves.site.Dedicated;
 public record HostMemory(Path sys) {
   public static final HostMemory OWN = new HostMemory(Path.of("/sys"));
 
-  public static final long USUAL_HUGE_PAGE_KIB = 2048;
+  private static final long USUAL_HUGE_PAGE_KIB = 2048;
+  private static final Pattern KERNELS_DEFAULT = Pattern.compile("Hugepagesize: *(\\d+)");
+  private static final Pattern MOUNTED = Pattern.compile(" hugetlbfs \\S*pagesize=(\\d+)([KM])");
 
   private static final String WHOLE = "kernel/mm/";
 
@@ -28,6 +34,24 @@ public record HostMemory(Path sys) {
     return Stream.concat(Stream.of("0"), huge == null ? Stream.empty() : Stream.of(huge))
         .map(size -> Long.valueOf(size.replaceAll("\\D", "")))
         .toList();
+  }
+
+  /**
+   * The size that libvirt gives huge pages whose size a definition leaves out: the kernel's default
+   * if a hugetlbfs of that size is mounted, and otherwise that of the first such mount.
+   */
+  public long defaultHugePageKib() throws IOException {
+    Matcher kernel = KERNELS_DEFAULT.matcher(read("../proc/meminfo"));
+    long kernelsKib = kernel.find() ? Long.parseLong(kernel.group(1)) : USUAL_HUGE_PAGE_KIB;
+    List<Long> mountedKib =
+        MOUNTED
+            .matcher(read("../proc/mounts"))
+            .results()
+            .map(size -> Long.parseLong(size.group(1)) << (size.group(2).equals("M") ? 10 : 0))
+            .toList();
+    return mountedKib.isEmpty() || mountedKib.contains(kernelsKib)
+        ? kernelsKib
+        : mountedKib.getFirst();
   }
 
   public boolean hasHugePages() throws IOException {
@@ -64,10 +88,15 @@ public record HostMemory(Path sys) {
 
   /** A file's one number, or its {@code MemTotal}. */
   private long count(String name) throws IOException {
+    String text = read(name).strip();
+    return text.isEmpty()
+        ? 0
+        : Long.parseLong(text.replaceFirst("(?s).*MemTotal: *(\\d+).*", "$1"));
+  }
+
+  /** A file's text, which is empty if there is no such file. */
+  private String read(String name) throws IOException {
     Path file = sys.resolve(name);
-    return Files.exists(file)
-        ? Long.parseLong(
-            Files.readString(file).strip().replaceFirst("(?s).*MemTotal: *(\\d+).*", "$1"))
-        : 0;
+    return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
   }
 }

@@ -97,6 +97,36 @@ final class AllotmentTest {
   }
 
   @Test
+  void memoryDevicesTakeRoomLikeTheNodeThatTheyArePluggedInto() throws IOException {
+    String devices =
+        """
+        <cpu><numa><cell id='0' memory='131072'/></numa></cpu><devices>
+        <memory model='dimm'><target><size>393216</size><node>0</node></target></memory>
+        <memory model='dimm'><source><nodemask>1</nodemask><pagesize>2048</pagesize></source>
+          <target><size>65536</size><node>0</node></target></memory>
+        <memory model='virtio-mem'><target><size>1048576</size><node>0</node>
+          <requested>8192</requested><current>4096</current></target></memory>
+        <memory model='nvdimm'><target><size>1048576</size><node>0</node></target></memory>
+        </devices>
+        """;
+    Allotment guest = Allotment.of(domain(3, BOUND.formatted("strict", 0) + devices));
+    assertThat(guest.counted(new Topology(sys())))
+        .hasToString("huge2048k_mib=64 mib=520 node0_mib=520 node1_huge2048k_mib=64");
+  }
+
+  @Test
+  void hugePagesOfNoStatedSizeAreThoseThatTheHostHasMounted() throws IOException {
+    var host = new Topology(sys());
+    Element guest = domain(1, "<memoryBacking><hugepages/></memoryBacking>");
+    String large = "hugetlbfs /dev/huge hugetlbfs rw,relatime,pagesize=1024M 0 0";
+    write("../proc/meminfo", "MemTotal:  8388608 kB\nHugepagesize:       2048 kB");
+    write("../proc/mounts", large);
+    assertThat(Allotment.of(guest, host).counted(host)).hasToString("huge1048576k_mib=1024");
+    write("../proc/mounts", large + "\nhugetlbfs /dev/hugepages hugetlbfs rw,pagesize=2M 0 0");
+    assertThat(Allotment.of(guest, host).counted(host)).hasToString("huge2048k_mib=1024");
+  }
+
+  @Test
   void plainGuestsGetNothingOfTheHugePages() throws IOException {
     Allotment plain = Allotment.of(domain(3, ""));
     assertThat(fit(plain, plain, Allotment.of(domain(2, HUGE)))).isEmpty();
