@@ -49,12 +49,16 @@ final class ImportCommand {
         description = "A cluster rule whose name has a comma in it. May be repeated.")
     List<String> commaNames = List.of();
 
+    @Option(
+        names = "--split-rules",
+        description = "Confirm that every other comma among rule names separates two rules.")
+    boolean splitRules;
+
     @Mixin ImportOptions options;
 
     @Override
     public Integer call() throws IOException {
-      Consumer<String> notes = options.spec.commandLine().getErr()::println;
-      return options.write(RvTools.read(workbook, commaNames, notes));
+      return options.write(RvTools.read(workbook, new RvTools.Commas(commaNames, splitRules)));
     }
   }
 

@@ -2,18 +2,18 @@ package waves.site.imports;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import waves.site.BadInput;
 import waves.site.Problems;
@@ -21,9 +21,13 @@ import waves.site.Row;
 import waves.site.Shell;
 import waves.site.Table;
 
-/** The affinity rules in RVTools' vInfo sheet. A rule's name holds only within its cluster. */
+/**
+ * The affinity rules in RVTools' vInfo sheet. A rule's name holds only within its cluster.
+ *
+ * <p>RVTools joins a VM's rule names with commas and quotes none, so {@code web, east} may be one
+ * rule or two. Where the two readings would group VMs differently, the operator has to choose.
+ */
 final class ClusterRules {
-  private static final int MOST_GUESSES_NAMED = 20;
   private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
 
   /** The rules that keep a VM with others, and from others. */
@@ -31,22 +35,28 @@ final class ClusterRules {
 
   private final Problems problems;
 
+  /** Kept apart from the other problems, which only leave out a destination with a faulty row. */
+  private final Problems ambiguities = new Problems();
+
   /** The vCenters and data centres that have a cluster of each name. */
   private final SetMultimap<String, String> placesByCluster = HashMultimap.create();
 
   /** The cells of rule names that hold each part, by its cluster and its name. */
   private final SetMultimap<List<String>, String> cellsByPart = HashMultimap.create();
 
-  /** The cells that were read as several rules, though each could be one. */
-  private final Set<String> guessed = new LinkedHashSet<>();
+  /** The operator has confirmed that any comma outside a given name separates two rules. */
+  private final boolean commasSeparate;
+
+  /** The ambiguous cells that have been reported, so that each is reported only once. */
+  private final Set<String> reported = new HashSet<>();
 
   /** The parts of each name that the operator says has commas in it, the longest name first. */
   private final Map<List<String>, String> namesByParts = new LinkedHashMap<>();
 
-  /** {@code commaNames} are rules whose names have commas in them. */
-  ClusterRules(List<Row> vms, List<String> commaNames, Problems problems) {
+  ClusterRules(List<Row> vms, RvTools.Commas commas, Problems problems) {
     this.problems = problems;
-    commaNames.stream()
+    commasSeparate = commas.othersSeparate();
+    commas.inNames().stream()
         .sorted(Comparator.comparing(String::length).reversed())
         .forEach(name -> namesByParts.put(LIST.splitToList(name), name.strip()));
     Set<String> unusedNames = new LinkedHashSet<>(namesByParts.values());
@@ -59,18 +69,6 @@ final class ClusterRules {
     if (!unusedNames.isEmpty()) {
       throw new BadInput(
           "No VM is under the rule " + Problems.quote(unusedNames.iterator().next()) + ".");
-    }
-  }
-
-  /** Names each guess that {@link #of} has made, and that may have joined two groups. */
-  void noteGuesses(Consumer<String> notes) {
-    for (String cell : Iterables.limit(guessed, MOST_GUESSES_NAMED)) {
-      notes.accept(
-          "Note: %s was read as several rules, since other VMs have a part of it. If it is the name of one, add %s"
-              .formatted(Problems.quote(cell), Shell.command("--rule", cell)));
-    }
-    if (guessed.size() > MOST_GUESSES_NAMED) {
-      notes.accept("Note: so were %,d more.".formatted(guessed.size() - MOST_GUESSES_NAMED));
     }
   }
 
@@ -94,15 +92,14 @@ final class ClusterRules {
   OfVm of(Row row) {
     List<String> kinds = LIST.splitToList(row.text("cluster_rule_s"));
     List<String> names = names(row);
-    // One kind before several names is one name with commas, unless another cell has a part of it.
-    if (kinds.size() == 1
-        && names.size() > 1
-        && Collections.disjoint(names, namesByParts.values())) {
+    // With a kind for each name, the counts show that every comma separates two rules.
+    if (kinds.size() == 1 && !commasSeparate) {
       String cell = row.text("cluster_rule_name_s");
-      if (names.stream().allMatch(part -> cellsByPart.get(key(row, part)).size() == 1)) {
+      if (isAmbiguous(row, names)) {
+        reportAmbiguous(row, cell);
+      } else if (names.size() > 1 && Collections.disjoint(names, namesByParts.values())) {
+        // No other cell has a part of this one, so both readings give the same group.
         names = List.of(cell);
-      } else {
-        guessed.add(cell);
       }
     }
     boolean oneKind = kinds.size() == 1 && !names.isEmpty();
@@ -124,6 +121,29 @@ final class ClusterRules {
       }
     }
     return rules;
+  }
+
+  /** Whether two neighboring parts could be one name, and another cell has one of them too. */
+  private boolean isAmbiguous(Row row, List<String> names) {
+    return IntStream.range(1, names.size())
+        .mapToObj(i -> names.subList(i - 1, i + 1))
+        .filter(pair -> Collections.disjoint(pair, namesByParts.values()))
+        .flatMap(List::stream)
+        .anyMatch(part -> cellsByPart.get(key(row, part)).size() > 1);
+  }
+
+  private void reportAmbiguous(Row row, String cell) {
+    if (reported.add(cell)) {
+      ambiguities.add(
+          row.place(),
+          "the rule names %s may be one rule or several. If it is one, add %s; if each comma separates two rules, add --split-rules"
+              .formatted(Problems.quote(cell), Shell.command("--rule", cell)));
+    }
+  }
+
+  /** Refuses the export if {@link #of} has met a cell that the operator has to settle. */
+  void requireUnambiguous() {
+    ambiguities.throwIfAny();
   }
 
   private static List<String> key(Row row, String part) {

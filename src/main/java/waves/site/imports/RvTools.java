@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -95,17 +94,23 @@ public final class RvTools {
     this.file = file;
   }
 
-  /** {@code commaNames} are the cluster rules whose names have commas in them. */
-  public static Export read(Path file, List<String> commaNames, Consumer<String> notes)
-      throws IOException {
+  /**
+   * What the operator says about the commas in the column of rule names.
+   *
+   * @param inNames the cluster rules whose names contain a comma
+   * @param othersSeparate every other comma separates two rules
+   */
+  public record Commas(List<String> inNames, boolean othersSeparate) {}
+
+  public static Export read(Path file, Commas commas) throws IOException {
     try {
-      return new RvTools(file).export(commaNames, notes);
+      return new RvTools(file).export(commas);
     } catch (ZipException | ExcelReaderException e) {
       throw new BadInput(file + ": is not an .xlsx workbook: " + e.getMessage(), e);
     }
   }
 
-  private Export export(List<String> commaNames, Consumer<String> notes) throws IOException {
+  private Export export(Commas commas) throws IOException {
     Table.readable(file, Table.MOST_BYTES, problems);
     problems.throwIfAny();
     try (var zip = new ZipFile(file.toFile())) {
@@ -118,9 +123,9 @@ public final class RvTools {
       List<Row> hostRows = sheet(workbook, "vHost", HOSTS);
       hostRows.forEach(
           row -> listedHosts.merge(row.text("host"), row.text("host"), (_, _) -> NAMESAKES));
-      var rules = new ClusterRules(vmRows, commaNames, problems);
+      var rules = new ClusterRules(vmRows, commas, problems);
       List<Guest> vms = vmRows.stream().map(row -> vm(row, rules.of(row))).toList();
-      rules.noteGuesses(notes);
+      rules.requireUnambiguous();
       return new Export(hostRows.stream().map(this::host).toList(), vms, problems);
     }
   }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.cli.Main;
 import waves.site.Flow;
 import waves.site.Host;
@@ -515,10 +514,10 @@ class ImportCommandTest {
         c|poweredOn|2|8192|Affinity|web, east|P|esx-1
         """,
         TWO_HOSTS);
-    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(waves(RVTOOLS + "esx-1 --rule web,east --split-rules")).isZero();
     assertThat(site().vms())
         .extracting(Vm::affinityGroup)
-        .containsExactly("P/x", "P/x", "P/web, east");
+        .containsExactly("P/x", "P/x", "P/web,east");
   }
 
   @Test
@@ -530,12 +529,12 @@ class ImportCommandTest {
         b|poweredOn|2|8192|Anti Affinity|r1, r3|P|esx-1
         """,
         TWO_HOSTS);
-    assertThat(waves(RVTOOLS + "esx-1")).isZero();
+    assertThat(waves(RVTOOLS + "esx-1 --split-rules")).isZero();
     assertThat(site().vms()).extracting(Vm::spreadGroup).containsExactly("P/r1", "P/r1");
   }
 
   @Test
-  void aGuessAtNamesWithCommasIsNamedAndCanBeCorrected() throws IOException {
+  void namesThatMayBeOneRuleOrSeveralAreRefusedUntilTheOperatorChooses() throws IOException {
     writeWorkbook(
         """
         VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
@@ -546,16 +545,34 @@ class ImportCommandTest {
     assertThat(waves(RVTOOLS + "esx-1 --rule wbe,east")).isEqualTo(2);
     assertThat(said.toString()).contains("No VM is under the rule \"wbe,east\"");
 
-    assertThat(waves(RVTOOLS.replace("@site", "@guessed") + "esx-1")).isZero();
+    assertThat(waves(RVTOOLS + "esx-1")).isEqualTo(2);
     assertThat(said.toString())
-        .contains("\"db, east\" was read as several", "add --rule 'db, east'");
+        .contains("vInfo:3", "may be one rule or several", "--rule 'db, east'", "--split-rules");
+    assertThat(folder.resolve("site")).doesNotExist();
 
     said.getBuffer().setLength(0);
     assertThat(waves(RVTOOLS + "esx-1 --rule web,east")).isZero();
     assertThat(site().vms())
         .extracting(Vm::spreadGroup)
         .containsExactly("P/web,east", "P/db, east");
-    assertThat(said.toString()).doesNotContain("several rules");
+  }
+
+  @Test
+  void oneConfirmedNameDoesNotSettleTheRestOfItsCell() throws IOException {
+    writeWorkbook(
+        """
+        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
+        a|poweredOn|2|8192|Anti Affinity|web, east, db, west|P|esx-1
+        b|poweredOn|2|8192|Anti Affinity|db, north|P|esx-1
+        c|poweredOn|2|8192|Anti Affinity|dns, south|P|esx-1
+        """,
+        TWO_HOSTS);
+    assertThat(waves(RVTOOLS + "esx-1 --rule web,east")).isEqualTo(2);
+    assertThat(said.toString()).contains("vInfo:2", "vInfo:3").doesNotContain("vInfo:4");
+    assertThat(waves(RVTOOLS + "esx-1 --rule web,east --rule db,west")).isZero();
+    assertThat(site().vms())
+        .extracting(Vm::spreadGroup)
+        .containsExactly("P/db,west", "P/db, north", "P/dns, south");
   }
 
   @Test
@@ -830,22 +847,5 @@ class ImportCommandTest {
         .setOut(new PrintWriter(said))
         .setErr(new PrintWriter(said))
         .execute(args);
-  }
-
-  @Test
-  @KnownBug(value = "comma-names-share-a-group", failsWith = "the spread groups")
-  void rulesWhoseNamesShareAPartStayApartUnasked() throws IOException {
-    writeWorkbook(
-        """
-        VM|Powerstate|CPUs|Memory|Cluster rule(s)|Cluster rule name(s)|Cluster|Host
-        a|poweredOn|2|8192|Anti Affinity|web, east|P|esx-1
-        b|poweredOn|2|8192|Anti Affinity|db, east|P|esx-1
-        """,
-        TWO_HOSTS);
-    assertThat(waves(RVTOOLS + "esx-1")).isZero();
-    assertThat(site().vms())
-        .extracting(Vm::spreadGroup)
-        .as("the spread groups")
-        .doesNotHaveDuplicates();
   }
 }
