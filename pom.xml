@@ -214,6 +214,10 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>
         <configuration>
+          <sourceDirectories>
+            <sourceDirectory>src/main/protobuf</sourceDirectory>
+            <sourceDirectory>src/released/protobuf</sourceDirectory>
+          </sourceDirectories>
           <protocVersion>${protobuf.version}</protocVersion>
           <!-- The class of a message that was removed would break the next build. -->
           <cleanOutputDirectories>true</cleanOutputDirectories>
@@ -223,6 +227,18 @@
         </configuration>
         <executions>
           <execution><goals><goal>generate</goal></goals></execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- The frozen readers of the log formats that earlier releases wrote. -->
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+        <version>3.6.1</version>
+        <executions>
+          <execution>
+            <goals><goal>add-source</goal></goals>
+            <configuration><sources><source>src/released/java</source></sources></configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -242,7 +258,7 @@
             <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try,-this-escape,-fallthrough</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
-            <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:HandleTestAssertionLibraries=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,org.junit.jupiter.api.io.TempDir -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:UnusedNestedClass:ERROR -Xep:DefaultCharset:ERROR -Xep:ReferenceEquality:ERROR -Xep:IntLongMath:ERROR -Xep:NarrowingCompoundAssignment:ERROR -Xep:StreamResourceLeak:ERROR -Xep:WaitNotInLoop:ERROR -Xep:MissingOverride:ERROR -Xep:NonAtomicVolatileUpdate:ERROR</arg>
+            <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/(generated-sources|src/released)/.* -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:HandleTestAssertionLibraries=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,org.junit.jupiter.api.io.TempDir -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:UnusedNestedClass:ERROR -Xep:DefaultCharset:ERROR -Xep:ReferenceEquality:ERROR -Xep:IntLongMath:ERROR -Xep:NarrowingCompoundAssignment:ERROR -Xep:StreamResourceLeak:ERROR -Xep:WaitNotInLoop:ERROR -Xep:MissingOverride:ERROR -Xep:NonAtomicVolatileUpdate:ERROR</arg>
             <arg>-J-XX:+UseSerialGC</arg>
             <arg>-J-XX:TieredStopAtLevel=1</arg>
             <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>

@@ -1,8 +1,11 @@
 package waves;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import waves.control.proto.Assignment;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.Undo;
+import waves.control.replica.StoredLedger;
 
 /** Dependencies point one way, and the decisions stay apart from the world that they act on. */
 class LayersTest {
@@ -35,7 +39,8 @@ class LayersTest {
           "net",
           "control",
           "planner",
-          "site");
+          "site",
+          "released");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -76,6 +81,41 @@ class LayersTest {
           .resideInAPackage(driver)
           .check(PRODUCT);
     }
+  }
+
+  /** An entry keeps its meaning only if no change to the product can reach its reader. */
+  @Test
+  void theFrozenReadersUseNothingOfTheProduct() {
+    noClasses()
+        .that(resideInAPackage("waves.released.."))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("waves..").and(resideOutsideOfPackages("waves.released..")))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theProductCallsTheFrozenReadersInOnePlace() {
+    var product = resideOutsideOfPackages("waves.released..");
+    var reader = name(StoredLedger.class.getName());
+    var conversion = nameMatching("waves.control.replica.Format5Conversion.*");
+    noClasses()
+        .that(product.and(not(reader)).and(not(conversion)))
+        .should()
+        .dependOnClassesThat(resideInAPackage("waves.released.."))
+        .check(PRODUCT);
+    noClasses()
+        .that(product)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("waves.released.*..")
+                .and(resideOutsideOfPackages("waves.released.format5.proto")))
+        .check(PRODUCT);
+    noClasses()
+        .that(conversion)
+        .should()
+        .dependOnClassesThat(resideInAPackage("waves.released"))
+        .check(PRODUCT);
   }
 
   /** Tests have every library, and an agent that starts from its cache does not. */

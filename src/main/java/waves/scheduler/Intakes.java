@@ -15,6 +15,7 @@ import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
+import waves.control.replica.StoredLedger;
 
 /**
  * Makes log entries ready for the loop. A leader prepares an inventory before it is logged, since
@@ -40,9 +41,6 @@ final class Intakes {
       commandField = abridged.toByteArray();
     }
   }
-
-  /** More than any entry but a command can be, as an agent's frames are half of it. */
-  private static final int LARGE_BYTES = 2 << 20;
 
   private final List<Awaited> awaited = new CopyOnWriteArrayList<>();
 
@@ -92,10 +90,7 @@ final class Intakes {
         return new Ready(logged.entry, one.intake);
       }
     }
-    Entry entry =
-        bytes.length > LARGE_BYTES
-            ? Entry.parseFrom(RepeatedNames.dropFrom(bytes))
-            : Entry.parseFrom(bytes);
+    Entry entry = StoredLedger.parse(bytes);
     try {
       if (entry.getVersion() != Ledger.FORMAT_VERSION
           || !(entry.getCommand().hasSurvey() || entry.getCommand().getEvacuate().hasInventory())) {

@@ -44,7 +44,7 @@ final class LocalEvents implements EventSource {
 
   @Override
   public Optional<List<EventRecord>> after(long index) {
-    return loop.call(() -> Optional.ofNullable(core.ledger().events().after(index, MOST_AT_ONCE)));
+    return loop.call(() -> Optional.ofNullable(core.eventsAfter(index, MOST_AT_ONCE)));
   }
 
   @Override

@@ -40,7 +40,7 @@ class RepeatedNamesTest {
     var inventory = Inventories.encode(SiteReader.read(Path.of("examples/demo")));
     var evacuate = entry.setVeto("no").getCommandBuilder().getEvacuateBuilder();
     evacuate.setInventory(inventory).addRacks("one").addHosts("one").setStartEpochMs(0);
-    Entry whole = entry.build();
-    assertThat(Entry.parseFrom(RepeatedNames.dropFrom(whole.toByteArray()))).isEqualTo(whole);
+    entry.getCommandBuilder().setUser("x".repeat(3 << 20));
+    assertThat(decoded()).isEqualTo(entry.build());
   }
 }

@@ -24,7 +24,7 @@ public final class Archive {
   /** The ledger as it was when that evacuation was closed. Any thread may ask. */
   public static Ledger open(PastEvacuation record) {
     try {
-      return Upgrade.of(Snapshots.restore(Snapshot.parseFrom(record.getLedger())));
+      return Snapshots.restore(Snapshot.parseFrom(record.getLedger()));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("evacuation " + record.getNumber() + " cannot be read", e);
     }

@@ -16,6 +16,8 @@ record CloudRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     for (String name : CloudRows.vmsOf(changes)) {
       if (fleet.find(name) instanceof VmState vm) {
         fleet.declare(fleet.ownRow(vm), vm.declared().getSource());
+        // The group keeps a copy of its members' rules, which the cloud's row may have changed.
+        fleet.groups().followRequests(vm.group());
         presences.followCloud(fleet.get(name));
       }
     }

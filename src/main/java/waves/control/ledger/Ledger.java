@@ -42,7 +42,7 @@ public final class Ledger {
    * Of the log entries and snapshots that this release writes. Any change in what replay does needs
    * a new one, which an older replica refuses, since it would otherwise differ from its peers.
    */
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
 
   private Attempts attempts = new Attempts();
   private Transfers transfers = new Transfers();

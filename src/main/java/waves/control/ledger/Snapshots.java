@@ -104,9 +104,8 @@ public final class Snapshots {
   }
 
   public static Ledger restore(Snapshot in) {
-    int format = Math.clamp(in.getVersion(), Format4.VERSION, Ledger.FORMAT_VERSION);
-    Ledger.requireFormat(in.getVersion(), format, "snapshot");
-    Ledger ledger = new Ledger(format);
+    Ledger.requireFormat(in.getVersion(), Ledger.FORMAT_VERSION, "snapshot");
+    Ledger ledger = new Ledger();
     if (in.getDeclared().hasCloud()) {
       ledger.fleet().cloud().apply(in.getDeclared().getCloud());
     }

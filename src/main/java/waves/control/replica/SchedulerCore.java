@@ -1,6 +1,7 @@
 package waves.control.replica;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import waves.control.ledger.inventory.Intake;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
+import waves.control.proto.EventRecord;
 import waves.control.proto.HostKey;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
@@ -54,6 +56,11 @@ public final class SchedulerCore {
   /** The index of this replica's latest event. */
   public long lastEvent() {
     return stored.lastEvent();
+  }
+
+  /** Up to so many events that follow this index, or null if they are no longer kept. */
+  public @Nullable List<EventRecord> eventsAfter(long index, int most) {
+    return stored.eventsAfter(index, most);
   }
 
   public Snapshot snapshot() {

@@ -2,38 +2,39 @@ package waves.control.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
-import waves.control.ledger.Format4;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Snapshots;
-import waves.control.ledger.Upgrade;
 import waves.control.ledger.inventory.Intake;
 import waves.control.proto.Entry;
+import waves.control.proto.EventRecord;
 import waves.control.proto.Snapshot;
-import waves.control.upgrade.ReleasedLedger;
+import waves.released.ReleasedLedger;
 
 /**
- * One replica's ledger, whichever releases wrote its log. Entries of earlier formats are replayed
- * by their own rules, and the first entry of today's format takes over what they built. No earlier
- * one can follow it, since a scheduler stops at a format that it does not know.
+ * One replica's ledger, whichever releases wrote its log. The frozen {@link ReleasedLedger} replays
+ * entries of earlier formats, and the first entry of today's format takes over what they built. No
+ * earlier entry can follow that one, since a scheduler stops at a format that it does not know.
  *
- * <p>Until then today's ledger is made on demand, at the cost of a snapshot. What a follower needs
- * after each entry can be had without it.
+ * <p>While the log still ends in an earlier format, today's ledger is converted on demand, which
+ * costs as much as a snapshot. So what a follower needs after every entry, namely the open attempts
+ * and the events, is served without a whole conversion.
  */
-final class StoredLedger {
+public final class StoredLedger {
+  /** The state, while the log ends in an entry of an earlier format. */
   private @Nullable ReleasedLedger released;
 
-  /** Both are null while they are behind the released ledger. */
+  /** Null while it has not been converted since the released ledger last changed. */
   private @Nullable Ledger ledger = new Ledger();
 
+  /** The open attempts alone, converted for use while {@link #ledger} is null. */
   private @Nullable Attempts attempts;
-
-  /** What the log has built, while its last entry is of format 4. */
-  private @Nullable Ledger format4;
 
   /** Whether {@link #ledger} is the one that today's entries are to change. */
   private boolean takenOver = true;
@@ -41,29 +42,43 @@ final class StoredLedger {
   /** Whether the log has reached today's format. */
   private boolean current;
 
+  StoredLedger() {}
+
+  /**
+   * Parses a stored entry of any format. One of an earlier format is only carried by today's
+   * message, whose unknown fields hold what has since been removed.
+   */
+  public static Entry parse(byte[] stored) throws IOException {
+    CodedInputStream in = CodedInputStream.newInstance(stored);
+    boolean earlier =
+        WireFormat.getTagFieldNumber(in.readTag()) == Entry.VERSION_FIELD_NUMBER
+            && ReleasedLedger.reads(in.readUInt32());
+    return earlier
+        ? Entry.parseFrom(ReleasedLedger.withoutRepeatedNames(stored))
+        : Entry.parseFrom(stored);
+  }
+
   Ledger get() {
     if (ledger == null) {
-      ledger = Snapshots.restore(requireNonNull(released).converted(false));
+      ledger = convert(false);
     }
     return ledger;
   }
 
-  /** The ledger that today's entries change, which a leader may hold on to. */
+  /**
+   * The ledger that today's entries change, which a leader may hold on to. The released state is
+   * kept until such an entry commits, since a scheduler of an earlier release may still lead again.
+   */
   Ledger takeOver() {
     if (!takenOver) {
-      ledger = Upgrade.of(inFormat4());
+      ledger = convert(true);
       takenOver = true;
     }
     return get();
   }
 
-  private Ledger inFormat4() {
-    if (format4 != null) {
-      return format4;
-    }
-    return released == null
-        ? new Ledger(Format4.VERSION)
-        : Snapshots.restore(released.converted(true));
+  private Ledger convert(boolean last) {
+    return Snapshots.restore(Format5Conversion.snapshot(requireNonNull(released).handOver(last)));
   }
 
   Attempts attempts() {
@@ -71,68 +86,69 @@ final class StoredLedger {
       return ledger.attempts();
     }
     if (attempts == null) {
-      attempts = Snapshots.restore(requireNonNull(released).attempts()).attempts();
+      Snapshot part = Format5Conversion.snapshot(requireNonNull(released).handOverAttempts());
+      attempts = Snapshots.restore(part).attempts();
     }
     return attempts;
   }
 
-  /** Earlier formats have one era. */
   long era() {
-    return released != null ? 0 : get().era().getNumber();
+    return released != null ? released.era() : get().era().getNumber();
   }
 
   long lastEvent() {
     return released != null ? released.lastEvent() : get().events().lastIndex();
   }
 
+  /** Up to so many events that follow this index, or null if they are no longer kept. */
+  @Nullable List<EventRecord> eventsAfter(long index, int most) {
+    if (released == null) {
+      return get().events().after(index, most);
+    }
+    var events = released.eventsAfter(index, most);
+    return events == null ? null : Format5Conversion.events(events);
+  }
+
   Ledger.Applied apply(Entry entry, @Nullable Intake intake) {
-    boolean frozen = ReleasedLedger.reads(entry.getVersion());
-    if (!frozen && entry.getVersion() != Format4.VERSION) {
+    if (!ReleasedLedger.reads(entry.getVersion())) {
       Ledger.Applied applied = takeOver().apply(entry, intake);
       released = null;
-      format4 = null;
       current = true;
       return applied;
     }
-    if (current || (frozen && format4 != null)) {
+    if (current) {
       var fault = new IllegalStateException("an entry of an earlier format follows one of a later");
       return new Ledger.Applied(List.of(), null, List.of(fault));
     }
-    if (!frozen) {
-      follow(inFormat4());
-      return get().apply(entry, intake);
-    }
     ReleasedLedger older = released != null ? released : new ReleasedLedger();
-    ReleasedLedger.Applied applied = older.apply(entry);
+    ReleasedLedger.Applied applied = older.apply(entry.toByteString());
     follow(older);
-    return new Ledger.Applied(applied.attempts(), null, applied.faults());
+    return new Ledger.Applied(
+        Format5Conversion.attempts(applied.attempts()), null, applied.faults());
   }
 
+  /** In the format of the log's last entry, so that a peer of that release can install it. */
   Supplier<Snapshot> snapshot() {
-    return released != null
-        ? Suppliers.ofInstance(released.snapshot())
-        : Snapshots.begin(format4 != null ? format4 : get());
+    if (released == null) {
+      return Snapshots.begin(get());
+    }
+    var begun = released.snapshot();
+    return () -> Format5Conversion.recast(begun.get(), Snapshot.parser());
   }
 
   void restore(Snapshot snapshot) {
     if (ReleasedLedger.reads(snapshot.getVersion())) {
-      follow(new ReleasedLedger(snapshot));
+      follow(new ReleasedLedger(snapshot.toByteString()));
     } else {
-      follow(Snapshots.restore(snapshot));
+      ledger = Snapshots.restore(snapshot);
+      released = null;
+      takenOver = true;
+      current = true;
     }
-  }
-
-  private void follow(Ledger next) {
-    ledger = next;
-    released = null;
-    format4 = next.isFormat4() ? next : null;
-    current = !next.isFormat4();
-    takenOver = current;
   }
 
   private void follow(ReleasedLedger older) {
     released = older;
-    format4 = null;
     ledger = null;
     attempts = null;
     takenOver = false;

@@ -58,7 +58,7 @@ public final class RandomEntries {
   }
 
   /** The same, and stores, windows, seeds, cloud rows, bookings, eras and failed checks. */
-  RandomEntries withEverything() {
+  public RandomEntries withEverything() {
     more = new RandomDisksAndClouds(this, ledger);
     return withDrains();
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Entry;
 import waves.control.proto.Snapshot;
@@ -92,22 +94,23 @@ class StoredLedgerTest {
     assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
   }
 
-  @Test
-  void theReleaseOfFormat4MayLeadAgainUntilAnEntryOfThisOneCommits() throws IOException {
-    admitIn(3);
-    apply(stored, 4, "proof {}");
-    assertThat(stored.takeOver().isFormat4()).isFalse();
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aLaterReleaseMayLeadAgainUntilAnEntryOfThisOneCommits(int format) throws IOException {
+    admitIn(format - 1);
+    apply(stored, format, "proof {}");
+    stored.takeOver();
     StoredLedger again = restarted();
 
-    assertThat(apply(again, 4, COMMIT).attempts())
-        .isEqualTo(apply(stored, 4, COMMIT).attempts())
+    assertThat(apply(again, format, COMMIT).attempts())
+        .isEqualTo(apply(stored, format, COMMIT).attempts())
         .hasSize(1);
-    assertThat(stored.snapshot().get().getVersion()).isEqualTo(4);
-    assertThat(apply(stored, 3, COMMIT).faults()).hasSize(1);
+    assertThat(stored.snapshot().get().getVersion()).isEqualTo(format);
+    assertThat(apply(stored, format - 1, COMMIT).faults()).hasSize(1);
 
     apply(stored, Ledger.FORMAT_VERSION, "proof {}");
     apply(again, Ledger.FORMAT_VERSION, "proof {}");
-    assertThat(apply(stored, 4, COMMIT).faults()).hasSize(1);
+    assertThat(apply(stored, format, COMMIT).faults()).hasSize(1);
     assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
     assertThat(stored.get().fleet().get("web").host().name()).isEqualTo("b1");
   }

@@ -1,0 +1,28 @@
+package waves.released.format5;
+
+import waves.released.format5.proto.CloudChanges;
+
+/** Applies what has changed in the cloud. It visits only the VMs that the record names. */
+record CloudRecords(Ledger ledger, MoveRecords moves, Presences presences) {
+
+  void apply(CloudChanges changes) {
+    Fleet fleet = ledger.fleet();
+    long before = fleet.cloud().planRevision();
+    fleet.cloud().apply(changes);
+    if (fleet.cloud().planRevision() == before) {
+      return;
+    }
+    for (String name : CloudRows.vmsOf(changes)) {
+      if (fleet.find(name) instanceof VmState vm) {
+        fleet.declare(fleet.ownRow(vm), vm.declared().getSource());
+        presences.followCloud(fleet.get(name));
+      }
+    }
+    // A host's row comes after those of its guests, so the cloud is now known to lack the others.
+    changes
+        .getHostsList()
+        .forEach(host -> fleet.absentFrom(host.getName()).forEach(presences::followCloud));
+    ledger.revise();
+    moves.abortUnwanted("the cloud has changed");
+  }
+}

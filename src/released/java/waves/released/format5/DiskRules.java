@@ -1,0 +1,339 @@
+package waves.released.format5;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.AskDrain;
+import waves.released.format5.proto.DiskCopy;
+import waves.released.format5.proto.GuestDisk;
+import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.Scope;
+import waves.released.planner.DiskMove;
+import waves.released.planner.Goal;
+import waves.released.planner.Obstacle;
+import waves.released.site.Evacuation;
+import waves.released.site.Host;
+import waves.released.site.Shell;
+import waves.released.site.Store;
+import waves.released.site.Vm;
+import waves.released.site.VmDisks;
+
+/**
+ * Which disks go with their VMs: the local ones, and those on a store that stands in what is being
+ * emptied. It never changes, so any thread may read it.
+ *
+ * @param evacuated the stores that stand in what the evacuation empties
+ * @param drained the same for each drain of hosts, by its id
+ * @param down by store, the name of a request that takes it down. No disk goes to such a store
+ * @param keptIdle by store, a host beside it that is kept empty. Nor does a drain's go to these
+ * @param filled by any other store, the name of a request that may send it disks, now or later
+ * @param exposedRacks by rack of the hall that is being emptied, a store of it that gets no disks
+ *     only until a command about some other rack
+ */
+public record DiskRules(
+    Evacuation evacuation,
+    boolean preparing,
+    Map<String, Store> stores,
+    Set<String> evacuated,
+    SetMultimap<Long, String> drained,
+    Map<String, String> down,
+    Map<String, String> keptIdle,
+    Map<String, String> filled,
+    Map<String, String> exposedRacks,
+    boolean isFormat4) {
+
+  static DiskRules of(Ledger ledger) {
+    Fleet fleet = ledger.fleet();
+    Set<String> evacuated = new HashSet<>();
+    SetMultimap<Long, String> drained = HashMultimap.create();
+    for (Store store : fleet.site().stores()) {
+      Scope scope = ledger.emptying();
+      if ((scope.getWholeHall() && store.hall().equals(scope.getHall()))
+          || scope.getHostsList().stream()
+              .anyMatch(name ->
+                  fleet.findHost(name) instanceof Host host
+                      && store.standsIn(host.hall(), host.rack()))) {
+        evacuated.add(store.name());
+      }
+      fleet.hostDrains().open().stream()
+          .filter(drain -> takesDown(drain, store, fleet.files()))
+          .forEach(drain -> drained.put(drain.getId(), store.name()));
+    }
+    Map<String, String> down = new HashMap<>();
+    if (!ledger.isFormat4()) {
+      evacuated.forEach(store -> down.put(store, Goal.EVACUATION));
+      for (HostDrain drain : fleet.hostDrains().open()) {
+        drained.get(drain.getId()).forEach(store -> down.put(store, drain.getAsked().getName()));
+      }
+    }
+    Map<String, String> keptIdle = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      fleet.drains().keptEmpty().stream()
+          .filter(name ->
+              fleet.findHost(name) instanceof Host host && store.standsIn(host.hall(), host.rack()))
+          .findFirst()
+          .ifPresent(host -> keptIdle.put(store.name(), host));
+    }
+    Map<String, String> filled = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      if (evacuated.contains(store.name())) {
+        filled.put(store.movesTo(), Goal.EVACUATION);
+      }
+      fleet.hostDrains().open().stream()
+          .filter(drain -> willTakeDown(drain, store, fleet.files()))
+          .forEach(drain -> filled.put(store.movesTo(), drain.getAsked().getName()));
+    }
+    Set<String> wanted = new HashSet<>(filled.keySet());
+    fleet.site().stores().stream()
+        .filter(store -> store.hall().equals(fleet.files().fromHall()))
+        .forEach(store -> wanted.add(store.movesTo()));
+    filled
+        .keySet()
+        .removeIf(
+            store -> store.isEmpty() || down.containsKey(store) || keptIdle.containsKey(store));
+    for (HostDrain drain : fleet.hostDrains().all()) {
+      fleet.site().stores().stream()
+          .filter(store -> isHeldByProgram(drain, store, fleet))
+          .forEach(store -> down.putIfAbsent(store.name(), drain.getAsked().getName()));
+    }
+    Map<String, String> exposedRacks = new HashMap<>();
+    for (Store store : fleet.site().stores()) {
+      if (wanted.contains(store.name())
+          && !filled.containsKey(store.name())
+          && !ledger.isFormat4()) {
+        fleet.racksToEmpty().keySet().stream()
+            .filter(rack -> store.standsIn(fleet.files().fromHall(), rack))
+            .filter(rack -> !keepsDisksOut(rack, store, ledger))
+            .forEach(rack -> exposedRacks.put(rack, store.name()));
+      }
+    }
+    return new DiskRules(
+        fleet.site().evacuation(),
+        ledger.transfers().isPreparing(),
+        Maps.uniqueIndex(fleet.site().stores(), Store::name),
+        evacuated,
+        drained,
+        down,
+        keptIdle,
+        filled,
+        exposedRacks,
+        ledger.isFormat4());
+  }
+
+  /** Whether the store stays barred until a command opens a host of this very rack. */
+  private static boolean keepsDisksOut(String rack, Store store, Ledger ledger) {
+    Fleet fleet = ledger.fleet();
+    Scope scope = ledger.emptying();
+    List<String> hosts = fleet.racksToEmpty().get(rack).stream().map(Host::name).toList();
+    boolean isEvacuated =
+        (scope.getWholeHall() && store.hall().equals(scope.getHall()))
+            || !Collections.disjoint(scope.getHostsList(), hosts);
+    return (isEvacuated && !fleet.drains().isOpenUntilStart())
+        || !Collections.disjoint(fleet.drains().keptEmpty(), hosts)
+        || fleet.hostDrains().open().stream()
+            .anyMatch(drain ->
+                takesDown(drain, store, fleet.files())
+                    && !Collections.disjoint(drain.getOutList(), hosts));
+  }
+
+  /** A program that outlasts its host's turn may still cut the power of that host's rack. */
+  private static boolean isHeldByProgram(HostDrain drain, Store store, Fleet fleet) {
+    return drain.getRunsList().stream()
+        .anyMatch(run ->
+            fleet.findHost(run.getHost()) instanceof Host host
+                && store.standsIn(host.hall(), host.rack())
+                && takesDown(drain.toBuilder().addOut(host.name()).build(), store, fleet.files()));
+  }
+
+  /** Whether the drain takes the store down now, or once the turn of its rack has come. */
+  static boolean willTakeDown(HostDrain drain, Store store, SiteIndex files) {
+    return takesDown(drain.toBuilder().addAllOut(drain.getWaitingList()).build(), store, files);
+  }
+
+  /** The racks of the hall that is being emptied in which a store may get disks. */
+  Set<String> filledRacks(SiteIndex files) {
+    return Stream.concat(
+            exposedRacks.keySet().stream(),
+            filled.keySet().stream()
+                .map(stores::get)
+                .filter(Objects::nonNull)
+                .flatMap(store ->
+                    files.racksToEmpty().keySet().stream()
+                        .filter(rack -> store.standsIn(files.fromHall(), rack))))
+        .collect(toSet());
+  }
+
+  /**
+   * A drain of single hosts, or one that rolls through a rack or hall, leaves the racks their
+   * power.
+   */
+  static boolean takesDown(HostDrain drain, Store store, SiteIndex files) {
+    AskDrain asked = HostDrains.inEffect(drain);
+    return HostDrains.emptiesAll(asked, store.hall())
+        || (asked.getAtOnce() == 0
+            && asked.getHall().equals(store.hall())
+            && !Collections.disjoint(asked.getRacksList(), store.racks()))
+        || drain.getWithRackList().stream()
+            .anyMatch(name ->
+                files.findHost(name) instanceof Host host
+                    && host.hall().equals(store.hall())
+                    && store.racks().contains(host.rack())
+                    && drain.getOutList().contains(name));
+  }
+
+  /** Where the VM is due, or else where a preparation expects it to be. */
+  public @Nullable Goal goal(VmState vm) {
+    return vm.goal() == null && vm.present() && !vm.excluded() && isPreparedFor(vm)
+        ? new Goal(evacuation.targets(), vm.home(), 0, null, Goal.EVACUATION)
+        : vm.goal();
+  }
+
+  private boolean isPreparedFor(VmState vm) {
+    return preparing
+        && vm.host().hall().equals(evacuation.from())
+        && !(vm.askedHall().equals(evacuation.from()) && (isFormat4 || vm.pending()));
+  }
+
+  /** The copies that a move to the VM's {@link #goal} needs. */
+  public List<DiskCopy> copies(VmState vm) {
+    if (vm.observed().getDisksCount() == 0) {
+      return List.of();
+    }
+    Set<String> leaving = leaving(vm);
+    return vm.observed().getDisksList().stream()
+        .filter(disk -> disk.getStore().isEmpty() || leaving.contains(disk.getStore()))
+        .map(disk ->
+            DiskCopy.newBuilder()
+                .setName(disk.getName())
+                .setSizeBytes(disk.getSizeBytes())
+                .setFromStore(disk.getStore())
+                .setStore(stores.get(disk.getStore()) instanceof Store store ? store.movesTo() : "")
+                .build())
+        .toList();
+  }
+
+  /** The disks that go with the VM to its {@link #goal}, or null if none does. */
+  public @Nullable DiskMove move(VmState vm) {
+    VmDisks disks = vm.vm().disks();
+    if (!disks.mayMove() || goal(vm) == null) {
+      return null;
+    }
+    Set<String> leaving = leaving(vm);
+    boolean listed = vm.observed().getDisksCount() > 0;
+    DiskMove sum = null;
+    for (GuestDisk disk : listed ? vm.observed().getDisksList() : List.of(asFilesHaveIt(vm))) {
+      Store store = leaving.contains(disk.getStore()) ? stores.get(disk.getStore()) : null;
+      if (store == null && !disk.getStore().isEmpty()) {
+        continue;
+      }
+      sum = sum == null ? new DiskMove(0, "", "", null) : sum;
+      Obstacle obstacle =
+          sum.obstacle() == null && store != null ? stranded(vm, store, leaving) : sum.obstacle();
+      if (obstacle == null && !disk.getObstacle().isEmpty()) {
+        obstacle =
+            new Obstacle(
+                "its disk %s cannot be copied: %s".formatted(disk.getName(), disk.getObstacle()),
+                null);
+      }
+      sum =
+          new DiskMove(
+              sum.bytes() + disk.getDataBytes(),
+              store == null ? sum.fromStore() : store.name(),
+              store == null ? sum.toStore() : store.movesTo(),
+              obstacle);
+    }
+    return sum;
+  }
+
+  private @Nullable Obstacle stranded(VmState vm, Store store, Set<String> leaving) {
+    if (!leaving.contains(store.movesTo()) && down.get(store.movesTo()) instanceof String drain) {
+      return new Obstacle(
+          "its disks must go to store %s, which drain %s takes down. End that and its program once the store is to keep its power, or change the moves_to of %s in site.yaml"
+              .formatted(store.movesTo(), drain, store.name()),
+          Shell.option("waves drain --end", drain));
+    } else if (keptIdle.get(store.movesTo()) instanceof String host
+        && !isNightsTarget(vm, store.movesTo())) {
+      return new Obstacle(
+          "its disks must go to store %s, whose rack was evacuated and may have lost its power. Open each host of that rack once it is to keep it"
+              .formatted(store.movesTo()),
+          Shell.command("waves cordon --undo", host));
+    }
+    return DiskMove.stranded(store, leaving);
+  }
+
+  /** A night, or its preparation, has asked for disks there after the rack was last called safe. */
+  private boolean isNightsTarget(VmState vm, String store) {
+    return !vm.drainsOnly()
+        && stores.get(store) instanceof Store known
+        && evacuation.targets().contains(known.hall());
+  }
+
+  /** Files stand for a listing that has yet to come. One that lacks the disks blocks their VM. */
+  private static GuestDisk asFilesHaveIt(VmState vm) {
+    VmDisks disks = vm.vm().disks();
+    String unlisted =
+        "the agent of %s lists none; start that agent with %s, or correct vms.csv"
+            .formatted(vm.host().name(), folderOption(disks.store()));
+    return GuestDisk.newBuilder()
+        .setName("of vms.csv")
+        .setStore(disks.store())
+        .setDataBytes(disks.bytes())
+        .setObstacle(vm.seen() ? unlisted : "")
+        .build();
+  }
+
+  /** How an agent is told of its folder for the store, or for local disks. */
+  public static String folderOption(String store) {
+    return store.isEmpty() ? "disks=DIR" : "store=%s:DIR".formatted(store);
+  }
+
+  /** The stores that lose power behind the VM. */
+  private Set<String> leaving(VmState vm) {
+    Set<String> leaving = new HashSet<>();
+    boolean turnsBack = vm.goal() != null && !vm.due() && !vm.drainsOnly() && !isFormat4;
+    vm.drains().forEach(drain -> leaving.addAll(drained.get(drain)));
+    // A store that names no other does not keep a split group from turning back.
+    leaving.removeIf(
+        name -> turnsBack && stores.get(name) instanceof Store store && store.movesTo().isEmpty());
+    String hall = evacuation.from();
+    if (goal(vm) instanceof Goal goal
+        && vm.host().hall().equals(hall)
+        && !goal.halls().contains(hall)) {
+      leaving.addAll(evacuated);
+      // A preparation alone blocks no move that was asked for.
+      stores.values().stream()
+          .filter(store -> preparing && store.hall().equals(hall))
+          .filter(store -> vm.goal() == null || !store.movesTo().isEmpty())
+          .forEach(store -> leaving.add(store.name()));
+    }
+    return leaving;
+  }
+
+  /** What a hypervisor has listed outranks the files. */
+  static Vm inForce(Vm vm, List<GuestDisk> listed) {
+    if (listed.isEmpty()) {
+      return vm;
+    }
+    long bytes = 0;
+    long localBytes = 0;
+    String store = vm.store();
+    for (GuestDisk disk : listed) {
+      bytes += disk.getDataBytes();
+      localBytes += disk.getStore().isEmpty() ? disk.getDataBytes() : 0;
+      store = disk.getStore().isEmpty() ? store : disk.getStore();
+    }
+    return vm.withDisks(
+        new VmDisks(store, Math.max(1, bytes), localBytes, vm.disks().writeBytesPerS()));
+  }
+}

@@ -1,0 +1,464 @@
+package waves.released.format5;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import waves.released.format5.proto.AskDrain;
+import waves.released.format5.proto.DrainPause;
+import waves.released.format5.proto.EventRecord.Kind;
+import waves.released.format5.proto.Findings;
+import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.Reply;
+import waves.released.format5.proto.SteerDrain;
+import waves.released.planner.Goal;
+import waves.released.site.Host;
+import waves.released.site.Shell;
+import waves.released.site.Site;
+
+/** Applies the commands that open and steer the drains of hosts. */
+record DrainCommands(Ledger ledger, long epochMs) {
+  private static final int MOST_OPEN = 1_000;
+  private static final int MOST_LEFT = 1_000;
+
+  Reply.Builder ask(AskDrain given) throws Refusal {
+    HostDrain known = drains().find(HostDrains.nameOf(given));
+    // Files may since have dropped or renamed what an open drain names.
+    AskDrain asked =
+        known != null
+                && known.getEndedEpochMs() == 0
+                && !ledger.isFormat4()
+                && namesTheSame(given, known.getAsked())
+            ? given.toBuilder()
+                .setName(known.getAsked().getName())
+                .setHall(known.getAsked().getHall())
+                .build()
+            : completed(given);
+    if (known != null && known.getEndedEpochMs() == 0) {
+      put(known.toBuilder().setAsked(repeated(known, asked)), "");
+      return reply(asked.getName(), "was asked for already");
+    } else if (drains().open().size() >= MOST_OPEN) {
+      throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
+    }
+    List<String> hosts = hostsOf(asked);
+    HostDrain.Builder drain =
+        HostDrain.newBuilder()
+            .setId(drains().lastId() + 1)
+            .setAsked(asked)
+            .addAllRuns(known == null ? List.of() : known.getRunsList())
+            .setAskedEpochMs(epochMs)
+            .addAllWaiting(hosts);
+    Fleet fleet = ledger.fleet();
+    if (!ledger.isFormat4()) {
+      fixReach(drain, fleet.files());
+      SplitCheck.requireStores(ledger, drain.build(), epochMs);
+    }
+    requireWayOut(drain.build(), hosts);
+    long nightMs =
+        new Requests(ledger, fleet, epochMs).isNightDue()
+            ? ledger.clock().acknowledgedEpochMs()
+            : 0;
+    put(drain.setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs), "asked for");
+    HostDrain opened = drain.build();
+    Set<String> filled =
+        Set.copyOf(
+            Sets.filter(
+                fleet.site().halls(), hall -> HostDrains.mayFill(opened, hall, fleet.files())));
+    String left = drains().goesWithScheduledNight(opened) ? fleet.files().fromHall() : "";
+    fleet.reopen(host -> filled.contains(host.hall()) && !host.hall().equals(left));
+    List<String> halls = drains().halls(drain, fleet.host(hosts.getFirst()).hall());
+    Reply.Builder reply =
+        reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+    var further = new FurtherHalls(fleet);
+    if (halls.stream().allMatch(further::has)) {
+      further.endFetches(fleet.withMatesOn(hosts));
+      fleet.withMatesOn(hosts).stream()
+          .filter(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))
+          .filter(vm -> !vm.assignment().hasOriginalHost() && !vm.assignment().getFromAnyHall())
+          .filter(vm -> !halls.contains(vm.host().hall()))
+          .findFirst()
+          .ifPresent(vm ->
+              Commands.addNote(
+                  reply,
+                  "that takes the place of moves to %s, such as that of %s"
+                      .formatted(vm.askedHall(), vm.name())));
+    }
+    return reply;
+  }
+
+  /** A restored log may lack the run of a program on a host whose turn, by it, has yet to come. */
+  void pauseRollingPrograms() {
+    for (HostDrain drain : drains().open()) {
+      if (drain.getAsked().getRunner().isEmpty() || drain.getWaitingCount() == 0) {
+        continue;
+      }
+      drains()
+          .put(drain.toBuilder().clearUnvouched().addAllUnvouched(drain.getWaitingList()).build());
+      if (drain.getPausesList().stream()
+          .noneMatch(pause -> pause.getOwner() == DrainPause.Owner.OPERATOR)) {
+        pause(
+            drains().get(drain.getId()),
+            DrainPauses.by(
+                DrainPause.Owner.OPERATOR,
+                "most schedulers were rebooted or restored; resume it once its program works on no"
+                    + " host that is shown as waiting"));
+      }
+    }
+  }
+
+  private static boolean namesTheSame(AskDrain given, AskDrain open) {
+    return given.getHostsList().equals(open.getHostsList())
+        && given.getRacksList().equals(open.getRacksList())
+        && (given.getHall().equals(open.getHall())
+            || (given.getHall().isEmpty() && given.getRacksCount() > 0));
+  }
+
+  /** Notes what loses power with the drain, so that no later files can hide it. */
+  static void fixReach(HostDrain.Builder drain, SiteIndex files) {
+    drain
+        .setAllAtOnce(
+            drain.getAsked().getAtOnce()
+                >= drain.getWaitingCount() + drain.getOutCount() + drain.getBackCount())
+        .addAllWithRack(HostDrains.withRack(drain.getAsked(), files));
+  }
+
+  private Reply.Builder reply(String name, String what) {
+    Fleet fleet = ledger.fleet();
+    HostDrain drain = requireNonNull(drains().find(name));
+    long vms =
+        fleet.withMatesOn(drain.getOutList()).stream()
+                .filter(vm -> vm.drains().contains(drain.getId()))
+                .count()
+            + drain.getWaitingList().stream().mapToLong(host -> fleet.residents(host).size()).sum();
+    return Reply.newBuilder().setVms((int) vms).setMessage("drain %s %s".formatted(name, what));
+  }
+
+  /** Checks the names, and fills in the drain's own and the hall of its racks. */
+  private AskDrain completed(AskDrain given) throws Refusal {
+    Site site = ledger.fleet().site();
+    Set<String> unknown = new TreeSet<>(given.getToHallsList());
+    unknown.add(given.getHall());
+    unknown.removeAll(Sets.union(site.halls(), Set.of("")));
+    Set<String> racks = Set.copyOf(given.getRacksList());
+    List<Host> inRacks =
+        site.hosts().stream()
+            .filter(host -> racks.contains(host.rack()))
+            .filter(host -> given.getHall().isEmpty() || given.getHall().equals(host.hall()))
+            .toList();
+    unknown.addAll(Sets.difference(racks, inRacks.stream().map(Host::rack).collect(toSet())));
+    given.getHostsList().stream()
+        .filter(host -> ledger.fleet().findHost(host) == null)
+        .forEach(unknown::add);
+    String name = HostDrains.nameOf(given);
+    if (!unknown.isEmpty()) {
+      throw new Refusal(
+          "the inventory has no such host, rack or hall: " + String.join(", ", unknown));
+    } else if (inRacks.stream().map(Host::hall).distinct().count() > 1) {
+      throw new Refusal("those racks are in several halls; name one with --hall");
+    } else if (racks.isEmpty()
+        && !given.getHall().isEmpty()
+        && given.getHostsList().stream()
+            .anyMatch(host -> !ledger.fleet().host(host).hall().equals(given.getHall()))) {
+      throw new Refusal(
+          "not all those hosts are in %s; drain a hall by itself".formatted(given.getHall()));
+    } else if (List.of(Goal.EVACUATION, Goal.MOVES, Goal.MOVES_BACK).contains(name)) {
+      throw new Refusal("the name %s is taken; give another with --name".formatted(name));
+    }
+    String hall = inRacks.isEmpty() ? given.getHall() : inRacks.getFirst().hall();
+    return given.toBuilder().setName(name).setHall(hall).build();
+  }
+
+  /** Those that it names, and then those of its racks or hall, in the order of the files. */
+  private List<String> hostsOf(AskDrain asked) {
+    boolean wholeHall = asked.getHostsCount() + asked.getRacksCount() == 0;
+    Set<String> racks = Set.copyOf(asked.getRacksList());
+    Stream<String> rest =
+        ledger.fleet().site().hosts().stream()
+            .filter(host ->
+                host.hall().equals(asked.getHall()) && (wholeHall || racks.contains(host.rack())))
+            .map(Host::name);
+    return Stream.concat(asked.getHostsList().stream(), rest)
+        .filter(host -> ledger.fleet().findHost(host) != null)
+        .distinct()
+        .toList();
+  }
+
+  private void requireWayOut(HostDrain drain, List<String> hosts) throws Refusal {
+    AskDrain asked = HostDrains.inEffect(drain);
+    Fleet fleet = ledger.fleet();
+    if (hosts.isEmpty()) {
+      throw new Refusal("name hosts, racks or a hall that has hosts");
+    }
+    boolean rolls = asked.getAtOnce() != 0 && asked.getAtOnce() < hosts.size();
+    Set<String> out = Sets.union(drains().out(), rolls ? Set.of() : Set.copyOf(hosts));
+    for (String hall : hosts.stream().map(host -> fleet.host(host).hall()).distinct().toList()) {
+      List<String> halls =
+          drains().halls(drain, hall).stream()
+              .filter(to -> !fleet.site().paths(hall, to).isEmpty())
+              .toList();
+      if (halls.isEmpty()) {
+        throw new Refusal("the site has no path there from " + hall);
+      } else if (fleet.site().hosts().stream()
+          .filter(host -> halls.contains(host.hall()) && !out.contains(host.name()))
+          .allMatch(fleet.drains()::isEvacuating)) {
+        throw new Refusal(
+            "every host of %s is to be empty; name another hall with --to, take a few hosts at a time with --at-once, or end another of `waves drains`"
+                .formatted(String.join(" and ", halls)));
+      }
+    }
+  }
+
+  private static AskDrain repeated(HostDrain known, AskDrain asked) throws Refusal {
+    AskDrain was = known.getAsked();
+    String runner = asked.getRunner().isEmpty() ? was.getRunner() : asked.getRunner();
+    AskDrain next =
+        was.toBuilder()
+            .setPriority(asked.getPriority())
+            .setRedundantStorage(asked.getRedundantStorage())
+            .setRunner(runner)
+            .build();
+    if (!next.equals(asked.toBuilder().setRunner(runner).build())) {
+      throw new Refusal(
+          "`%s` is open; repeat it as it is, end it, or give this one another --name"
+              .formatted(Details.drain(was)));
+    } else if (!was.getRunner().isEmpty()
+        && !runner.equals(was.getRunner())
+        && known.getPaused().isEmpty()) {
+      throw new Refusal(
+          "%s may be running a program on a host of this drain; once you know that it is not, `%s` and repeat this"
+              .formatted(was.getRunner(), Shell.option("waves drain --pause", was.getName())));
+    }
+    return next;
+  }
+
+  /** Takes a leader's word that these hosts are empty, where their drains still have them out. */
+  void noteEmptied(List<Findings.Emptied> found) {
+    for (Findings.Emptied some : found) {
+      for (HostDrain drain :
+          Iterables.filter(drains().open(), one -> one.getId() == some.getDrain())) {
+        Set<String> hosts = new LinkedHashSet<>(some.getHostsList());
+        hosts.retainAll(Set.copyOf(drain.getOutList()));
+        drain.getEmptiedList().forEach(hosts::remove);
+        if (!hosts.isEmpty()) {
+          long atMs =
+              Set.copyOf(drain.getVacantAtUpgradeList()).containsAll(hosts)
+                  ? drain.getEmptiedEpochMs()
+                  : epochMs;
+          drains().put(drain.toBuilder().addAllEmptied(hosts).setEmptiedEpochMs(atMs).build());
+        }
+      }
+    }
+  }
+
+  /** {@code notEmpty} are the hosts that the leader has not found empty, whatever the log holds. */
+  void steer(SteerDrain change, Set<String> notEmpty) throws Refusal {
+    String host = change.getDone() + change.getSkip() + change.getProgramFailed().getHost();
+    HostDrain drain = lookUp(change.getName(), host);
+    if (drain.getBackList().contains(host) || (drain.getEndedEpochMs() != 0 && change.getEnd())) {
+      return;
+    } else if (drain.getEndedEpochMs() != 0) {
+      throw new Refusal("drain %s has ended".formatted(change.getName()));
+    }
+    HostDrain.Builder next = drain.toBuilder();
+    if (change.getEnd()) {
+      next.setGivenUp(
+          drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList(), notEmpty));
+      giveUpVms(
+          next,
+          Stream.concat(
+              residents(Iterables.concat(drain.getOutList(), drain.getWaitingList())),
+              ledger.fleet().withMatesOn(drain.getOutList()).stream()
+                  .filter(vm -> vm.drains().contains(drain.getId()))));
+      put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
+    } else if (change.getResume()) {
+      FailedChecks.accept(ledger, drain.getId());
+      put(ProgramRuns.vouchedFor(next).clearPaused().clearPauses(), "resumed");
+    } else if (!change.getPause().isEmpty()) {
+      pause(drain, DrainPauses.worded(change.getPause(), drain.getOutList()));
+    } else if (change.hasProgramFailed()) {
+      requireBack(drain, host, false);
+      pause(drain, DrainPauses.after(change.getProgramFailed()));
+    } else {
+      requireBack(drain, host, change.hasDone());
+      DrainPauses.lift(next, DrainPause.Owner.PROGRAM, host);
+      next.setGivenUp(drain.getGivenUp() + occupied(List.of(host), notEmpty));
+      giveUpVms(next, residents(List.of(host)));
+      put(
+          next.clearOut()
+              .addAllOut(Iterables.filter(drain.getOutList(), other -> !other.equals(host)))
+              .addBack(host),
+          "");
+    }
+  }
+
+  /** Lifts the cancel of a VM and its group against one drain, or against all if none is named. */
+  void retry(VmState named, String name) throws Refusal {
+    Fleet fleet = ledger.fleet();
+    long only = name.isEmpty() ? 0 : lookUp(name, "").getId();
+    for (VmState vm : fleet.withMates(List.of(named))) {
+      var held =
+          Iterables.filter(vm.request().getCancelledDrainsList(), id -> only != 0 && id != only);
+      fleet.request(vm.name(), row -> row.clearCancelledDrains().addAllCancelledDrains(held));
+    }
+    fleet.groups().followRequests(named.group());
+  }
+
+  private Stream<VmState> residents(Iterable<String> hosts) {
+    Fleet fleet = ledger.fleet();
+    return Streams.stream(hosts).flatMap(host -> fleet.residents(host).stream()).map(fleet::get);
+  }
+
+  private void giveUpVms(HostDrain.Builder drain, Stream<VmState> vms) {
+    if (!ledger.isFormat4()) {
+      Set<String> names = vms.map(VmState::name).collect(toCollection(TreeSet::new));
+      drain.setVmsGivenUp(drain.getVmsGivenUp() + names.size());
+      for (String vm : Iterables.limit(names, MOST_LEFT - drain.getLeftCount())) {
+        drain.addLeftBuilder().setVm(vm).setHost(ledger.fleet().get(vm).host().name());
+      }
+    }
+  }
+
+  private int occupied(List<String> hosts, Set<String> notEmpty) {
+    return (int)
+        hosts.stream()
+            .filter(host -> notEmpty.contains(host) || !ledger.fleet().residents(host).isEmpty())
+            .count();
+  }
+
+  private void requireBack(HostDrain drain, String host, boolean mustBeEmpty) throws Refusal {
+    if (!drain.getOutList().contains(host)) {
+      throw new Refusal(
+          "drain %s does not have %s out".formatted(drain.getAsked().getName(), host));
+    } else if (mustBeEmpty && !ledger.fleet().residents(host).isEmpty()) {
+      throw new Refusal(
+          "%s is not empty; to give it back all the same, run `%s`"
+              .formatted(host, Shell.option("waves drain --skip", host)));
+    }
+  }
+
+  private HostDrain lookUp(String name, String host) throws Refusal {
+    List<HostDrain> having = drains().havingOut(host);
+    if (drains().find(name) instanceof HostDrain named) {
+      return named;
+    } else if (!name.isEmpty() || host.isEmpty()) {
+      throw new Refusal("there is no drain of hosts named %s; see `waves drains`".formatted(name));
+    } else if (having.size() != 1) {
+      throw new Refusal(
+          having.isEmpty()
+              ? "no drain has %s out".formatted(host)
+              : "several drains have %s out; say which with --name".formatted(host));
+    }
+    return having.getFirst();
+  }
+
+  void pause(HostDrain drain, DrainPause pause) {
+    HostDrain.Builder next = drain.toBuilder();
+    put(
+        ledger.isFormat4() ? next.setPaused(pause.getReason()) : DrainPauses.add(next, pause),
+        "paused: " + pause.getReason());
+  }
+
+  /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
+  void pauseEvacuation(String why) {
+    ledger.fleet().pauseEvacuation(Ascii.truncate(why, DrainPauses.MOST_REASON_CHARS, "..."));
+    if (why.isEmpty()) {
+      FailedChecks.accept(ledger, FailedChecks.EVACUATION);
+    }
+    AskDrain night = AskDrain.newBuilder().setName(Goal.EVACUATION).build();
+    new EventRecords(ledger, epochMs)
+        .ofDrain(Kind.DRAIN, night, "", why.isEmpty() ? "resumed" : "paused: " + why);
+  }
+
+  /**
+   * A drain keeps its hosts whatever rack new files put them in, and takes those that they put in
+   * its racks. It waits for none that they drop, but does not count that as done. Returns what the
+   * operator should be told, or nothing.
+   */
+  String followFiles() {
+    SiteIndex files = ledger.fleet().files();
+    String note = "";
+    for (HostDrain drain : drains().open()) {
+      HostDrain.Builder next = drain.toBuilder();
+      Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getAsked()));
+      if (!ledger.isFormat4()) {
+        List<String> owed =
+            Stream.concat(drain.getWaitingList().stream(), drain.getDroppedList().stream())
+                .toList();
+
+        owed.stream().filter(host -> files.findHost(host) != null).forEach(waiting::add);
+
+        next.clearDropped()
+            .addAllDropped(owed.stream().filter(host -> files.findHost(host) == null).toList());
+
+        next.clearWithRack()
+            .addAllWithRack(
+                Stream.concat(
+                        drain.getWithRackList().stream(),
+                        HostDrains.withRack(drain.getAsked(), files).stream())
+                    .distinct()
+                    .toList());
+        if (next.getDroppedCount() > drain.getDroppedCount()) {
+          note =
+              "the files lack %s, which drain %s has yet to empty"
+                  .formatted(next.getDropped(0), drain.getAsked().getName());
+        }
+      }
+      Iterables.concat(drain.getOutList(), drain.getBackList()).forEach(waiting::remove);
+      put(next.clearWaiting().addAllWaiting(waiting), "");
+    }
+    return note;
+  }
+
+  /** Stores the drain, with as many hosts out as it may have. With none left, it ends. */
+  private void put(HostDrain.Builder next, String news) {
+    AskDrain asked = next.getAsked();
+    List<String> waiting = List.copyOf(next.getWaitingList());
+    int free = asked.getAtOnce() == 0 ? waiting.size() : asked.getAtOnce() - next.getOutCount();
+    // A pause keeps the next host from its turn. Where no host waits for a turn, each is out at
+    // once.
+    boolean rolls = free - next.getBackCount() < waiting.size() && asked.getAtOnce() != 0;
+    int going = next.getPaused().isEmpty() || !rolls ? Math.min(free, waiting.size()) : 0;
+    next.addAllOut(waiting.subList(0, going))
+        .clearWaiting()
+        .addAllWaiting(waiting.subList(going, waiting.size()));
+    boolean ends = next.getOutCount() + next.getWaitingCount() == 0;
+    if (ends) {
+      next.setGivenUp(next.getGivenUp() + next.getDroppedCount());
+    }
+    HostDrain old =
+        requireNonNullElse(drains().find(asked.getName()), HostDrain.getDefaultInstance());
+    drains().put(next.setEndedEpochMs(ends ? epochMs : 0).build());
+    if (old.getId() != next.getId()) {
+      drains().forgetOldest();
+    }
+    Set<String> was = new TreeSet<>(old.getOutList());
+    Set<String> now = new TreeSet<>(next.getOutList());
+    boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
+    ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
+    if ((ends || (old.getBackCount() == 0 && next.getBackCount() > 0 && !ledger.isFormat4()))
+        && HostDrains.emptiesAll(HostDrains.inEffect(next), asked.getHall())) {
+      // Its guests may now stay in that hall, or other drains' no longer follow them.
+      ledger.fleet().refreshOn(drains().out());
+    }
+    var told = new EventRecords(ledger, epochMs);
+    Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, asked, host, ""));
+    if (ends || !news.isEmpty()) {
+      told.ofDrain(Kind.DRAIN, asked, "", ends ? "ended" : news);
+    }
+    Sets.difference(now, was).forEach(host -> told.ofDrain(Kind.HOST_OUT, asked, host, ""));
+  }
+
+  private HostDrains drains() {
+    return ledger.fleet().hostDrains();
+  }
+}

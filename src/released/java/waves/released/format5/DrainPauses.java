@@ -1,0 +1,62 @@
+package waves.released.format5;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import java.util.Comparator;
+import java.util.List;
+import waves.released.format5.proto.DrainPause;
+import waves.released.format5.proto.DrainPause.Owner;
+import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.ProgramFailed;
+
+/** Keeps one pause of a drain for each owner, so that none overwrites or lifts another's. */
+final class DrainPauses {
+  static final int MOST_REASON_CHARS = 400;
+
+  private DrainPauses() {}
+
+  static DrainPause by(Owner owner, String why) {
+    return DrainPause.newBuilder()
+        .setOwner(owner)
+        .setReason(Ascii.truncate(why, MOST_REASON_CHARS, "..."))
+        .build();
+  }
+
+  static DrainPause after(ProgramFailed run) {
+    String why =
+        "the program failed on %s, with status %d; repeat the command to try again"
+            .formatted(run.getHost(), run.getStatus());
+    return by(Owner.PROGRAM, why).toBuilder().setHost(run.getHost()).build();
+  }
+
+  /** The operator's, unless it has the words in which the last release reports a failed program. */
+  static DrainPause worded(String why, List<String> hostsOut) {
+    return hostsOut.stream()
+        .filter(host -> why.startsWith("the program failed on " + host + ", with status "))
+        .findAny()
+        .map(host -> by(Owner.PROGRAM, why).toBuilder().setHost(host).build())
+        .orElseGet(() -> by(Owner.OPERATOR, why));
+  }
+
+  static HostDrain.Builder add(HostDrain.Builder drain, DrainPause pause) {
+    return summed(lift(drain, pause.getOwner(), pause.getHost()).addPauses(pause));
+  }
+
+  static HostDrain.Builder lift(HostDrain.Builder drain, Owner owner, String host) {
+    int place =
+        Iterables.indexOf(
+            drain.getPausesList(),
+            pause -> pause.getOwner() == owner && pause.getHost().equals(host));
+    return place < 0 ? drain : summed(drain.removePauses(place));
+  }
+
+  private static HostDrain.Builder summed(HostDrain.Builder drain) {
+    return drain.setPaused(
+        drain.getPausesList().stream()
+            .sorted(Comparator.comparing(DrainPause::getOwner))
+            .map(DrainPause::getReason)
+            .collect(joining("; and ")));
+  }
+}

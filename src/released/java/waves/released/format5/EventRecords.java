@@ -1,0 +1,160 @@
+package waves.released.format5;
+
+import com.google.common.base.Ascii;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.AskDrain;
+import waves.released.format5.proto.Attempt;
+import waves.released.format5.proto.EventRecord;
+import waves.released.format5.proto.EventRecord.Kind;
+import waves.released.format5.proto.Findings;
+import waves.released.site.Host;
+
+/**
+ * Adds the events of one entry to the history. Each that is about a VM names its owner, if it has
+ * one.
+ */
+public record EventRecords(Ledger ledger, long epochMs) {
+  private static final int MOST_REASON_CHARS = 400;
+
+  void ofMove(Kind kind, Attempt attempt, String reason) {
+    if (kind == Kind.ADMITTED || kind == Kind.SWITCHOVER) {
+      unblock(attempt.getVm());
+    }
+    add(about(kind, attempt).setReason(reason));
+  }
+
+  void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
+    add(aboutDrain(kind, drain.getName()).setHost(host).setReason(reason));
+  }
+
+  /** Tells of a preparation that an entry has begun or ended, whichever command did that. */
+  void ofPreparation(boolean wasPreparing) {
+    if (wasPreparing != ledger.transfers().isPreparing() && !ledger.isFormat4()) {
+      add(aboutPreparation());
+    }
+  }
+
+  private EventRecord.Builder aboutPreparation() {
+    return EventRecord.newBuilder()
+        .setKind(Kind.PREPARATION)
+        .setReason(ledger.transfers().isPreparing() ? "asked for" : "ended");
+  }
+
+  void ofVm(Kind kind, String vm, String reason) {
+    add(about(kind, vm).setReason(reason));
+  }
+
+  /** Tells of a VM if new files have changed its owner. Either is null if the ledger lacks it. */
+  void ofFiles(@Nullable VmState old, @Nullable VmState vm) {
+    if (vm != null && (old == null || !owner(old).equals(owner(vm)))) {
+      add(located(vm));
+    } else if (vm == null && old != null && old.present()) {
+      ofVm(Kind.GONE, old.name(), "the inventory no longer lists it");
+    }
+  }
+
+  /** Takes what a leader has found, as far as it is news and the ledger bears it out. */
+  void ofFindings(Findings findings) {
+    var racks = new SafeRacks(ledger);
+    for (EventRecord found : findings.getEventsList()) {
+      String rack = found.getRack();
+      boolean here = found.getHall().equals(ledger.fleet().files().fromHall());
+      switch (found.getKind()) {
+        case BLOCKED -> {
+          String vm = found.getVm();
+          if (ledger.fleet().isToMove(vm) && !ledger.events().blocked().contains(vm)) {
+            ofVm(Kind.BLOCKED, vm, found.getReason());
+          }
+        }
+        case UNBLOCKED -> unblock(found.getVm());
+        case RACK_SAFE, RACK_UNSAFE -> {
+          boolean safe = found.getKind() == Kind.RACK_SAFE;
+          boolean news = here && safe != ledger.events().safeRacks().contains(rack);
+          if (news && (!safe || racks.objectionInLog(rack) == null)) {
+            add(found.toBuilder());
+          }
+        }
+        default -> throw new IllegalStateException("no leader finds " + found.getKind());
+      }
+    }
+  }
+
+  /**
+   * Withdraws what the entry has made untrue, so that readers hear of it before any move that
+   * follows from it.
+   */
+  void review() {
+    List<EventRecord> standing = ledger.events().standing();
+    if (standing.isEmpty()) {
+      return;
+    }
+    var racks = new SafeRacks(ledger);
+    for (EventRecord event : standing) {
+      if (event.getKind() == Kind.RACK_SAFE) {
+        String why =
+            event.getHall().equals(ledger.fleet().files().fromHall())
+                ? racks.objectionInLog(event.getRack())
+                : event.getHall() + " is no longer being emptied";
+        if (why != null) {
+          add(event.toBuilder().setKind(Kind.RACK_UNSAFE).setReason(why));
+        }
+      } else if (!ledger.fleet().isToMove(event.getVm())) {
+        unblock(event.getVm());
+      }
+    }
+  }
+
+  private void unblock(String vm) {
+    if (ledger.events().blocked().contains(vm)) {
+      add(about(Kind.UNBLOCKED, vm));
+    }
+  }
+
+  private static EventRecord.Builder aboutDrain(Kind kind, String name) {
+    return EventRecord.newBuilder().setKind(kind).setDrain(name);
+  }
+
+  private EventRecord.Builder about(Kind kind, Attempt attempt) {
+    return about(kind, attempt.getVm())
+        .setAttempt(attempt.getId())
+        .setSource(attempt.getSource())
+        .setDestination(attempt.getDestination());
+  }
+
+  private EventRecord.Builder about(Kind kind, String vm) {
+    return withOwner(ledger, EventRecord.newBuilder().setKind(kind).setVm(vm));
+  }
+
+  private static EventRecord.Builder withOwner(Ledger ledger, EventRecord.Builder event) {
+    return event.setHost(owner(ledger.fleet().find(event.getVm())));
+  }
+
+  private static EventRecord.Builder located(VmState vm) {
+    return EventRecord.newBuilder()
+        .setKind(vm.present() ? Kind.LISTED : Kind.GONE)
+        .setVm(vm.name())
+        .setHost(owner(vm));
+  }
+
+  private static String owner(@Nullable VmState vm) {
+    return vm != null && vm.present() ? vm.host().name() : "";
+  }
+
+  /** No reader is to hear of a guest in a rack that it still takes to be safe. */
+  private boolean entersSafeRack(EventRecord.Builder event) {
+    return (event.getKind() == Kind.FOUND || event.getKind() == Kind.LISTED)
+        && ledger.fleet().findHost(event.getHost()) instanceof Host host
+        && ledger.events().safeRacks().contains(host.rack());
+  }
+
+  private void add(EventRecord.Builder event) {
+    if (entersSafeRack(event)) {
+      review();
+    }
+    event
+        .setEpochMs(epochMs)
+        .setReason(Ascii.truncate(event.getReason(), MOST_REASON_CHARS, "..."));
+    ledger.events().add(event.build(), ledger.fleet().all().size());
+  }
+}

@@ -1,0 +1,155 @@
+package waves.released.format5;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import waves.released.format5.proto.AgentState;
+import waves.released.format5.proto.Attempt;
+import waves.released.format5.proto.Cost;
+import waves.released.format5.proto.DrainPause;
+import waves.released.format5.proto.EventRecord.Kind;
+import waves.released.format5.proto.FailedCheck;
+import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.ObservedVm.Check;
+import waves.released.site.Shell;
+
+/** The guests that were unwell after a move. Too many of them pause the drain that moved them. */
+public final class FailedChecks {
+  /** Stands for the evacuation among the ids of drains. */
+  static final long EVACUATION = 0;
+
+  private static final int MOST_REASON_CHARS = 400;
+  private static final String TOO_MANY = "too many guests failed their check after moving; ";
+
+  private FailedChecks() {}
+
+  /** What a survey says of the VMs that their agents have no address to probe at, if any. */
+  static String unaddressed(Ledger ledger) {
+    List<String> vms = new ArrayList<>();
+    for (AgentState agent : ledger.agents()) {
+      if (agent.getChecksGuests()) {
+        ledger.fleet().residents(agent.getHost()).stream()
+            .filter(vm -> ledger.fleet().get(vm).vm().ips().isEmpty())
+            .forEach(vms::add);
+      }
+    }
+    return vms.isEmpty()
+        ? ""
+        : "`--verify ping` and `tcp` cannot check VMs with no `ips` in vms.csv: %,d, such as %s, unless their hosts' ARP tables have them"
+            .formatted(vms.size(), Collections.min(vms));
+  }
+
+  /** Takes the word of a landed attempt's source. */
+  static void note(Ledger ledger, Attempt attempt, Cost word, long epochMs) {
+    Fleet fleet = ledger.fleet();
+    String failure = word.getCheckFailure();
+    if (!fleet.residents(attempt.getDestination()).contains(attempt.getVm())) {
+      return;
+    } else if (failure.isEmpty()) {
+      Check result =
+          word.getCheckPassed()
+              ? Check.PASSED
+              : attempt.hasCheck() ? Check.UNCHECKED : Check.NO_CHECK;
+      fleet.observe(attempt.getVm(), row -> row.clearFailedCheck().setCheck(result));
+      new Vlans(fleet, fleet.host(attempt.getDestination()).hall())
+          .checked(fleet.get(attempt.getVm()));
+      return;
+    }
+    String reason = Ascii.truncate(failure, MOST_REASON_CHARS, "...");
+    var check = FailedCheck.newBuilder().setReason(reason).addAllDrains(drainsOf(attempt));
+    fleet.observe(attempt.getVm(), row -> row.setFailedCheck(check).clearCheck());
+    new EventRecords(ledger, epochMs).ofVm(Kind.CHECK_FAILED, attempt.getVm(), reason);
+    for (long drain : check.getDrainsList()) {
+      if (hasLostTooMany(ledger, drain)) {
+        List<VmState> failed = of(ledger, drain);
+        String why = TOO_MANY + "`%s` moves them back".formatted(moveBack(ledger, failed));
+        pause(
+            ledger,
+            drain,
+            why.length() <= MOST_REASON_CHARS
+                ? why
+                : TOO_MANY + "`waves status` has each one's way back",
+            epochMs);
+      }
+    }
+  }
+
+  /** The operator resumes the drain in spite of its failures. */
+  static void accept(Ledger ledger, long drain) {
+    forget(ledger, of(ledger, drain));
+  }
+
+  static void acceptAll(Ledger ledger) {
+    forget(ledger, ledger.fleet().unwell());
+    for (String vm : ledger.fleet().unchecked()) {
+      ledger.fleet().observe(vm, row -> row.setCheck(Check.ACCEPTED));
+    }
+  }
+
+  private static void forget(Ledger ledger, List<VmState> vms) {
+    for (VmState vm : vms) {
+      ledger.fleet().observe(vm.name(), row -> row.clearFailedCheck());
+    }
+  }
+
+  private static void pause(Ledger ledger, long id, String why, long epochMs) {
+    if (id == EVACUATION) {
+      new DrainCommands(ledger, epochMs).pauseEvacuation(why);
+    }
+    ledger.fleet().hostDrains().open().stream()
+        .filter(drain -> drain.getId() == id)
+        .forEach(drain ->
+            new DrainCommands(ledger, epochMs)
+                .pause(drain, DrainPauses.by(DrainPause.Owner.FAILED_CHECKS, why)));
+  }
+
+  private static List<Long> drainsOf(Attempt attempt) {
+    List<Long> drains = new ArrayList<>(attempt.getDrainsList());
+    if (!attempt.getDrainsOnly()) {
+      drains.add(EVACUATION);
+    }
+    return drains;
+  }
+
+  private static List<VmState> of(Ledger ledger, long drain) {
+    return ledger.fleet().unwell().stream()
+        .filter(vm -> vm.observed().getFailedCheck().getDrainsList().contains(drain))
+        .toList();
+  }
+
+  /** A host that a drain has out takes no guest, so the command first has it given back. */
+  private static String moveBack(Ledger ledger, List<VmState> vms) {
+    Set<String> steps = new LinkedHashSet<>();
+    for (VmState vm : vms) {
+      String left =
+          vm.observed().getFailedCheck().getDrainsList().contains(EVACUATION)
+              ? vm.leftHost()
+              : ledger.isFormat4()
+                  ? vm.observed().getDrainJourney().getLeftHost()
+                  : vm.observed().getDrainedFrom().getHost();
+      for (HostDrain drain : ledger.fleet().hostDrains().havingOut(left)) {
+        String name = drain.getAsked().getName();
+        steps.add(
+            hasLostTooMany(ledger, drain.getId())
+                ? Shell.option("waves drain --end", name)
+                : Shell.option(Shell.option("waves drain --skip", left) + " --name", name));
+      }
+    }
+    boolean dashed = vms.stream().anyMatch(vm -> vm.name().startsWith("-"));
+    steps.add(
+        vms.stream()
+            .map(vm -> Shell.word(vm.name()))
+            .collect(
+                Collectors.joining(
+                    " ", dashed ? "waves move --back -- " : "waves move --back ", "")));
+    return String.join(" && ", steps);
+  }
+
+  private static boolean hasLostTooMany(Ledger ledger, long drain) {
+    return of(ledger, drain).size() > ledger.fleet().site().limits().maxFailedChecks();
+  }
+}

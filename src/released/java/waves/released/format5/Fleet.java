@@ -1,0 +1,434 @@
+package waves.released.format5;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ListMultimap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.Assignment;
+import waves.released.format5.proto.Attempt;
+import waves.released.format5.proto.DeclaredVm;
+import waves.released.format5.proto.DeclaredVm.Source;
+import waves.released.format5.proto.Journey;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.format5.proto.RequestedVm;
+import waves.released.format5.proto.SplitState;
+import waves.released.site.Host;
+import waves.released.site.Site;
+import waves.released.site.Vm;
+
+/**
+ * The VMs' rows in the three tables, each joined into a {@link VmState}. There is one way to change
+ * a row of each table: {@link #declare}, {@link #observe} and {@link #request}. Each derives that
+ * VM's state again, and no other's.
+ */
+public final class Fleet {
+  private final Drains drains = new Drains();
+  private final HostDrains hostDrains = new HostDrains(drains, this::isFormat4);
+  private final CloudRows cloud = new CloudRows();
+  private final Splits splits = new Splits(this);
+  private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
+  private final Map<String, VmState> byName = new HashMap<>();
+
+  private final VmTable vms = new VmTable();
+
+  private SiteIndex files = SiteIndex.NONE;
+  private long lastId;
+  private final int format;
+
+  Fleet(int format) {
+    this.format = format;
+  }
+
+  /** That of the log entries whose rules derive the VMs' states. */
+  int format() {
+    return format;
+  }
+
+  /** As {@link Ledger#isFormat4}. */
+  boolean isFormat4() {
+    return format == Format4.VERSION;
+  }
+
+  /** The latest files. New files make a new one. */
+  public SiteIndex files() {
+    return files;
+  }
+
+  public CloudRows cloud() {
+    return cloud;
+  }
+
+  /** The VM's declared row, without what the cloud lays over it. */
+  Vm ownRow(VmState vm) {
+    return vm.declared().hasRow()
+        ? Inventories.decode(vm.declared().getRow())
+        : requireNonNull(files.row(vm.name()));
+  }
+
+  /** The inventory as it was given. */
+  public Site site() {
+    return files.site();
+  }
+
+  public @Nullable Host findHost(String name) {
+    return files.findHost(name);
+  }
+
+  public Host host(String name) {
+    return files.host(name);
+  }
+
+  /** The hosts of the hall that is being emptied, by rack. */
+  public ListMultimap<String, Host> racksToEmpty() {
+    return files.racksToEmpty();
+  }
+
+  public @Nullable VmState find(String vm) {
+    return byName.get(vm);
+  }
+
+  public VmState get(String vm) {
+    return requireNonNull(find(vm), vm);
+  }
+
+  List<VmState> get(Collection<String> names) {
+    return names.stream().map(this::get).toList();
+  }
+
+  public Collection<VmState> all() {
+    return Collections.unmodifiableCollection(vms);
+  }
+
+  /** Every VM as it is now, for any thread. */
+  public VmTable copyOfAll() {
+    return vms.copy();
+  }
+
+  /** The VMs that a host owns, by name, without those that are gone. */
+  public Set<String> residents(String host) {
+    return Collections.unmodifiableSet(index.residents.getOrDefault(host, Map.of()).keySet());
+  }
+
+  /** The declared rows of the same VMs. */
+  Collection<Vm> listedOn(String host) {
+    return index.residents.getOrDefault(host, Map.of()).values();
+  }
+
+  /** The host's memory beyond that of its VMs. */
+  long freeBytes(Host host) {
+    return host.memoryBytes() - index.usedBytes.getOrDefault(host.name(), 0L);
+  }
+
+  /** The VMs that were last on the host, and are not seen to run. */
+  List<VmState> absentFrom(String host) {
+    return get(index.absent.get(host));
+  }
+
+  /** The host's VMs, whether they run or not. */
+  public List<VmState> allOn(String host) {
+    return Stream.concat(get(residents(host)).stream(), absentFrom(host).stream()).toList();
+  }
+
+  /** The VMs with disks that some move might have to take along. */
+  public Set<String> withDisks() {
+    return Collections.unmodifiableSet(index.withDisks);
+  }
+
+  /** Whether the present evacuation is a way back. */
+  public boolean isReturning() {
+    return index.returning > 0;
+  }
+
+  /** Whether it is a way back from several halls, which cannot be swapped with one. */
+  public boolean returnsUnswapped() {
+    return isReturning() && files.toHalls().size() > 1;
+  }
+
+  /** The first hall to which the present evacuation takes its VMs. */
+  String evacuationHall() {
+    return returnsUnswapped() ? files.fromHall() : files.toHall();
+  }
+
+  public List<String> members(String group) {
+    return Collections.unmodifiableList(index.members.get(group));
+  }
+
+  /**
+   * The members that must switch over together if the group goes to that hall. One in a hall that
+   * is no part of the evacuation counts only while more than the evacuation takes the group across.
+   */
+  public List<String> toCross(String group, String hall) {
+    List<VmState> members = get(members(group));
+    boolean drained = members.stream().anyMatch(vm -> vm.drainsOnly() && !vm.staysInHall());
+    return members.stream()
+        .filter(vm -> (drained ? vm.present() : vm.inPlay()) && !vm.host().hall().equals(hall))
+        .map(VmState::name)
+        .toList();
+  }
+
+  /** These VMs and the other members of their groups; none may be given twice. */
+  List<VmState> withMates(Collection<VmState> some) {
+    Stream<VmState> mates =
+        some.stream().map(VmState::group).distinct().flatMap(group -> get(members(group)).stream());
+    return Stream.concat(some.stream().filter(vm -> vm.group().isEmpty()), mates).toList();
+  }
+
+  /** The VMs that run on these hosts, and the other members of their groups. */
+  List<VmState> withMatesOn(Collection<String> hosts) {
+    return withMates(hosts.stream().flatMap(host -> get(residents(host)).stream()).toList());
+  }
+
+  FleetIndex index() {
+    return index;
+  }
+
+  Drains drains() {
+    return drains;
+  }
+
+  public HostDrains hostDrains() {
+    return hostDrains;
+  }
+
+  Splits groups() {
+    return splits;
+  }
+
+  /** The groups that run in both halls. */
+  public Collection<SplitState> splits() {
+    return splits.open().stream().filter(split -> isSplit(split.getGroup())).toList();
+  }
+
+  public boolean isSplit(String group) {
+    return splits.of(group).isSplit();
+  }
+
+  /** Whether moves have left the group split, or would have if its awaited members ran. */
+  public boolean isCrossing(String group) {
+    return splits.of(group).isCrossing();
+  }
+
+  public boolean mayRetreat(String group) {
+    return isSplit(group)
+        && (isCrossing(group) || splits.isFreeToTurn(group, splits.of(group).split()));
+  }
+
+  /** Whether an entry of that time would end the wait for a VM. */
+  public boolean hasSpentWait(long epochMs) {
+    return !index.awaited.isEmpty() && index.awaited.keySet().first() <= epochMs;
+  }
+
+  /** The host's VMs for which its resume program has yet to succeed. */
+  public List<String> programsOwed(String host) {
+    return residents(host).stream().filter(index.owingPrograms::contains).toList();
+  }
+
+  /** The VMs that could not be checked after their last move, until the operator accepts that. */
+  public List<String> unchecked() {
+    return List.copyOf(index.unchecked);
+  }
+
+  /** The VMs that failed the check after their last move, by name. */
+  List<VmState> unwell() {
+    return get(index.unwell);
+  }
+
+  /** Those of the evacuation. */
+  public int vmsLeft() {
+    return index.vmsLeft;
+  }
+
+  /** Whether the VM has a move ahead of it, now or once its group has turned back. */
+  public boolean isToMove(String vm) {
+    return find(vm) instanceof VmState known && (known.due() || known.goal() != null);
+  }
+
+  long lastId() {
+    return lastId;
+  }
+
+  /** The caller then declares again each VM whose row or host these files change. */
+  void setFiles(SiteIndex next) {
+    files = next;
+  }
+
+  /** Adds a VM, or gives it another row. Then have {@link Splits} review its groups. */
+  void declare(Vm row, Source source) {
+    if (find(row.name()) instanceof VmState old) {
+      declare(old.id(), row, source, old.observed(), old.request());
+    } else {
+      declare(
+          ++lastId, row, source, ObservedVm.getDefaultInstance(), RequestedVm.getDefaultInstance());
+    }
+  }
+
+  /** The same, with its rows in the other two tables. A new VM must have the highest id. */
+  void declare(long id, Vm row, Source source, ObservedVm observed, RequestedVm request) {
+    var declared = DeclaredVm.newBuilder().setId(id).setName(row.name()).setSource(source);
+    if (source != Source.FILES) {
+      declared.setRow(Inventories.encode(row));
+    }
+    replace(derive(declared.build(), cloud.over(row), observed, request));
+  }
+
+  void setLastId(long id) {
+    lastId = id;
+  }
+
+  /** After a change of owner or presence, have {@link Splits} review the VM's group. */
+  void observe(String vm, Consumer<ObservedVm.Builder> change) {
+    VmState old = get(vm);
+    ObservedVm.Builder row = old.observed().toBuilder().setId(old.id());
+    change.accept(row);
+    replace(derive(old.declared(), old.listed(), row.build(), old.request()));
+  }
+
+  void changeJourney(String vm, Consumer<Journey.Builder> change) {
+    observe(vm, row -> change.accept(row.getJourneyBuilder()));
+  }
+
+  /**
+   * Changes the journey for the evacuation, for the host drains, or both, as the attempt serves.
+   */
+  void changeJourney(Attempt attempt, Consumer<Journey.Builder> change) {
+    observe(
+        attempt.getVm(),
+        row -> {
+          if (!attempt.getDrainsOnly()) {
+            change.accept(row.getJourneyBuilder());
+          }
+          DrainJourneys.change(row, attempt, change);
+        });
+  }
+
+  void request(String vm, Consumer<RequestedVm.Builder> change) {
+    VmState old = get(vm);
+    RequestedVm.Builder row = old.request().toBuilder().setId(old.id());
+    change.accept(row);
+    replace(derive(old.declared(), old.listed(), old.observed(), row.build()));
+  }
+
+  void assign(String vm, Consumer<Assignment.Builder> change) {
+    request(vm, row -> change.accept(row.getAssignmentBuilder()));
+  }
+
+  /** Derives the VM's state again, after a change of its group's state or of the drains. */
+  VmState refresh(VmState vm) {
+    VmState next = derive(vm.declared(), vm.listed(), vm.observed(), vm.request());
+    if (!next.equals(vm)) {
+      replace(next);
+    }
+    return next;
+  }
+
+  /** After a change of the hosts that the evacuation empties, which other moves keep off. */
+  void followScopes() {
+    get(index.askedBack).forEach(this::refresh);
+    splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
+    get(index.undoing).forEach(this::refresh);
+    refreshOn(hostDrains.out());
+  }
+
+  /**
+   * Before the evacuation may cease to empty some hosts. Those that are empty stay closed to
+   * earlier drains.
+   */
+  void keepEmptied() {
+    if (!isFormat4()) {
+      drains.keepEmpty(
+          drains.emptiedAfter(0, files).stream()
+              .filter(host -> residents(host).isEmpty() && drains.isEvacuating(host(host)))
+              .toList());
+    }
+  }
+
+  /** The same for all the hall that is being emptied, when no command is behind a move into it. */
+  void keepHallShut() {
+    drains.keepEmpty(
+        racksToEmpty().values().stream()
+            .map(Host::name)
+            .filter(host -> residents(host).isEmpty())
+            .toList());
+    followScopes();
+  }
+
+  /** For a command that asks for guests on these hosts. */
+  void reopen(Predicate<Host> hosts) {
+    if (drains.reopen(name -> findHost(name) instanceof Host host && hosts.test(host))) {
+      followScopes();
+    }
+  }
+
+  /** Holds the evacuation's moves out of the hall for this reason, or with none lets them go on. */
+  void pauseEvacuation(String why) {
+    drains.paused = why;
+    copyOfAll().stream().filter(VmState::due).forEach(this::refresh);
+  }
+
+  /** Why the evacuation alone is paused, or nothing. */
+  public String evacuationPaused() {
+    return drains.paused;
+  }
+
+  /** After a change of the drains that have these hosts out. */
+  void refreshOn(Collection<String> hosts) {
+    List<VmState> affected = withMatesOn(hosts);
+    affected.stream().map(VmState::group).distinct().forEach(splits::followRequests);
+    affected.forEach(vm -> refresh(get(vm.name())));
+    if (!isFormat4()) {
+      splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
+    }
+  }
+
+  /** Says whether that may have changed a goal. */
+  boolean setBeforeStart(boolean isBefore) {
+    boolean before = isBefore && !hostDrains.out().isEmpty();
+    boolean closes = drains.isOpenUntilStart() && (!isBefore || !hostDrains.needsOpenHall(files));
+    if (closes) {
+      drains.setOpenUntilStart(0);
+      followScopes();
+    }
+    if (hostDrains.beforeStart == before) {
+      return closes;
+    }
+    hostDrains.beforeStart = before;
+    refreshOn(hostDrains.out());
+    return true;
+  }
+
+  VmState derive(DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request) {
+    GroupState group = splits.of(listed.affinityGroup());
+    return VmStates.derive(declared, listed, observed, request, this, group);
+  }
+
+  private void replace(VmState next) {
+    VmState old = byName.put(next.name(), next);
+    if (old == null) {
+      vms.append(next);
+    } else {
+      vms.replace(next);
+    }
+    index.follow(old, next, files.fromHall());
+    drains.reassigned(old == null ? 0 : old.assignment().getDrain(), next.assignment().getDrain());
+  }
+
+  /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
+  void remove(List<VmState> leaving) {
+
+    for (VmState vm : leaving) {
+      VmState old = requireNonNull(byName.remove(vm.name()));
+      index.follow(old, null, files.fromHall());
+      drains.reassigned(old.assignment().getDrain(), 0);
+      vms.delete(old);
+    }
+  }
+}

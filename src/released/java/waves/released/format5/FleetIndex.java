@@ -1,0 +1,179 @@
+package waves.released.format5;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.ObservedVm.Check;
+import waves.released.site.Subnets;
+import waves.released.site.Vm;
+
+/** The ways to look VMs up other than by name. Each change of a VM costs a few steps here. */
+final class FleetIndex {
+  /** By host and name, the declared rows of the VMs that are present. */
+  final Map<String, Map<String, Vm>> residents = new HashMap<>();
+
+  /** By host, their memory. */
+  final Map<String, Long> usedBytes = new HashMap<>();
+
+  /** By host, the VMs that are not present. */
+  final SetMultimap<String, String> absent = TreeMultimap.create();
+
+  /** By host, the members of declared groups that last left it. */
+  final SetMultimap<String, String> leavers = TreeMultimap.create();
+
+  /** By group, in the order of their ids. */
+  final ListMultimap<String, String> members = ArrayListMultimap.create();
+
+  final ListMultimap<String, String> spreadMembers = ArrayListMultimap.create();
+
+  /** By when the wait for them ends. */
+  final TreeMultimap<Long, String> awaited = TreeMultimap.create();
+
+  /** By {@link Subnets#of subnet} and by VLAN, the VMs whose last move was to be checked. */
+  final SetMultimap<String, String> checkedOn = TreeMultimap.create();
+
+  final Set<String> unchecked = new TreeSet<>();
+  final Set<String> unproved = new TreeSet<>();
+  final Set<String> missing = new TreeSet<>();
+  final Set<String> unwell = new TreeSet<>();
+  final Set<String> withDisks = new TreeSet<>();
+  final Set<String> owingPrograms = new TreeSet<>();
+
+  /** Those that were asked into the hall that is being emptied, and are not there. */
+  final Set<String> askedBack = new TreeSet<>();
+
+  /** Those that any files could change, whatever rows they share with the last. */
+  final Set<String> offRow = new TreeSet<>();
+
+  /** Those that were asked back to where a host drain took them from. */
+  final Set<String> undoing = new TreeSet<>();
+
+  /** Those that their rows say cannot move live. */
+  final Set<String> declaredCold = new TreeSet<>();
+
+  /** How many a return has asked for. */
+  int returning;
+
+  int vmsLeft;
+  int drainedOnly;
+  long bytesLeft;
+
+  private final ToLongFunction<String> ids;
+
+  FleetIndex(ToLongFunction<String> ids) {
+    this.ids = ids;
+  }
+
+  /** Follows one VM from a record to the next. Either is null if the ledger lacks the VM. */
+  void follow(@Nullable VmState old, @Nullable VmState next, String fromHall) {
+    String name = requireNonNull(old != null ? old : next).name();
+    regroup(members, name, old, next, VmState::group);
+    regroup(spreadMembers, name, old, next, vm -> vm.listed().spreadGroup());
+    boolean stays =
+        old != null
+            && next != null
+            && old.observed().equals(next.observed())
+            && old.listed().equals(next.listed());
+    if (old != null && !stays) {
+      place(old, false);
+    }
+    if (next != null && !stays) {
+      place(next, true);
+    }
+    vmsLeft += change(old, next, VmState::due);
+    drainedOnly += change(old, next, VmState::drainsOnly);
+    returning += change(old, next, vm -> vm.assignment().hasOriginalHost());
+    bytesLeft += dueBytes(next) - dueBytes(old);
+    list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
+    list(undoing, name, next != null && next.request().hasUndo());
+    list(withDisks, name, next != null && next.vm().disks().mayMove());
+    list(declaredCold, name, next != null && next.listed().coldMoveReason() != null);
+    list(offRow, name, next != null && isOffRow(next));
+  }
+
+  private static int change(
+      @Nullable VmState old, @Nullable VmState next, Predicate<VmState> counts) {
+    return (next != null && counts.test(next) ? 1 : 0) - (old != null && counts.test(old) ? 1 : 0);
+  }
+
+  private static long dueBytes(@Nullable VmState vm) {
+    return vm != null && vm.due() ? vm.vm().memoryBytes() : 0;
+  }
+
+  private static boolean isOffRow(VmState vm) {
+    return !vm.inFiles() || !(vm.seen() || vm.vm().host().equals(vm.listed().host()));
+  }
+
+  private void regroup(
+      ListMultimap<String, String> groups,
+      String name,
+      @Nullable VmState old,
+      @Nullable VmState next,
+      Function<VmState, String> group) {
+    String from = old == null ? "" : group.apply(old);
+    String to = next == null ? "" : group.apply(next);
+    if (!from.equals(to)) {
+      groups.remove(from, name);
+      if (!to.isEmpty()) {
+        List<String> mates = groups.get(to);
+        mates.add(-1 - Collections.binarySearch(mates, name, comparingLong(ids)), name);
+      }
+    }
+  }
+
+  /** Puts the VM in each index that its observed row calls for, or takes it out of them. */
+  private void place(VmState vm, boolean in) {
+    String name = vm.name();
+    String host = vm.host().name();
+    if (vm.present()) {
+      residents
+          .computeIfAbsent(host, _ -> new TreeMap<>())
+          .compute(name, (_, _) -> in ? vm.listed() : null);
+      usedBytes.merge(host, (in ? 1 : -1) * vm.listed().memoryBytes(), Long::sum);
+    } else {
+      list(absent.get(host), name, in);
+    }
+    if (!vm.group().isEmpty() && !vm.leftHost().isEmpty()) {
+      list(leavers.get(vm.leftHost()), name, in);
+    }
+    if (vm.awaited()) {
+      list(awaited.get(vm.observed().getAwaitedUntilEpochMs()), name, in);
+    }
+    list(missing, name, in && vm.missing());
+    if (vm.observed().getCheck() != Check.NO_CHECK || vm.observed().hasFailedCheck()) {
+      for (String network : Subnets.of(vm.listed())) {
+        list(checkedOn.get(network), name, in && vm.present());
+      }
+      for (String vlan : vm.observed().getVlans().getNamesList()) {
+        list(checkedOn.get(vlan), name, in && vm.present());
+      }
+    }
+    list(unchecked, name, in && vm.present() && vm.observed().getCheck() == Check.UNCHECKED);
+    list(unproved, name, in && vm.present() && vm.observed().getUnproved());
+    list(unwell, name, in && vm.present() && vm.observed().hasFailedCheck());
+    list(owingPrograms, name, in && vm.present() && vm.observed().getProgramOwed());
+  }
+
+  static <T> void list(Set<T> names, T name, boolean listed) {
+    if (listed) {
+      names.add(name);
+    } else {
+      names.remove(name);
+    }
+  }
+}

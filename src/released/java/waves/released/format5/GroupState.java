@@ -1,0 +1,97 @@
+package waves.released.format5;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.HostDrains.Claim;
+import waves.released.format5.VmState.Absentee;
+import waves.released.format5.proto.SplitState;
+import waves.released.site.VmRules;
+
+/**
+ * What a declared group's members have to know of each other.
+ *
+ * @param split its record, while it is split or would be if its awaited members ran
+ * @param isSplit it has members that run in each hall
+ * @param isCrossing moves have left it split, or would have if its awaited members ran
+ * @param absentees the first in each hall
+ * @param halls those in which its members run, if they are several
+ * @param seenHalls those of them in which more than files say so
+ * @param claims those of host drains on any member, oldest first
+ * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
+ * @param timed the rules of its members that have a window, and run or may be rebooting
+ */
+record GroupState(
+    @Nullable SplitState split,
+    boolean isSplit,
+    boolean isCrossing,
+    List<Absentee> absentees,
+    Set<String> halls,
+    Set<String> seenHalls,
+    List<Claim> claims,
+    Set<String> emptiedHalls,
+    List<VmRules> timed) {
+  /** That of a group that runs whole in one hall, and of a lone VM. */
+  static final GroupState WHOLE =
+      new GroupState(
+          null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
+
+  /**
+   * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
+   * only by an awaited member, the cancel holds, since that member may never return.
+   */
+  boolean mustGoOn() {
+    return isSplit && isCrossing;
+  }
+
+  /** Whether it is on no way of its own, so that a host drain may take it to another hall. */
+  boolean isFree() {
+    return !mustGoOn() && retreatsTo() == null;
+  }
+
+  /** The hall to which it is moving back, if it is. */
+  @Nullable String retreatsTo() {
+    return isSplit && split != null && split.getRetreating() ? split.getFromHall() : null;
+  }
+
+  /** The hall to which it is going on or back, if a host drain has split it. */
+  @Nullable String drainedTo() {
+    if (!mustGoOn() || split == null || split.getToHall().isEmpty()) {
+      return null;
+    }
+    return split.getRetreating() ? split.getFromHall() : split.getToHall();
+  }
+
+  /** Whether a member runs in that hall, and a host drain is not taking the group there. */
+  boolean isBehindIn(String hall) {
+    return split != null && halls.contains(hall) && !hall.equals(split.getToHall());
+  }
+
+  /** The member that a move from these halls would leave behind. A group that is split goes on. */
+  @Nullable Absentee absenteeIn(Predicate<String> left) {
+    return split != null || absentees.isEmpty()
+        ? null
+        : absentees.stream().filter(one -> left.test(one.hall())).findFirst().orElse(null);
+  }
+
+  /**
+   * A group lands in one hall, so it joins a member that runs in one of those allowed. One that is
+   * seen to run comes first. It passes over a hall that can take nobody, if another is allowed.
+   */
+  List<String> narrow(List<String> allowed) {
+    if (halls.isEmpty()) {
+      return allowed;
+    }
+    List<String> open =
+        emptiedHalls.containsAll(allowed)
+            ? allowed
+            : allowed.stream().filter(hall -> !emptiedHalls.contains(hall)).toList();
+    return Stream.of(seenHalls, halls)
+        .flatMap(known -> open.stream().filter(known::contains))
+        .findFirst()
+        .map(List::of)
+        .orElse(open);
+  }
+}

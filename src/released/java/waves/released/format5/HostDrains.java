@@ -1,0 +1,315 @@
+package waves.released.format5;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.Request.Hold;
+import waves.released.format5.proto.AskDrain;
+import waves.released.format5.proto.Attempt;
+import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.HostDrainOrBuilder;
+import waves.released.format5.proto.ProgramRun;
+import waves.released.planner.Controls;
+import waves.released.planner.DrainTerms;
+import waves.released.site.Host;
+
+/**
+ * The drains of hosts. Each claims the VMs that are on the hosts which it has out, so any number
+ * may overlap each other and the evacuation, and to end one leaves the other requests as they were.
+ */
+public final class HostDrains {
+  private static final int MOST_ENDED = 100;
+
+  /**
+   * One drain's claim on a VM.
+   *
+   * @param crosses the VM's hall is not among those, so its whole group goes
+   */
+  record Claim(long drain, List<String> halls, boolean crosses, Set<Hold> holds) {
+    boolean active() {
+      return holds.isEmpty();
+    }
+  }
+
+  /** Of one priority, the earlier deadline goes first. */
+  private record Urgency(int priority, long deadlineEpochMs) {
+    static final Comparator<Urgency> RISING =
+        Comparator.comparingInt(Urgency::priority).thenComparingLong(one -> -one.deadlineEpochMs);
+
+    /** A drain with no deadline takes this one's, and so takes turns with it. */
+    Urgency of(HostDrain drain) {
+      long own = HostDrains.deadlineEpochMs(drain);
+      return new Urgency(drain.getAsked().getPriority(), own == 0 ? deadlineEpochMs : own);
+    }
+  }
+
+  private final Drains evacuation;
+  private final BooleanSupplier isFormat4;
+  private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
+  private final Map<String, Long> byName = new HashMap<>();
+  private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
+  private final Map<String, ProgramRun> runs = new TreeMap<>();
+  private @Nullable String filling;
+
+  /** The files for which {@link #filling} holds. */
+  private @Nullable SiteIndex fillingIn;
+
+  /** Whether the evacuation's start lay ahead at the last entry. */
+  boolean beforeStart;
+
+  HostDrains(Drains evacuation, BooleanSupplier isFormat4) {
+    this.evacuation = evacuation;
+    this.isFormat4 = isFormat4;
+  }
+
+  /** Its own name, or else that of the first thing that it empties, with a count of the rest. */
+  public static String nameOf(AskDrain asked) {
+    int more = asked.getRacksCount() + asked.getHostsCount() - 1;
+    String first =
+        Iterables.getFirst(
+            Iterables.concat(asked.getRacksList(), asked.getHostsList()), asked.getHall());
+    return !asked.getName().isEmpty() ? asked.getName() : first + (more > 0 ? "+" + more : "");
+  }
+
+  public static long deadlineEpochMs(HostDrain drain) {
+    double withinS = drain.getAsked().getWithinS();
+    return withinS == 0 ? 0 : drain.getAskedEpochMs() + Math.round(withinS * 1e3);
+  }
+
+  /** Oldest first, with the latest that have ended. */
+  public List<HostDrain> all() {
+    return List.copyOf(byId.values());
+  }
+
+  List<HostDrain> open() {
+    return byId.values().stream().filter(drain -> drain.getEndedEpochMs() == 0).toList();
+  }
+
+  HostDrain get(long id) {
+    return requireNonNull(byId.get(id));
+  }
+
+  boolean has(long id) {
+    return byId.containsKey(id);
+  }
+
+  @Nullable HostDrain find(String name) {
+    return byId.get(byName.getOrDefault(name, 0L));
+  }
+
+  long lastId() {
+    return byId.isEmpty() ? 0 : byId.lastKey();
+  }
+
+  /** The hosts that take no guests. */
+  Set<String> out() {
+    return runs.isEmpty() ? byOutHost.keySet() : Sets.union(byOutHost.keySet(), runs.keySet());
+  }
+
+  boolean isHeldByProgramAlone(String host) {
+    return runs.containsKey(host) && !byOutHost.containsKey(host);
+  }
+
+  @Nullable ProgramRun runOn(String host) {
+    return runs.get(host);
+  }
+
+  List<HostDrain> havingOut(String host) {
+    return byOutHost.get(host).stream().map(this::get).toList();
+  }
+
+  /**
+   * Oldest first, those on a VM of this host. One with a choice passes over its hall if that is
+   * full.
+   */
+  List<Claim> claims(Host host, Collection<Long> cancelled, String fullHall) {
+    if (!byOutHost.containsKey(host.name())) {
+      return List.of();
+    }
+    return havingOut(host.name()).stream()
+        .map(drain -> {
+          List<String> halls = halls(drain, host.hall());
+          if (fullHall.equals(host.hall()) && !halls.stream().allMatch(fullHall::equals)) {
+            halls = halls.stream().filter(hall -> !hall.equals(fullHall)).toList();
+          }
+          Set<Hold> holds = EnumSet.noneOf(Hold.class);
+          if (!drain.getPaused().isEmpty()) {
+            holds.add(Hold.PAUSE);
+          }
+          if (cancelled.contains(drain.getId())) {
+            holds.add(Hold.CANCEL);
+          }
+          return new Claim(drain.getId(), halls, !halls.contains(host.hall()), holds);
+        })
+        .toList();
+  }
+
+  /** Where the drain sends the guests of a hall. */
+  List<String> halls(HostDrainOrBuilder drain, String hall) {
+    AskDrain asked = inEffect(drain);
+    boolean isAllOut = hasAllOut(drain, hall);
+    Stream<List<String>> others =
+        byId.values().stream()
+            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(inEffect(other), hall))
+            .map(other -> other.getAsked().getToHallsList());
+    return Stream.concat(
+            Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
+        .map(halls ->
+            halls.stream()
+                .filter(to -> halls.size() == 1 || !to.equals(hall) || !isAllOut)
+                .toList())
+        .filter(halls -> !halls.isEmpty())
+        .findFirst()
+        .orElse(List.of(hall));
+  }
+
+  /** Whether it took the whole hall at once, and has given no host back. */
+  boolean hasAllOut(HostDrainOrBuilder drain, String hall) {
+    return emptiesAll(inEffect(drain), hall)
+        && (drain.getBackCount() == 0 || isFormat4.getAsBoolean());
+  }
+
+  /** What was asked, without a limit on the hosts at once that held none back. */
+  public static AskDrain inEffect(HostDrainOrBuilder drain) {
+    return drain.getAllAtOnce()
+        ? drain.getAsked().toBuilder().clearAtOnce().build()
+        : drain.getAsked();
+  }
+
+  /** The hosts of those racks that it names, and that it may have out whole. */
+  static List<String> withRack(AskDrain asked, SiteIndex files) {
+    ListMultimap<String, Host> racks = Multimaps.index(files.hostsOf(asked.getHall()), Host::rack);
+    return asked.getRacksList().stream()
+        .distinct()
+        .map(racks::get)
+        .filter(rack -> asked.getAtOnce() == 0 || rack.size() <= asked.getAtOnce())
+        .flatMap(List::stream)
+        .map(Host::name)
+        .toList();
+  }
+
+  static boolean emptiesAll(AskDrain asked, String hall) {
+    return asked.getHall().equals(hall)
+        && asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() == 0;
+  }
+
+  /** The name of a drain that may send guests into the hall that is being emptied, if any may. */
+  @Nullable String filling(SiteIndex files) {
+    if (!files.equals(fillingIn)) {
+      fillingIn = files;
+      filling =
+          open().stream()
+              .filter(drain -> mayFill(drain, files.fromHall(), files))
+              .map(drain -> drain.getAsked().getName())
+              .findFirst()
+              .orElse(null);
+    }
+    return filling;
+  }
+
+  /** Whether a drain may send guests into the hall that a scheduled night has left open. */
+  boolean needsOpenHall(SiteIndex files) {
+    return open().stream()
+        .anyMatch(
+            drain -> !goesWithScheduledNight(drain) && mayFill(drain, files.fromHall(), files));
+  }
+
+  /** Whether it came after such a night, and so takes its guests out of the hall. */
+  boolean goesWithScheduledNight(HostDrain drain) {
+    return evacuation.isOpenUntilStart()
+        && drain.getId() > evacuation.openUntilStart()
+        && drain.getAsked().getToHallsCount() == 0;
+  }
+
+  static boolean mayFill(HostDrain drain, String hall, SiteIndex files) {
+    List<String> halls = drain.getAsked().getToHallsList();
+    return halls.contains(hall)
+        || (halls.isEmpty()
+            && Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
+                .anyMatch(host -> files.hasHostIn(hall, host)));
+  }
+
+  /**
+   * The controls with these drains. Call it after any change of them, the files or the scopes.
+   *
+   * @param nightMs the deadline of an evacuation that has work left, or 0
+   */
+  Controls into(Controls controls, long nightMs) {
+
+    var night = new Urgency(0, nightMs == 0 ? Long.MAX_VALUE : nightMs);
+    List<Urgency> ranks =
+        Stream.concat(Stream.of(night), open().stream().map(night::of))
+            .distinct()
+            .sorted(Urgency.RISING)
+            .toList();
+    Map<String, DrainTerms> terms = new TreeMap<>();
+    Set<String> later = new TreeSet<>();
+    for (HostDrain drain : open()) {
+      int rank = ranks.indexOf(night.of(drain)) - ranks.indexOf(night);
+      terms.put(drain.getAsked().getName(), new DrainTerms(rank, 0, deadlineEpochMs(drain)));
+      later.addAll(drain.getWaitingList());
+    }
+    return controls.withDrains(terms, new TreeSet<>(out()), later);
+  }
+
+  /** It takes the place of one with its id or its name. */
+  void put(HostDrain drain) {
+    if (find(drain.getAsked().getName()) instanceof HostDrain old) {
+      remove(old);
+    }
+    byId.put(drain.getId(), drain);
+    fillingIn = null;
+    byName.put(drain.getAsked().getName(), drain.getId());
+    drain.getOutList().forEach(host -> byOutHost.put(host, drain.getId()));
+    drain.getRunsList().forEach(run -> runs.put(run.getHost(), run));
+  }
+
+  /** Call it only once a drain has been opened, so that the highest id is kept. */
+  void forgetOldest() {
+    all().stream()
+        .filter(drain -> drain.getEndedEpochMs() != 0 && drain.getRunsCount() == 0)
+        .sorted(comparingLong(HostDrain::getEndedEpochMs).reversed())
+        .skip(MOST_ENDED)
+        .forEach(this::remove);
+  }
+
+  private void remove(HostDrain drain) {
+    byId.remove(drain.getId());
+    byName.remove(drain.getAsked().getName());
+    drain.getOutList().forEach(host -> byOutHost.remove(host, drain.getId()));
+    drain.getRunsList().forEach(run -> runs.remove(run.getHost()));
+  }
+
+  /** Changes the figures of the drains that the attempt serves. */
+  void count(Attempt attempt, Consumer<HostDrain.Builder> change) {
+    for (long id : attempt.getDrainsList()) {
+      byId.computeIfPresent(
+          id,
+          (_, drain) -> {
+            HostDrain.Builder next = drain.toBuilder();
+            change.accept(next);
+            return next.build();
+          });
+    }
+  }
+}

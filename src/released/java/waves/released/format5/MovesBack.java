@@ -1,0 +1,418 @@
+package waves.released.format5;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.AgentState;
+import waves.released.format5.proto.Assignment;
+import waves.released.format5.proto.Attempt;
+import waves.released.format5.proto.Crossing;
+import waves.released.format5.proto.DrainedFrom;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.format5.proto.Outcome;
+import waves.released.format5.proto.Reply;
+import waves.released.format5.proto.RequestedVm;
+import waves.released.format5.proto.Undo;
+import waves.released.site.Host;
+import waves.released.site.Shell;
+
+/**
+ * The requests that send VMs back to where a host drain took them from. One follows its VM from
+ * host to host, and covers its whole group, until it is met or a command calls it off.
+ */
+record MovesBack(Ledger ledger, Fleet fleet) {
+  MovesBack(Ledger ledger) {
+    this(ledger, ledger.fleet());
+  }
+
+  /** Whether a {@code move --back} of the VM undoes a drain's move, and not the evacuation's. */
+  boolean isFor(VmState vm) {
+    return ledger.isFormat4() ? Format4.wasLastDrained(vm) : hallOf(vm) != null;
+  }
+
+  /** The hall to which that takes it, or null. */
+  private @Nullable String hallOf(VmState vm) {
+    GroupState group = fleet.groups().of(vm.group());
+    if (sharedBy(fleet.withMates(List.of(vm))) instanceof Undo standing) {
+      return standing.getToHall();
+    } else if (group.drainedTo() != null) {
+      String own = requireNonNullElse(lastKnown(vm.leftHost()), vm.host()).hall();
+      return group.retreatsTo() == null && group.isBehindIn(own)
+          ? own
+          : requireNonNull(group.split()).getFromHall();
+    } else if (vm.request().hasUndo()) {
+      return vm.request().getUndo().getToHall();
+    }
+    DrainedFrom origin = originOfItOrItsGroup(vm);
+    if (origin.getHost().isEmpty()
+        || (vm.pending()
+            && fleet.drains().get(vm.assignment().getDrain()).getAfterHostDrain()
+                >= origin.getDrain())) {
+      return null;
+    }
+    Host left = requireNonNullElse(lastKnown(origin.getHost()), vm.host());
+    // Only the evacuation's own move back outranks an earlier evacuate.
+    boolean evacuated = fleet.drains().emptying(left) != 0;
+    return evacuated && vm.inEitherHall() && !left.hall().equals(vm.host().hall())
+        ? null
+        : left.hall();
+  }
+
+  /** A member that only followed its group to this hall goes back with it. */
+  private DrainedFrom originOfItOrItsGroup(VmState vm) {
+    String here = vm.host().hall();
+    return !origin(vm).getHost().isEmpty()
+        ? origin(vm)
+        : fleet.withMates(List.of(vm)).stream()
+            .filter(mate -> mate.host().hall().equals(here))
+            .map(this::origin)
+            .filter(origin ->
+                lastKnown(origin.getHost()) instanceof Host left && !left.hall().equals(here))
+            .findFirst()
+            .orElse(origin(vm));
+  }
+
+  /** A host that files have dropped stands where it stood. */
+  private @Nullable Host lastKnown(String host) {
+    AgentState agent = ledger.agent(host);
+    return fleet.findHost(host) == null && !agent.getLastHall().isEmpty()
+        ? new Host(host, agent.getLastHall(), agent.getLastRack(), 0, 0, 0)
+        : fleet.findHost(host);
+  }
+
+  private boolean isEvacuated(String hall) {
+    return hall.equals(fleet.files().fromHall())
+        && fleet.drains().emptiedAfter(0, fleet.files()).size() == fleet.racksToEmpty().size();
+  }
+
+  /** A switchover that has yet to land counts as if it had. */
+  private DrainedFrom origin(VmState vm) {
+    return ledger.attempts().ofVm(vm.name()).stream()
+        .filter(attempt -> attempt.getOutcome() == Outcome.COMMITTED)
+        .map(this::originAfter)
+        .findFirst()
+        .orElse(vm.observed().getDrainedFrom());
+  }
+
+  private DrainedFrom originAfter(Attempt attempt) {
+    if (!attempt.getDrainsOnly() || meets(attempt)) {
+      return DrainedFrom.getDefaultInstance();
+    }
+    HostDrains drains = fleet.hostDrains();
+    // A group that is split moves on after its drain has ended.
+    long drain =
+        attempt.getDrainsCount() == 0 ? drains.lastId() : attempt.getDrainsList().getLast();
+    return DrainedFrom.newBuilder()
+        .setHost(attempt.getSource())
+        .setDrain(drain)
+        .setWindowsFromEpochMs(drains.has(drain) ? drains.get(drain).getWindowsFromEpochMs() : 0)
+        .build();
+  }
+
+  boolean meets(Attempt attempt) {
+    Undo undo = fleet.get(attempt.getVm()).request().getUndo();
+    return undo.getFromHost().equals(attempt.getSource())
+        && (ledger.isFormat4()
+            || fleet.files().hasHostIn(undo.getToHall(), attempt.getDestination()));
+  }
+
+  /** Sends each VM back. To another hall, its group goes too. */
+  Reply.Builder ask(List<VmState> named) throws Refusal {
+    Map<String, Undo> undos = ledger.isFormat4() ? Format4.undos(fleet, named) : undos(named);
+    undos.forEach((vm, undo) -> fleet.request(vm, row -> row.setUndo(undo)));
+    if (!ledger.isFormat4()) {
+      undos.keySet().forEach(vm -> turnGroup(fleet.get(vm)));
+    }
+    Set<String> halls = undos.values().stream().map(Undo::getToHall).collect(toSet());
+    fleet.reopen(host -> halls.contains(host.hall()));
+    boolean closed =
+        undos.values().stream().map(Undo::getToHost).anyMatch(fleet.hostDrains().out()::contains);
+    return Reply.newBuilder()
+        .setVms(undos.size())
+        .setMessage(
+            "this undoes a drain's move"
+                + (closed
+                    ? ", to another host of that hall while the drain has the old one out"
+                    : ""));
+  }
+
+  /** Its group goes the way that it was just asked to, whatever its mates were asked before. */
+  private void turnGroup(VmState vm) {
+    if (!crosses(vm)) {
+      return;
+    }
+    String hall = vm.request().getUndo().getToHall();
+    fleet.get(fleet.members(vm.group())).stream()
+        .filter(
+            mate -> mate.request().hasUndo() && !mate.request().getUndo().getToHall().equals(hall))
+        .forEach(mate -> fleet.request(mate.name(), RequestedVm.Builder::clearUndo));
+    fleet.groups().turnTo(vm.group(), hall);
+  }
+
+  private Map<String, Undo> undos(List<VmState> named) throws Refusal {
+    Map<String, Undo> undos = new TreeMap<>();
+    Map<String, String> hallByGroup = new HashMap<>();
+    for (VmState vm : named) {
+      String hall = requireNonNull(hallOf(vm));
+      requireOpen(vm, hall);
+      long fromMs =
+          fleet.withMates(List.of(vm)).stream()
+              .mapToLong(one ->
+                  one.request().hasUndo()
+                      ? one.request().getUndo().getWindowsFromEpochMs()
+                      : origin(one).getWindowsFromEpochMs())
+              .max()
+              .orElseThrow();
+      boolean crosses =
+          !hall.equals(lastHall(vm))
+              || fleet.groups().of(vm.group()).drainedTo() != null
+              || sharedBy(fleet.withMates(List.of(vm))) != null;
+      if (crosses
+          && !vm.group().isEmpty()
+          && !hall.equals(hallByGroup.computeIfAbsent(vm.group(), _ -> hall))) {
+        throw new Refusal(
+            "those members of group %s came from different halls; name only one"
+                .formatted(vm.group()));
+      }
+      for (VmState one : crosses ? fleet.withMates(List.of(vm)) : List.of(vm)) {
+        Undo own = one.request().getUndo();
+        if (own.getToHall().equals(hall)) {
+          undos.put(
+              one.name(), own.toBuilder().setAfterHostDrain(fleet.hostDrains().lastId()).build());
+        } else if (!crosses) {
+          undos.putIfAbsent(one.name(), undo(one, hall, origin(one).getHost(), fromMs));
+        } else if (!hall.equals(one.host().hall())) {
+          undos.put(one.name(), undo(one, hall, origin(one).getHost(), fromMs));
+        }
+      }
+    }
+    return undos;
+  }
+
+  /** Where it was before a switchover that meets its request. */
+  private String lastHall(VmState vm) {
+    return requireNonNullElse(fleet.findHost(vm.request().getUndo().getFromHost()), vm.host())
+        .hall();
+  }
+
+  private void requireOpen(VmState vm, String hall) throws Refusal {
+    if (isEvacuated(hall)) {
+      throw new Refusal(
+          "a drain took %s from a host of %s, all of which is being evacuated; run `waves drain --end evacuation` first"
+              .formatted(vm.name(), hall));
+    }
+    GroupState group = fleet.groups().of(vm.group());
+    for (HostDrains.Claim claim : group.claims()) {
+      if (group.drainedTo() != null
+          && claim.active()
+          && claim.crosses()
+          && !claim.halls().contains(hall)) {
+        String name = fleet.hostDrains().get(claim.drain()).getAsked().getName();
+        throw new Refusal(
+            "drain %s is moving group %s, and would take it again; run `%s` first"
+                .formatted(name, vm.group(), Shell.option("waves drain --pause", name)));
+      }
+    }
+  }
+
+  private Undo undo(VmState vm, String hall, String host, long windowsFromEpochMs) {
+    return Undo.newBuilder()
+        .setFromHost(vm.host().name())
+        .setToHall(hall)
+        .setToHost(host)
+        .setWindowsFromEpochMs(windowsFromEpochMs)
+        .setAfterHostDrain(fleet.hostDrains().lastId())
+        .build();
+  }
+
+  /** Takes over the move back of a VM that runs in neither of the evacuation's halls. */
+  void fetch(VmState vm, String hall) {
+    Assignment asked = vm.assignment();
+    long fromMs =
+        asked.getWindowsFromEpochMs() != 0
+            ? asked.getWindowsFromEpochMs()
+            : ledger.clock().acknowledgedEpochMs();
+    Undo undo = undo(vm, hall, vm.home(), fromMs);
+    fleet.request(vm.name(), row -> row.setUndo(undo).getAssignmentBuilder().clearDrain());
+  }
+
+  /**
+   * Calls off those that are bound for hosts which the evacuation now empties. Returns their VMs.
+   */
+  List<String> callOff(Set<String> hosts) {
+    Set<String> ended = new TreeSet<>();
+    for (VmState vm : fleet.get(fleet.index().undoing)) {
+      Undo undo = vm.request().getUndo();
+      if (undo.getToHall().equals(fleet.files().fromHall())
+          && (hosts.contains(undo.getToHost()) || isEvacuated(undo.getToHall()))) {
+        (crosses(vm) ? fleet.withMates(List.of(vm)) : List.of(vm))
+            .stream().filter(one -> one.request().hasUndo()).forEach(one -> ended.add(one.name()));
+      }
+    }
+    ended.forEach(vm -> fleet.request(vm, RequestedVm.Builder::clearUndo));
+    return List.copyOf(ended);
+  }
+
+  void landed(Attempt attempt, long epochMs) {
+    String name = attempt.getVm();
+    DrainedFrom origin = originAfter(attempt);
+    if (meets(attempt)) {
+      fleet.request(name, RequestedVm.Builder::clearUndo);
+    } else if (!ledger.isFormat4() && !MoveRecords.isInHall(fleet, attempt)) {
+      fleet.observe(
+          name,
+          row ->
+              row.getCrossingBuilder()
+                  .setToHall(fleet.host(attempt.getDestination()).hall())
+                  .setEpochMs(epochMs)
+                  .setDrainsOnly(attempt.getDrainsOnly()));
+      String left = fleet.host(attempt.getSource()).hall();
+      if (attempt.getDrainsOnly()
+          && !fleet.get(name).observed().getCrossing().getDrainedOutOfList().contains(left)) {
+        fleet.observe(name, row -> row.getCrossingBuilder().addDrainedOutOf(left));
+      }
+    }
+    if (ledger.isFormat4()) {
+      return;
+    }
+    fleet.observe(
+        name,
+        origin.getHost().isEmpty()
+            ? ObservedVm.Builder::clearDrainedFrom
+            : row -> row.setDrainedFrom(origin));
+    VmState vm = fleet.get(name);
+    if (vm.pending() && !fleet.files().isEitherHall(vm.host().hall())) {
+      if (vm.assignment().hasOriginalHost() && vm.askedHall().equals(fleet.evacuationHall())) {
+        fleet.assign(name, next -> next.setFromAnyHall(true));
+        // Its mates may have yet to land, and it must not leave without them.
+        Newcomers.joinFetch(fleet, fleet.withMates(List.of(fleet.get(name))));
+      } else if (vm.askedHall().equals(fleet.files().fromHall())
+          && !vm.assignment().getCancelled()
+          && !Requests.isFetchedByAMove(vm)) {
+        fetch(vm, vm.askedHall());
+      }
+    }
+    follow(name);
+    if (fleet.withMates(List.of(fleet.get(name))).stream().anyMatch(VmState::undoing)) {
+      ledger.revise();
+    }
+  }
+
+  /** After the VM has come to another host, or into another group. */
+  void follow(String name) {
+    if (ledger.isFormat4() || fleet.index().undoing.isEmpty()) {
+      return;
+    }
+    VmState vm = fleet.get(name);
+    Undo own = vm.request().getUndo();
+    Host host = vm.host();
+    if (vm.request().hasUndo() && vm.present() && !ledger.attempts().mayRevert(name)) {
+      boolean met =
+          host.hall().equals(own.getToHall())
+              && (host.name().equals(own.getToHost()) || !lastHall(vm).equals(host.hall()));
+      fleet.request(
+          name,
+          met
+              ? RequestedVm.Builder::clearUndo
+              : row -> row.getUndoBuilder().setFromHost(host.name()));
+    }
+    List<VmState> group = fleet.get(fleet.members(vm.group()));
+    if (sharedBy(group) instanceof Undo shared) {
+      for (VmState mate : group) {
+        if (!mate.request().getUndo().getToHall().equals(shared.getToHall())
+            && !mate.host().hall().equals(shared.getToHall())) {
+          fleet.request(
+              mate.name(),
+              row ->
+                  row.setUndo(
+                      shared.toBuilder()
+                          .setFromHost(mate.host().name())
+                          .setToHost(origin(mate).getHost())));
+        }
+      }
+    }
+  }
+
+  /**
+   * Sends a group after those of its members that a drain has taken to another hall, if the rest
+   * turn up behind them. Call it once the VM has been given any other request.
+   */
+  void rejoin(String name, long epochMs) {
+    String group = fleet.get(name).group();
+    GroupState state = fleet.groups().of(group);
+    if (ledger.isFormat4() || state.halls().size() != 2 || state.isCrossing()) {
+      return;
+    }
+    List<VmState> members =
+        fleet.get(fleet.members(group)).stream().filter(VmState::present).toList();
+    VmState ahead =
+        members.stream()
+            .filter(vm ->
+                lastKnown(origin(vm).getHost()) instanceof Host left
+                    && state.halls().contains(left.hall())
+                    && !left.hall().equals(vm.host().hall()))
+            .max(Comparator.comparingLong(vm -> origin(vm).getDrain()))
+            .orElse(lastDrainedAcross(members));
+    if (ahead == null
+        || sharedBy(members) != null
+        || members.stream().anyMatch(vm -> vm.due() && vm.goal() != null && fleet.isSplit(group))) {
+      return;
+    }
+    String hall = ahead.host().hall();
+    if (hall.equals(fleet.files().fromHall()) && Inbound.of(ledger).filler().isEmpty()) {
+      fleet.keepHallShut();
+    }
+    String behind =
+        state.halls().stream().filter(other -> !other.equals(hall)).findFirst().orElseThrow();
+    fleet.groups().reviewDrained(group, behind, hall, epochMs);
+    members.stream()
+        .filter(vm -> !vm.host().hall().equals(hall))
+        .forEach(vm ->
+            fleet.request(
+                vm.name(),
+                row -> row.setUndo(undo(vm, hall, "", origin(ahead).getWindowsFromEpochMs()))));
+  }
+
+  /**
+   * The last of these to change halls, if it is still there. A drain must have asked for that, or
+   * have taken it earlier from the hall of a mate that the evacuation does not reach.
+   */
+  private @Nullable VmState lastDrainedAcross(List<VmState> members) {
+    VmState last =
+        Collections.max(
+            members, Comparator.comparingLong(vm -> vm.observed().getCrossing().getEpochMs()));
+    Crossing crossing = last.observed().getCrossing();
+    boolean drained =
+        crossing.getDrainsOnly()
+            || members.stream()
+                .map(vm -> vm.host().hall())
+                .anyMatch(hall ->
+                    !fleet.files().isEitherHall(hall)
+                        && !hall.equals(crossing.getToHall())
+                        && crossing.getDrainedOutOfList().contains(hall));
+    return drained && crossing.getToHall().equals(last.host().hall()) ? last : null;
+  }
+
+  /** The request that takes these members of one group to another hall, if any has one. */
+  static @Nullable Undo sharedBy(List<VmState> group) {
+    return group.stream()
+        .filter(vm -> vm.present() && crosses(vm))
+        .map(vm -> vm.request().getUndo())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean crosses(VmState vm) {
+    return vm.request().hasUndo() && !vm.request().getUndo().getToHall().equals(vm.host().hall());
+  }
+}

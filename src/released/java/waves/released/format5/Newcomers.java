@@ -1,0 +1,200 @@
+package waves.released.format5;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.VmState.Standing;
+import waves.released.format5.proto.Assignment;
+import waves.released.format5.proto.DrainedFrom;
+import waves.released.format5.proto.Journey;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.site.Host;
+
+/**
+ * Assigns a drain to a VM that has turned up, or has joined a declared group. A group moves as one,
+ * so it must be asked for as one. {@link InventoryCheck} has refused the files that make that
+ * impossible.
+ */
+record Newcomers(Fleet fleet, Set<String> names) {
+
+  /**
+   * A VM that is found on a host, or that files put there, begins the evacuation where it is. It
+   * has no way back, unless one has been kept for it all along.
+   *
+   * @param before as the ledger had it until now, if it did
+   */
+  static void turnUp(Fleet fleet, String name, @Nullable VmState before) {
+    VmState vm = fleet.get(name);
+    Host host = vm.host();
+    boolean isNewHome =
+        fleet.files().isBeingEmptied(host.name())
+            || fleet.files().hasHostIn(host.hall(), vm.home());
+    boolean keepsWayBack =
+        before != null
+            && before.host().hall().equals(host.hall())
+            && fleet.groups().crossedInThisSplit(before);
+    fleet.observe(
+        name,
+        row -> {
+          Journey.Builder journey = row.clearUnlanded().getJourneyBuilder().setTurnedUp(true);
+          if (!keepsWayBack) {
+            journey.clearLeftHost();
+          }
+          if (isNewHome) {
+            journey.clearHome();
+          }
+          if (before != null && !before.host().hall().equals(host.hall())) {
+            journey.clearSwitchedTo();
+          }
+        });
+    if (before != null && !fleet.isFormat4()) {
+      noteColdMove(fleet, before, host);
+    }
+    if (before != null && endsMoveBack(fleet, before, host)) {
+      fleet.assign(name, Assignment.Builder::clearDrain);
+    }
+  }
+
+  /**
+   * A guest that starts where a drain was to take it counts as moved by that drain, so that its
+   * group follows.
+   */
+  private static void noteColdMove(Fleet fleet, VmState before, Host host) {
+    noteStop(fleet, before);
+    ObservedVm now = fleet.get(before.name()).observed();
+    if (now.hasStoppedFor()) {
+      fleet.observe(
+          before.name(),
+          row -> {
+            if (now.getStoppedForHallsList().contains(host.hall()) && !before.pending()) {
+              row.setDrainedFrom(now.getStoppedFor());
+            }
+            row.clearStoppedFor().clearStoppedForHalls();
+          });
+    }
+  }
+
+  /** Notes where drains were to take the VM from its host, since they may end before it boots. */
+  static void noteStop(Fleet fleet, VmState vm) {
+    for (HostDrains.Claim claim :
+        fleet.hostDrains().claims(vm.host(), List.of(), vm.request().getFullHall())) {
+      if (claim.crosses() && !fleet.isFormat4()) {
+        var origin =
+            DrainedFrom.newBuilder()
+                .setHost(vm.host().name())
+                .setDrain(claim.drain())
+                .setWindowsFromEpochMs(
+                    fleet.hostDrains().get(claim.drain()).getWindowsFromEpochMs());
+        fleet.observe(
+            vm.name(), row -> row.setStoppedFor(origin).addAllStoppedForHalls(claim.halls()));
+      }
+    }
+  }
+
+  /**
+   * A move back that is over does not fetch its VM again. It shelters the VM only from the drain
+   * that it overruled by landing where it did.
+   */
+  private static boolean endsMoveBack(Fleet fleet, VmState before, Host host) {
+    String hall = fleet.files().fromHall();
+    return before.standing() == Standing.MET
+        && before.askedHall().equals(hall)
+        && (!host.hall().equals(hall)
+            || fleet.drains().emptying(host) != fleet.drains().emptying(before.host()));
+  }
+
+  static void takeIn(Fleet fleet, Collection<String> vms) {
+    var newcomers = new Newcomers(fleet, Set.copyOf(vms));
+    vms.forEach(vm -> newcomers.takeIn(fleet.get(vm)));
+  }
+
+  /**
+   * Has the request that stands for a group take in its members in further halls, unless a drain
+   * has decided where it belongs.
+   */
+  static void reachFurther(Fleet fleet, String group, long epochMs) {
+    List<VmState> members = fleet.get(fleet.members(group));
+    long drain =
+        latestDrain(
+            members,
+            vm -> vm.due() || (vm.requested() && vm.goalHall().equals(fleet.files().toHall())));
+    if (drain != 0
+        && MovesBack.sharedBy(members) == null
+        && fleet.groups().reach(group, fleet.drains().get(drain).getToHallsList(), epochMs)) {
+      new Newcomers(fleet, Set.of())
+          .ask(
+              fleet.get(fleet.members(group)),
+              drain,
+              members.stream().anyMatch(vm -> vm.assignment().getCancelled()));
+    }
+  }
+
+  private void takeIn(VmState vm) {
+    joinFetch(fleet, fleet.withMates(List.of(vm)));
+    List<VmState> all = fleet.withMates(List.of(fleet.get(vm.name())));
+    if (all.stream().anyMatch(VmState::excluded)) {
+      all.stream()
+          .filter(one -> !one.excluded())
+          .forEach(one -> fleet.request(one.name(), row -> row.setExcluded(true)));
+    }
+    boolean cancelled = all.stream().anyMatch(one -> one.assignment().getCancelled());
+    long own = vm.assignment().getDrain();
+    long unmet = latestDrain(all, one -> one.unmet() && Requests.isMovable(one));
+    long left = latestDrain(all, this::hasLeft);
+    long stays = latestDrain(all, this::staysInHall);
+    long emptying = fleet.drains().emptying(vm.host());
+    if (unmet != 0) {
+      ask(all, unmet, cancelled);
+    } else if (own == 0 && left != 0) {
+      // It follows a group that has moved, but never into racks that may have been called safe.
+      ask(List.of(vm), left, cancelled);
+    } else if (stays > Math.max(own, emptying) && fleet.files().isBeingEmptied(vm.host().name())) {
+      ask(List.of(vm), stays, cancelled);
+    } else if (emptying > own) {
+      ask(all, emptying, cancelled);
+    }
+  }
+
+  /** A request that would fetch one member from a further hall fetches every member. */
+  static void joinFetch(Fleet fleet, List<VmState> group) {
+    if (group.stream().anyMatch(Requests::isFetchedByAMove)) {
+      group.forEach(vm -> fleet.assign(vm.name(), next -> next.setFromAnyHall(true)));
+    } else if (group.stream().anyMatch(vm -> vm.assignment().getFromAnyHall() && vm.unmet())) {
+      group.stream()
+          .filter(vm -> !fleet.files().isEitherHall(vm.host().hall()))
+          .forEach(vm ->
+              fleet.assign(
+                  vm.name(),
+                  next -> next.setFromAnyHall(true).setOriginalHost(next.getOriginalHost())));
+    }
+  }
+
+  private boolean hasLeft(VmState mate) {
+    return mate.present()
+        && !names.contains(mate.name())
+        && mate.goalHall().equals(fleet.files().toHall());
+  }
+
+  private boolean staysInHall(VmState mate) {
+    return mate.goalHall().equals(fleet.files().fromHall());
+  }
+
+  private static long latestDrain(List<VmState> vms, Predicate<VmState> test) {
+    return vms.stream().filter(test).mapToLong(vm -> vm.assignment().getDrain()).max().orElse(0);
+  }
+
+  /** A cancel of any of them is one of all. */
+  private void ask(List<VmState> vms, long drain, boolean cancelled) {
+    for (VmState vm : vms) {
+      Assignment now = vm.assignment();
+      if (Requests.isMovable(vm) && (now.getDrain() != drain || now.getCancelled() != cancelled)) {
+        fleet.assign(vm.name(), next -> next.setDrain(drain).setCancelled(cancelled));
+      }
+    }
+    if (cancelled) {
+      fleet.groups().followRequests(vms.getFirst().group());
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package waves.released.format5;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.DeclaredVm.Source;
+import waves.released.format5.proto.EventRecord.Kind;
+import waves.released.format5.proto.Guest;
+import waves.released.format5.proto.GuestState;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.format5.proto.ObservedVm.Presence;
+import waves.released.format5.proto.VmSpec;
+import waves.released.site.Host;
+import waves.released.site.Limits;
+
+/**
+ * Applies the coming and going of VMs, by one rule. A VM that is not seen to run keeps its room,
+ * its placement rules and its place in its group, until it is seen elsewhere, the operator says
+ * that it is gone, or its time is up. A VM that was never seen has no time limit, nor has a spread
+ * group's distance.
+ */
+record Presences(Ledger ledger, EventRecords told, long epochMs) {
+  /** How long a VM that has ended may only be rebooting. */
+  static final long REBOOT_MS = 120_000;
+
+  void agentRestarted(String host) {
+    Fleet fleet = ledger.fleet();
+    fleet.get(fleet.residents(host)).stream()
+        .filter(VmState::seen)
+        .forEach(vm -> fleet.observe(vm.name(), row -> row.setUnwatched(true)));
+  }
+
+  /** The host's present agent lists these VMs. */
+  void listed(String host, List<String> vms) {
+    Fleet fleet = ledger.fleet();
+    vms.stream()
+        .filter(vm -> fleet.residents(host).contains(vm) && fleet.get(vm).unwatched())
+        .forEach(vm -> fleet.observe(vm, ObservedVm.Builder::clearUnwatched));
+  }
+
+  /** Its host does not list it. */
+  void vanished(VmState vm) {
+    Newcomers.noteStop(ledger.fleet(), vm);
+    long switchedMs = vm.switchedEpochMs();
+    boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
+    boolean lost = justMoved || vm.unwatched();
+    lose(vm, lost ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
+    told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
+    ledger.fleet().groups().review(vm.group(), epochMs);
+    followCloud(ledger.fleet().get(vm.name()));
+  }
+
+  /** A VM that its host does not run is gone, if its cloud says why. */
+  void followCloud(VmState vm) {
+    CloudRows cloud = ledger.fleet().cloud();
+    if (!vm.present()
+        && (!vm.deleted() || vm.observed().getMayRestart())
+        && cloud.explainsAbsence(vm)) {
+      // The wait ends with the next entry, which forgets the VM unless something still needs it.
+      ledger
+          .fleet()
+          .observe(
+              vm.name(),
+              row ->
+                  row.setPresence(Presence.GONE).setAwaitedUntilEpochMs(epochMs).clearMayRestart());
+      ledger.fleet().groups().review(vm.group(), epochMs);
+    }
+  }
+
+  /** The operator says that its host is off. */
+  void poweredOff(VmState vm) {
+    lose(vm, vm.present() || vm.missing() ? Presence.LOST : vm.observed().getPresence(), false);
+    if (vm.present()) {
+      told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " was declared off");
+    }
+    ledger.fleet().groups().review(vm.group(), epochMs);
+  }
+
+  /** A crossing group counts the VM where it last ran for the rest of {@code max_split_s}, too. */
+  void lose(VmState vm, Presence presence, boolean mayReboot) {
+    Dropouts.note(ledger, vm, epochMs);
+    long untilEpochMs = mayReboot ? epochMs + REBOOT_MS : 0;
+    Splits groups = ledger.fleet().groups();
+    GroupState group = groups.of(vm.group());
+    boolean crossing = group.isCrossing() && Splits.takesPart(vm);
+    long untilMs =
+        crossing
+            ? Math.max(untilEpochMs, groups.endsEpochMs(requireNonNull(group.split())))
+            : untilEpochMs;
+    Fleet fleet = ledger.fleet();
+    fleet.observe(
+        vm.name(),
+        row -> {
+          row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
+          row.setMayRestart(mayReboot && !ledger.isFormat4());
+          row.clearProgramOwed().clearProgramFailure().clearUnwatched();
+          row.getJourneyBuilder().setLeftHost(crossing ? vm.leftHost() : "");
+        });
+    ledger.reviseForChurn();
+  }
+
+  /** Takes the operator's word that a VM which is not seen to run does not. */
+  void confirmGone(VmState vm) throws Refusal {
+    if (vm.present()) {
+      throw new Refusal(
+          "%s is not unknown; if it has ended, the agent of %s will say so"
+              .formatted(vm.name(), vm.host().name()));
+    }
+    Fleet fleet = ledger.fleet();
+    fleet.observe(
+        vm.name(),
+        row -> row.setPresence(Presence.GONE).clearAwaitedUntilEpochMs().clearMayRestart());
+    fleet.groups().review(vm.group(), epochMs);
+  }
+
+  /** Ends the waits whose time is up. A VM of which nothing more is to be known is forgotten. */
+  void expire() {
+    Fleet fleet = ledger.fleet();
+    while (fleet.hasSpentWait(epochMs)) {
+      String name = fleet.index().awaited.values().iterator().next();
+      fleet.observe(name, ObservedVm.Builder::clearAwaitedUntilEpochMs);
+      VmState vm = fleet.get(name);
+      var leftOut = new LeftOut(ledger, fleet.files());
+      if (vm.deleted() && !vm.inFiles() && !leftOut.keeps(vm)) {
+        leftOut.forget(List.of(vm));
+      }
+      fleet.groups().review(vm.group(), epochMs);
+      ledger.reviseForChurn();
+    }
+  }
+
+  /** A host runs a guest that the ledger has nowhere. */
+  void found(Guest guest, Host host) {
+    Fleet fleet = ledger.fleet();
+    VmState before = fleet.find(guest.getVm());
+    if (before == null) {
+      discover(guest, host);
+    }
+    boolean stopped =
+        guest.getState() != GuestState.RUNNING
+            && before != null
+            && !before.host().name().equals(host.name());
+    // Only wrong files ever had a VM that was never seen anywhere else.
+    String home = before == null || before.missing() ? host.name() : before.home();
+    fleet.observe(
+        guest.getVm(),
+        row ->
+            row.setHost(host.name())
+                .setSeen(true)
+                .clearPresumed()
+                .setFoundStopped(stopped)
+                .getJourneyBuilder()
+                .setHome(home));
+    noteDisks(guest);
+    restore(guest.getVm(), before);
+  }
+
+  void noteDisks(Guest guest) {
+    ledger
+        .fleet()
+        .observe(
+            guest.getVm(),
+            row -> {
+              row.clearDiskServers().addAllDiskServers(guest.getDiskServersList());
+              if (guest.hasStorage() && !ledger.isFormat4()) {
+                row.setStorage(guest.getStorage());
+              }
+            });
+  }
+
+  /** The VM is present again on the host that the ledger has for it. */
+  void restore(String vm, @Nullable VmState before) {
+    Fleet fleet = ledger.fleet();
+    fleet.observe(vm, row -> row.setPresence(Presence.PRESENT).clearAwaitedUntilEpochMs());
+    told.ofVm(Kind.FOUND, vm, "");
+    Newcomers.turnUp(fleet, vm, before);
+    fleet.groups().review(fleet.get(vm).group(), epochMs);
+    ledger.reviseForChurn();
+  }
+
+  private void discover(Guest guest, Host host) {
+    Limits limits = ledger.fleet().site().limits();
+    VmSpec earlier = ledger.withdrawn().take(guest.getVm());
+    VmSpec.Builder row =
+        earlier != null
+            ? earlier.toBuilder()
+            : VmSpec.newBuilder()
+                .setMaxDowntimeS(limits.maxDowntimeS())
+                .setMaxThrottle(limits.maxThrottle());
+    row.setName(guest.getVm())
+        .setHost(host.name())
+        .setMemoryBytes(guest.getMemoryBytes())
+        .setVcpus(guest.getVcpus());
+    ledger
+        .fleet()
+        .declare(
+            Inventories.decode(row.build()), earlier != null ? Source.EARLIER_FILES : Source.AGENT);
+  }
+}

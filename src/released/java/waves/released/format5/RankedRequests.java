@@ -1,0 +1,152 @@
+package waves.released.format5;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import waves.released.format5.HostDrains.Claim;
+import waves.released.format5.Request.Hold;
+import waves.released.format5.Request.Kind;
+import waves.released.format5.Request.State;
+import waves.released.format5.VmState.Standing;
+import waves.released.format5.proto.Undo;
+
+/**
+ * Gathers a VM's requests from its row, the host drains and its group, and ranks them.
+ *
+ * @param vm with the evacuation's goal alone
+ * @param own the claims on it, oldest first
+ * @param claims the same, with those on its mates
+ */
+record RankedRequests(
+    VmState vm, List<Claim> own, List<Claim> claims, GroupState group, Fleet fleet) {
+
+  /**
+   * The first that is active gives the VM its goal. A group that is split goes its way first. Then
+   * come a move back, the drains to other halls, the evacuation once it has started, and last the
+   * drains within the hall. Of two drains the later leads, as it does of a drain and a move back.
+   */
+  List<Request> list() {
+    List<Request> ranked = new ArrayList<>(1 + claims.size());
+    if (group.drainedTo() instanceof String hall && mayMove() && vm.goal() == null) {
+      ranked.add(new Request(Kind.REJOIN, List.of(hall), hall.equals(here()), State.ACTIVE));
+    }
+    if (vm.request().hasUndo()) {
+      ranked.add(moveBack(vm.request().getUndo()));
+    }
+    int evacuationsPlace = ranked.size();
+    for (Claim claim : claims.reversed()) {
+      if (claim.crosses()) {
+        ranked.add(across(claim));
+        evacuationsPlace += isAskedBackAfter(claim) ? 0 : 1;
+      }
+    }
+    for (Claim claim : own.reversed()) {
+      if (!claim.crosses()) {
+        ranked.add(within(claim));
+      }
+    }
+    if (vm.standing() != Standing.UNASKED) {
+      ranked.add(awaitsStart() ? ranked.size() : evacuationsPlace, evacuation());
+    }
+    return List.copyOf(ranked);
+  }
+
+  /**
+   * Whether the evacuation's move waits for its start, as it does unless a drain needs it. No drain
+   * needs a move back that outranks it.
+   */
+  boolean awaitsStart() {
+    return fleet.hostDrains().beforeStart
+        && group.isFree()
+        && claims.stream()
+            .filter(claim -> claim.active() && claim.crosses())
+            .allMatch(claim -> !fleet.isFormat4() && isAskedBackAfter(claim));
+  }
+
+  private boolean isAskedBackAfter(Claim claim) {
+    return vm.askedHall().equals(fleet.files().fromHall())
+        && claim.drain() <= fleet.drains().get(vm.assignment().getDrain()).getAfterHostDrain();
+  }
+
+  private Request evacuation() {
+    return new Request(
+        Kind.EVACUATION,
+        group.narrow(fleet.drains().get(vm.assignment().getDrain()).getToHallsList()),
+        vm.standing() == Standing.MET,
+        vm.cancelled() ? State.CANCELLED : activeIf(vm.goal() != null));
+  }
+
+  private Request moveBack(Undo undo) {
+    boolean active =
+        vm.undoing() && !group.mustGoOn() && (fleet.isFormat4() || !yieldsToADrain(undo));
+    return new Request(Kind.MOVE_BACK, List.of(undo.getToHall()), false, activeIf(active));
+  }
+
+  /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
+  private boolean yieldsToADrain(Undo undo) {
+    return claims.stream()
+        .filter(claim -> claim.active() && drains().contains(claim.drain()))
+        .anyMatch(claim ->
+            claim.drain() > undo.getAfterHostDrain()
+                && !claim.halls().equals(List.of(undo.getToHall())));
+  }
+
+  /** The host drains that have yet to move the VM, oldest first. */
+  List<Long> drains() {
+    return claims.isEmpty()
+        ? List.of()
+        : Stream.concat(
+                own.stream(),
+                claims.stream().filter(claim -> claim.crosses() && !across(claim).met()))
+            .map(Claim::drain)
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  private Request across(Claim claim) {
+    List<String> halls = group.narrow(claim.halls());
+    return new Request(
+        Kind.DRAIN_ACROSS,
+        claim.drain(),
+        halls,
+        halls.contains(here()),
+        activeIf(claim.active() && group.isFree()),
+        claim.holds());
+  }
+
+  private Request within(Claim claim) {
+    // A cancel of a mate holds it too.
+    boolean active = claim.active() && claims.stream().anyMatch(Claim::active);
+    return new Request(
+        Kind.DRAIN_WITHIN,
+        claim.drain(),
+        vm.group().isEmpty() ? claim.halls() : List.of(here()),
+        false,
+        activeIf(active && (group.isFree() || !fleet.isFormat4())),
+        holdsOn(claim));
+  }
+
+  private Set<Hold> holdsOn(Claim own) {
+    return claims.stream().anyMatch(Claim::active)
+        ? own.holds()
+        : claims.stream()
+            .filter(claim -> claim.drain() == own.drain())
+            .findFirst()
+            .orElse(own)
+            .holds();
+  }
+
+  private State activeIf(boolean active) {
+    return active && mayMove() ? State.ACTIVE : State.WAITING;
+  }
+
+  private boolean mayMove() {
+    return vm.present() && !vm.excluded();
+  }
+
+  private String here() {
+    return vm.host().hall();
+  }
+}

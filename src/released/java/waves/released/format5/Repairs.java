@@ -1,0 +1,37 @@
+package waves.released.format5;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import waves.released.format5.proto.Attempt;
+
+/**
+ * Keeps the ledger fit to lead from. Every replica repairs the same state in the same way, where
+ * stopping would stop them all, and again at each replay.
+ */
+final class Repairs {
+  private Repairs() {}
+
+  /**
+   * Checks these attempts, and reports each that breaks an invariant. One that is undecided is then
+   * aborted, which is always safe. One whose VM or hosts are unknown is dropped, as no leader could
+   * follow it.
+   */
+  static void check(
+      Ledger ledger, MoveRecords moves, Collection<Attempt> attempts, Consumer<String> breached) {
+    for (Attempt earlier : List.copyOf(attempts)) {
+      Attempt attempt = ledger.attempts().find(earlier.getId());
+      String breach = attempt == null ? null : Invariants.of(ledger, attempt);
+      if (attempt == null || breach == null) {
+        continue;
+      }
+      breached.accept(breach);
+      if (Invariants.unknownPart(ledger.fleet(), attempt) != null) {
+        var settled = attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true);
+        ledger.attempts().put(settled.build());
+      } else if (MoveRecords.undecided(attempt)) {
+        moves.abort(attempt, "the schedulers' record of the move was inconsistent");
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package waves.released.format5;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.function.Supplier;
+import waves.released.format5.proto.DeclaredTable;
+import waves.released.format5.proto.DeclaredVm;
+import waves.released.format5.proto.ObservedTable;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.format5.proto.RequestedTable;
+import waves.released.format5.proto.RequestedVm;
+import waves.released.format5.proto.Snapshot;
+import waves.released.format5.proto.SplitState;
+
+/** A whole ledger as one message, and back. */
+public final class Snapshots {
+  private Snapshots() {}
+
+  public static Snapshot take(Ledger ledger) {
+    return begin(ledger).get();
+  }
+
+  /** The ledger as it is now. What costs a step for each VM is left for any thread to do later. */
+  public static Supplier<Snapshot> begin(Ledger ledger) {
+    Fleet fleet = ledger.fleet();
+    var declared =
+        DeclaredTable.newBuilder()
+            .addAllWithdrawn(ledger.withdrawn().all())
+            .setLastVmId(fleet.lastId());
+    if (fleet.cloud().revision() > 0) {
+      declared.setCloud(fleet.cloud().all());
+    }
+
+    var observed =
+        ObservedTable.newBuilder()
+            .addAllAgents(ledger.agents())
+            .addAllSplits(fleet.groups().open())
+            .putAllExcessBytes(ledger.excessBytes());
+    var requested =
+        RequestedTable.newBuilder()
+            .addAllDrains(fleet.drains().all())
+            .setLastDrainId(fleet.drains().lastId())
+            .addAllHostDrains(fleet.hostDrains().all())
+            .setEvacuationPaused(fleet.evacuationPaused())
+            .addAllKeptEmpty(fleet.drains().keptEmpty())
+            .setOpenUntilStart(fleet.drains().openUntilStart())
+            .setBeforeStart(fleet.hostDrains().beforeStart)
+            .setSettings(ledger.settings());
+    Snapshot rest =
+        Snapshot.newBuilder()
+            .setVersion(fleet.format())
+            .setDeclared(declared)
+            .setObserved(observed)
+            .setRequested(requested)
+            .setDiskTable(ledger.transfers().save())
+            .addAllAttempts(ledger.attempts().all())
+            .setLastAttempt(ledger.attempts().lastId())
+            .addAllAllowances(ledger.attempts().allAllowances())
+            .addAllActions(ledger.history().actions())
+            .addAllUsage(ledger.history().usageToSave())
+            .addAllPast(ledger.archive().records())
+            .setEvents(ledger.events().save())
+            .setEra(ledger.era())
+            .putAllHostKeys(ledger.hostKeys().digests)
+            .setBookings(ledger.bookings().save())
+            .build();
+    SiteIndex files = fleet.files();
+    VmTable vms = fleet.copyOfAll();
+    return () -> completed(rest.toBuilder(), files, vms);
+  }
+
+  private static Snapshot completed(Snapshot.Builder whole, SiteIndex files, VmTable vms) {
+    if (!files.equals(SiteIndex.NONE)) {
+      whole.getDeclaredBuilder().setInventory(files.inventory()).setFilesNumber(files.number());
+    }
+    for (VmState vm : vms) {
+      whole.getDeclaredBuilder().addVms(vm.declared());
+      if (vm.observed().getId() != 0) {
+        whole.getObservedBuilder().addVms(vm.observed());
+      }
+      if (vm.request().getId() != 0) {
+        whole.getRequestedBuilder().addVms(vm.request());
+      }
+    }
+    return whole.build();
+  }
+
+  public static Ledger restore(Snapshot in) {
+    int format = Math.clamp(in.getVersion(), Format4.VERSION, Ledger.FORMAT_VERSION);
+    Ledger.requireFormat(in.getVersion(), format, "snapshot");
+    Ledger ledger = new Ledger(format);
+    if (in.getDeclared().hasCloud()) {
+      ledger.fleet().cloud().apply(in.getDeclared().getCloud());
+    }
+    if (in.getDeclared().hasInventory()) {
+      ledger.setFiles(
+          new SiteIndex(
+              Inventories.decode(in.getDeclared().getInventory()),
+              in.getDeclared().getFilesNumber()));
+      restoreVms(in, ledger.fleet());
+    }
+    in.getDeclared().getWithdrawnList().forEach(ledger.withdrawn()::add);
+    in.getObserved().getAgentsList().forEach(ledger::putAgent);
+    in.getObserved().getExcessBytesMap().forEach(ledger::setExcessBytes);
+    ledger.changeSettings(settings -> settings.mergeFrom(in.getRequested().getSettings()));
+    ledger.followDrains();
+    in.getAttemptsList().forEach(ledger.attempts()::put);
+    ledger.attempts().setLastId(in.getLastAttempt());
+    in.getAllowancesList().forEach(ledger.attempts()::allow);
+    in.getActionsList().forEach(ledger.history()::add);
+    in.getUsageList().forEach(ledger.history()::add);
+    ledger.events().restore(in.getEvents());
+    ledger.setEra(in.getEra());
+    ledger.hostKeys().digests.putAll(in.getHostKeysMap());
+    ledger.transfers().restore(in.getDiskTable());
+    ledger.bookings().restore(in.getBookings());
+    in.getPastList().forEach(ledger.archive()::add);
+    return ledger;
+  }
+
+  private static void restoreVms(Snapshot in, Fleet fleet) {
+    RequestedTable requests = in.getRequested();
+    fleet.drains().restore(requests.getDrainsList(), requests.getLastDrainId());
+    requests.getHostDrainsList().forEach(fleet.hostDrains()::put);
+    fleet.hostDrains().beforeStart = requests.getBeforeStart();
+    fleet.drains().paused = requests.getEvacuationPaused();
+    fleet.drains().keepEmpty(requests.getKeptEmptyList());
+    fleet.drains().setOpenUntilStart(requests.getOpenUntilStart());
+    fleet.setLastId(in.getDeclared().getLastVmId());
+    var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
+    var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);
+    for (DeclaredVm vm : in.getDeclared().getVmsList()) {
+      fleet.declare(
+          vm.getId(),
+          vm.hasRow()
+              ? Inventories.decode(vm.getRow())
+              : requireNonNull(fleet.files().row(vm.getName()), vm.getName()),
+          vm.getSource(),
+          requireNonNullElse(observed.get(vm.getId()), ObservedVm.getDefaultInstance()),
+          requireNonNullElse(requested.get(vm.getId()), RequestedVm.getDefaultInstance()));
+    }
+    var splits = Maps.uniqueIndex(in.getObserved().getSplitsList(), SplitState::getGroup);
+    for (String group : List.copyOf(fleet.index().members.keySet())) {
+      fleet.groups().update(group, splits.get(group));
+    }
+    fleet.groups().takeGoalsChanged();
+    fleet.drains().dropUnused();
+  }
+}

@@ -1,0 +1,264 @@
+package waves.released.format5;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.proto.Assignment;
+import waves.released.format5.proto.DeclaredVm;
+import waves.released.format5.proto.DeclaredVm.Source;
+import waves.released.format5.proto.Journey;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.format5.proto.ObservedVm.Presence;
+import waves.released.format5.proto.RequestedVm;
+import waves.released.planner.Goal;
+import waves.released.site.Host;
+import waves.released.site.Vm;
+
+/**
+ * One VM at one moment: its row in each of the three tables, and the state that {@link
+ * VmStates#derive} makes of them.
+ *
+ * @param listed its declared row, with what its cloud knows
+ * @param vm that row on its owner, with all that commands have changed of its limits and rules
+ * @param host its owner, or its last. Of a host that files have dropped, only the name is known
+ * @param inEitherHall whether that host is in one of the evacuation's halls, or of its group's
+ *     split, or a return fetches it from there
+ * @param askedHall the first hall to which the evacuation may send it, or empty
+ * @param requests all that stand for it, as {@link RankedRequests} has them
+ * @param goal where it has to go now, which is back if its group has turned
+ * @param heldBy the absent member for which its group waits
+ * @param drains the host drains that have yet to move it, whether or not it is held
+ * @param drainsOnly its goal is no part of the evacuation
+ */
+public record VmState(
+    DeclaredVm declared,
+    ObservedVm observed,
+    RequestedVm request,
+    Vm listed,
+    Vm vm,
+    Host host,
+    boolean inEitherHall,
+    Standing standing,
+    String askedHall,
+    List<Request> requests,
+    @Nullable Goal goal,
+    @Nullable Absentee heldBy,
+    List<Long> drains,
+    boolean drainsOnly) {
+
+  /** How far the evacuation's request for the VM has come. */
+  public enum Standing {
+    UNASKED,
+    /** It is not where it was asked to be, though it may be gone or excluded. */
+    PENDING,
+    /** The same, and a cancel holds it there. */
+    CANCELLED,
+    MET
+  }
+
+  /**
+   * A member of a declared group that is not seen to run, and still counts.
+   *
+   * @param unknown no time limit ends the wait for it
+   */
+  public record Absentee(String vm, String hall, boolean unknown) {}
+
+  public long id() {
+    return declared.getId();
+  }
+
+  public String name() {
+    return vm.name();
+  }
+
+  public String group() {
+    return vm.affinityGroup();
+  }
+
+  /** Whether the latest files have its row. */
+  public boolean inFiles() {
+    return declared.getSource() == Source.FILES;
+  }
+
+  public boolean present() {
+    return observed.getPresence() == Presence.PRESENT;
+  }
+
+  /** Whether its host does not list it and none ever did, so that it may yet run there. */
+  public boolean missing() {
+    return observed.getPresence() == Presence.UNKNOWN;
+  }
+
+  /** Whether it went so lately that it may only be rebooting. */
+  public boolean awaited() {
+    return observed.getAwaitedUntilEpochMs() != 0;
+  }
+
+  /** Whether it is gone for good, and nothing suggests a fault. Its tenant most likely ended it. */
+  public boolean deleted() {
+    return observed.getPresence() == Presence.GONE && !awaited();
+  }
+
+  /** Whether it is not seen to run, and yet keeps its room, its rules and its group. */
+  public boolean keepsPlace() {
+    return missing() || awaited();
+  }
+
+  /**
+   * Whether it is not seen to run, and the rest of its spread group keeps away from its host all
+   * the same. That has no time limit while files or its cloud have it.
+   */
+  public boolean keepsDistance() {
+    return !present()
+        && observed.getMayRestart()
+        && !listed.spreadGroup().isEmpty()
+        && declared.getSource() != Source.EARLIER_FILES;
+  }
+
+  /** Whether a hypervisor has listed it, or taken it in. */
+  boolean seen() {
+    return observed.getSeen();
+  }
+
+  /** Whether its host's agent has restarted since it was last listed. */
+  boolean unwatched() {
+    return observed.getUnwatched();
+  }
+
+  /** Whether more than files say that it runs. */
+  boolean confirmed() {
+    return seen() && !observed.getPresumed();
+  }
+
+  /** Whether it runs in one of the evacuation's two halls. */
+  public boolean inPlay() {
+    return present() && inEitherHall;
+  }
+
+  public Journey journey() {
+    return observed.getJourney();
+  }
+
+  /** Its last switchover, whatever it served, or 0. */
+  public long switchedEpochMs() {
+    return Math.max(
+        journey().getSwitchedEpochMs(), observed.getDrainJourney().getSwitchedEpochMs());
+  }
+
+  /** Whether it may move within its hall, which it does apart from its group. */
+  public boolean staysInHall() {
+    return drainsOnly && goal != null && goal.halls().contains(host.hall());
+  }
+
+  VmState heading(Vm inForce, @Nullable Goal next, @Nullable Absentee mate, boolean forDrains) {
+    return new VmState(
+        declared,
+        observed,
+        request,
+        listed,
+        inForce,
+        host,
+        inEitherHall,
+        standing,
+        askedHall,
+        requests,
+        next,
+        mate,
+        drains,
+        forDrains);
+  }
+
+  VmState withRequests(List<Request> ranked, List<Long> wanting) {
+    return new VmState(
+        declared,
+        observed,
+        request,
+        listed,
+        vm,
+        host,
+        inEitherHall,
+        standing,
+        askedHall,
+        ranked,
+        goal,
+        heldBy,
+        wanting,
+        drainsOnly);
+  }
+
+  /** Whether any request is still to move it, though it may be held, excluded or absent. */
+  public boolean hasOpenRequest() {
+    return Iterables.any(requests, Request::isOpen);
+  }
+
+  /** Its first request of this kind, or null. */
+  public @Nullable Request first(Request.Kind kind) {
+    return Iterables.find(requests, one -> one.kind() == kind, null);
+  }
+
+  /** Whether it has yet to go back to where a host drain took it from. */
+  public boolean undoing() {
+    return present() && !excluded() && request.getUndo().getFromHost().equals(host.name());
+  }
+
+  /** The host that a return takes it to. */
+  public String home() {
+    return journey().getHome().isEmpty() ? host.name() : journey().getHome();
+  }
+
+  /** The host that it last left, or empty if it has no way back. */
+  String leftHost() {
+    return journey().getLeftHost();
+  }
+
+  boolean hasLeftAHost() {
+    return !leftHost().isEmpty() && !leftHost().equals(host.name());
+  }
+
+  /**
+   * The host that it last left, or else the one that it began on. One that was never moved came
+   * from its own.
+   */
+  public String cameFrom() {
+    if (!leftHost().isEmpty()) {
+      return leftHost();
+    }
+    return journey().getSwitchedEpochMs() == 0 ? host.name() : home();
+  }
+
+  public Assignment assignment() {
+    return request.getAssignment();
+  }
+
+  public boolean excluded() {
+    return request.getExcluded();
+  }
+
+  public boolean cancelled() {
+    return standing == Standing.CANCELLED;
+  }
+
+  boolean pending() {
+    return standing == Standing.PENDING;
+  }
+
+  /** Whether it is not where its drain sends it, cancelled or not. */
+  boolean unmet() {
+    return pending() || cancelled();
+  }
+
+  /** The hall that it is asked to be in, or empty. */
+  public String goalHall() {
+    return cancelled() ? "" : askedHall;
+  }
+
+  /** Whether a request for it stands, met or not. In neither hall a request rests. */
+  public boolean requested() {
+    return inPlay() && !excluded() && !goalHall().isEmpty();
+  }
+
+  /** Whether the evacuation's request for it is still to be met. */
+  public boolean due() {
+    return requested() && pending();
+  }
+}

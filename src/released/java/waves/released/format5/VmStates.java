@@ -1,0 +1,329 @@
+package waves.released.format5;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import waves.released.format5.HostDrains.Claim;
+import waves.released.format5.VmState.Absentee;
+import waves.released.format5.VmState.Standing;
+import waves.released.format5.proto.Assignment;
+import waves.released.format5.proto.DeclaredVm;
+import waves.released.format5.proto.DeclaredVm.Source;
+import waves.released.format5.proto.Drain;
+import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.ObservedVm;
+import waves.released.format5.proto.ObservedVm.Presence;
+import waves.released.format5.proto.RequestedVm;
+import waves.released.planner.Goal;
+import waves.released.site.Host;
+import waves.released.site.Moment;
+import waves.released.site.Vm;
+import waves.released.site.VmRules;
+
+/**
+ * The one place where a VM's state is worked out. None of the result is stored in the log, so no
+ * record has to keep it right.
+ */
+final class VmStates {
+  private static final Comparator<HostDrain> URGENCY =
+      Comparator.comparingInt((HostDrain drain) -> -drain.getAsked().getPriority())
+          .thenComparing(drain -> drain.getAsked().getWithinS() == 0)
+          .thenComparingLong(HostDrains::deadlineEpochMs);
+
+  private VmStates() {}
+
+  /**
+   * Joins a VM's three rows.
+   *
+   * @param listed the declared row, decoded
+   */
+  static VmState derive(
+      DeclaredVm declared,
+      Vm listed,
+      ObservedVm observed,
+      RequestedVm request,
+      Fleet fleet,
+      GroupState group) {
+    SiteIndex files = fleet.files();
+    Drains drains = fleet.drains();
+    Host host = owner(listed, observed, files);
+    Assignment assignment = request.getAssignment();
+    Drain drain = drains.get(assignment.getDrain());
+    String hall = drain.getToHallsCount() == 0 ? "" : drain.getToHalls(0);
+
+    List<String> halls = group.narrow(drain.getToHallsList());
+    Standing standing;
+    if (hall.isEmpty()) {
+      standing = Standing.UNASKED;
+    } else if (halls.contains(host.hall()) && !observed.getUnlanded()) {
+      standing = Standing.MET;
+    } else if (assignment.getCancelled()
+        && (!group.mustGoOn() || (group.drainedTo() != null && !fleet.isFormat4()))) {
+      standing = Standing.CANCELLED;
+    } else {
+      standing = Standing.PENDING;
+    }
+
+    boolean askedBack = standing == Standing.PENDING && hall.equals(files.fromHall());
+    Vm vm = inForce(listed, host, observed, request, declared.getSource());
+    if (group.mustGoOn() && !fleet.isFormat4()) {
+      // Its window had opened when the first member crossed, whatever the clock counts from now.
+      vm = vm.withRules(vm.rules().withWindow(null, vm.rules().notAfter()));
+    }
+    if (request.hasUndo() && !fleet.isFormat4()) {
+      vm =
+          vm.withOwnHosts(
+              observed.getJourney().getHome(),
+              assignment.getOriginalHost(),
+              request.getUndo().getToHost());
+    }
+    if (askedBack) {
+      vm = vm.withRules(vm.rules().withEmptiedHosts(drains.emptiedAfter(drain.getId(), files)));
+    }
+    boolean present = observed.getPresence() == Presence.PRESENT;
+    List<Claim> own =
+        present
+            ? fleet
+                .hostDrains()
+                .claims(
+                    host,
+                    request.getCancelledDrainsList(),
+                    listed.affinityGroup().isEmpty() ? "" : request.getFullHall())
+            : List.of();
+    List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
+    if (!claims.isEmpty() && isFoundSplit(group, fleet)) {
+      // A mate that is drained within its hall moves alone, so nothing else looks at its window.
+      long aboutMs = fleet.hostDrains().get(claims.getFirst().drain()).getWindowsFromEpochMs();
+      vm = vm.withRules(vm.rules().openingWith(group.timed(), aboutMs));
+      if (assignment.getWindowsFromEpochMs() != 0) {
+        vm = vm.withRules(vm.rules().onTheClock(assignment.getWindowsFromEpochMs()));
+      } else if (standing == Standing.UNASKED) {
+        vm = vm.withRules(vm.rules().onTheClock(aboutMs));
+      }
+    }
+    boolean fetched = assignment.getFromAnyHall() && standing != Standing.UNASKED;
+    boolean inEitherHall = Splits.counts(host.hall(), files, group.split()) || fetched;
+    var state =
+        new VmState(
+            declared,
+            observed,
+            request,
+            listed,
+            vm,
+            host,
+            inEitherHall,
+            standing,
+            hall,
+            List.of(),
+            null,
+            null,
+            List.of(),
+            false);
+    boolean onItsWay =
+        fetched
+            && group.drainedTo() instanceof String to
+            && halls.equals(List.of(to))
+            && group.retreatsTo() == null;
+    if (state.requested() && (group.drainedTo() == null || onItsWay)) {
+      Absentee heldBy =
+          state.due()
+              ? group.absenteeIn(
+                  other -> (fetched || files.isEitherHall(other)) && !halls.equals(List.of(other)))
+              : null;
+      state =
+          state.heading(
+              vm, heldBy == null ? goal(state, drain, halls, group, fleet) : null, heldBy, false);
+    }
+    var ranked = new RankedRequests(state, own, claims, group, fleet);
+    return follow(state.withRequests(ranked.list(), ranked.drains()), ranked);
+  }
+
+  /**
+   * Gives the VM the goal of its first request that is active, in place of the evacuation's.
+   * Whichever it is, the move is as urgent as the most urgent drain that it serves.
+   */
+  private static VmState follow(VmState vm, RankedRequests ranked) {
+    Fleet fleet = ranked.fleet();
+    HostDrain urgent = ranked.claims().isEmpty() ? null : mostUrgent(ranked.claims(), fleet);
+    boolean awaitsMates = false;
+    for (Request request : vm.requests()) {
+      if (request.state() != Request.State.ACTIVE
+          || (awaitsMates && request.kind() != Request.Kind.DRAIN_WITHIN)) {
+        continue;
+      }
+      VmState next =
+          switch (request.kind()) {
+            case REJOIN -> {
+              String home =
+                  ranked.group().retreatsTo() == null
+                      ? vm.request().getUndo().getToHost()
+                      : vm.cameFrom();
+              // A host that is out is only the last resort of a group that was told to turn.
+              boolean shunned =
+                  vm.request().hasUndo()
+                      && fleet.hostDrains().out().contains(home)
+                      && !fleet.isFormat4();
+              yield request.met()
+                  ? null
+                  : sent(vm, request.halls(), shunned ? "" : home, urgent, fleet);
+            }
+            case MOVE_BACK -> movedBack(vm, request.halls(), ranked);
+            case DRAIN_ACROSS -> drainedAcross(vm, request, requireNonNull(urgent), ranked);
+            case EVACUATION ->
+                urgent == null || ranked.awaitsStart()
+                    ? vm
+                    : vm.heading(
+                        vm.vm(),
+                        requireNonNull(vm.goal()).forRequest(urgent.getAsked().getName()),
+                        null,
+                        false);
+            case DRAIN_WITHIN -> sent(vm, request.halls(), "", urgent, fleet);
+          };
+      if (next != null) {
+        return next;
+      }
+      // The rest of its group is coming to its hall, so it may move only within that.
+      awaitsMates = true;
+    }
+    return awaitsMates ? vm.heading(vm.vm(), null, null, false) : vm;
+  }
+
+  private static VmState movedBack(VmState vm, List<String> back, RankedRequests ranked) {
+    Fleet fleet = ranked.fleet();
+    boolean inHall = back.contains(vm.host().hall());
+    if (!inHall
+        && ranked.group().absenteeIn(other -> !back.contains(other)) instanceof Absentee mate) {
+      return vm.heading(vm.vm(), null, mate, false);
+    }
+    HostDrain served =
+        fleet.isFormat4() ? null : mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
+    return sent(vm, back, vm.request().getUndo().getToHost(), served, fleet);
+  }
+
+  /** Null if the VM is where the drain takes its group, and its next request may move it. */
+  private static @Nullable VmState drainedAcross(
+      VmState vm, Request drain, HostDrain urgent, RankedRequests ranked) {
+    Fleet fleet = ranked.fleet();
+    List<String> halls = drain.halls();
+    Goal night = vm.goal();
+    List<String> shared =
+        halls.stream().filter(hall -> night != null && night.halls().contains(hall)).toList();
+    if (night != null && !shared.isEmpty()) {
+      var goal =
+          new Goal(shared, night.home(), night.priority(), null, urgent.getAsked().getName());
+      return vm.heading(vm.vm(), goal, null, false);
+    } else if (!drain.met()) {
+      Absentee mate = ranked.group().absenteeIn(other -> !halls.equals(List.of(other)));
+      return mate != null
+          ? vm.heading(vm.vm(), null, mate, false)
+          : sent(vm, halls, "", urgent, fleet);
+    }
+    // Its mates cannot join it in a hall that is all being emptied, so it does not wait there.
+    return night != null && !fleet.drains().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;
+  }
+
+  private static boolean isFoundSplit(GroupState group, Fleet fleet) {
+    return group.isSplit() && !group.mustGoOn() && !fleet.isFormat4();
+  }
+
+  private static @Nullable HostDrain mostUrgent(List<Claim> claims, Fleet fleet) {
+    return claims.stream()
+        .filter(Claim::active)
+        .map(claim -> fleet.hostDrains().get(claim.drain()))
+        .min(URGENCY)
+        .orElse(null);
+  }
+
+  /** With a goal that is no part of the evacuation. A group that is split may outlast its drain. */
+  private static VmState sent(
+      VmState vm, List<String> halls, String home, @Nullable HostDrain drain, Fleet fleet) {
+    VmRules listed = vm.listed().rules();
+    GroupState group = fleet.groups().of(vm.group());
+    VmRules rules = vm.vm().rules().withEmptiedHosts(fleet.drains().closedIn(halls, fleet.files()));
+    long fromMs =
+        drain != null
+            ? drain.getWindowsFromEpochMs()
+            : vm.request().getUndo().getWindowsFromEpochMs();
+    if (fromMs != 0) {
+      rules = rules.withWindow(listed.notBefore(), listed.notAfter());
+      if (!fleet.isFormat4() && group.mustGoOn() && !halls.contains(vm.host().hall())) {
+        rules = rules.withWindow(null, listed.notAfter());
+      } else if (!fleet.isFormat4() && listed.hasWindow() && listed.notBefore() == null) {
+        // A window's margin is a share of its length, which would count from the evacuation.
+        rules = rules.withWindow(Moment.after(0), listed.notAfter());
+      }
+      rules = rules.onTheClock(fromMs);
+      if (halls.contains(vm.host().hall()) || isFoundSplit(group, fleet)) {
+        // It may move alone, so no mate's window is looked at later.
+        for (VmRules mate : group.timed()) {
+          rules = rules.within(mate, fromMs);
+        }
+      }
+    }
+    var goal =
+        new Goal(halls, home, 0, null, drain == null ? Goal.MOVES : drain.getAsked().getName());
+    return vm.heading(vm.vm().withRules(rules), goal, null, true);
+  }
+
+  /** What was observed outranks what was declared. A VM that is gone may outlast its host. */
+  private static Host owner(Vm listed, ObservedVm observed, SiteIndex files) {
+    String name = observed.getHost().isEmpty() ? listed.host() : observed.getHost();
+    return observed.getPresence() != Presence.PRESENT && files.findHost(name) == null
+        ? new Host(name, "", "", 0, 0, 0)
+        : files.host(name);
+  }
+
+  /** What was requested outranks what was declared. */
+  private static Vm inForce(
+      Vm listed, Host host, ObservedVm observed, RequestedVm request, Source source) {
+    Vm vm = host.name().equals(listed.host()) ? listed : listed.on(host.name());
+    vm = DiskRules.inForce(vm, observed.getDisksList());
+    if (request.hasMaxDowntimeS() || request.hasMaxThrottle()) {
+      vm =
+          vm.withLimits(
+              request.hasMaxDowntimeS() ? request.getMaxDowntimeS() : vm.maxDowntimeS(),
+              request.hasMaxThrottle() ? request.getMaxThrottle() : vm.maxThrottle());
+    }
+    Assignment assignment = request.getAssignment();
+    if (assignment.getWindowsFromEpochMs() != 0) {
+      vm = vm.withRules(vm.rules().onTheClock(assignment.getWindowsFromEpochMs()));
+    }
+    if (source != Source.FILES) {
+      vm = vm.withCompression(vm.compression().withoutRow());
+    }
+    return vm.withOwnHosts(observed.getJourney().getHome(), assignment.getOriginalHost());
+  }
+
+  private static @Nullable Goal goal(
+      VmState vm, Drain drain, List<String> halls, GroupState group, Fleet fleet) {
+    SiteIndex files = fleet.files();
+    boolean paused = !fleet.evacuationPaused().isEmpty();
+    if (group.retreatsTo() instanceof String hall) {
+      return hall.equals(vm.host().hall())
+          ? null
+          : new Goal(hall, vm.cameFrom(), drain.getPriority());
+    } else if (!vm.pending()) {
+      return null;
+    }
+    Assignment assignment = vm.assignment();
+    boolean outward = vm.askedHall().equals(files.toHall());
+    boolean seenSplit = !fleet.isFormat4() && group.isSplit() && group.seenHalls().size() > 1;
+    boolean returns = returns(assignment, vm.askedHall(), files);
+    if ((outward || returns) && paused && !group.mustGoOn() && !seenSplit) {
+      return null;
+    }
+    String home = returns ? assignment.getOriginalHost() : vm.home();
+    var goal = new Goal(halls, home, drain.getPriority(), null, Goal.EVACUATION);
+    return outward && assignment.hasPublished()
+        ? goal.like(assignment.getPublished().getHost(), assignment.getPublished().getSwitchS())
+        : goal;
+  }
+
+  /** A return from several halls leads into the hall that was emptied. */
+  private static boolean returns(Assignment assignment, String askedHall, SiteIndex files) {
+    return assignment.hasOriginalHost()
+        && askedHall.equals(files.toHalls().size() == 1 ? files.toHall() : files.fromHall());
+  }
+}

@@ -1,0 +1,74 @@
+package waves.released.site;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Amounts of what guests cannot share, such as pinned CPUs and huge pages, by name. A VM takes them
+ * and a host has them. A name that a host leaves out limits nothing there.
+ */
+public record Dedicated(Map<String, Long> amounts) {
+  public static final Dedicated NONE = new Dedicated(Map.of());
+
+  private static final Pattern AMOUNT = Pattern.compile("(\\w{1,64})=(\\d{1,12})");
+
+  public Dedicated {
+    amounts = ImmutableSortedMap.copyOf(amounts);
+  }
+
+  public static Dedicated of(Map<String, Long> amounts) {
+    return amounts.isEmpty() ? NONE : new Dedicated(amounts);
+  }
+
+  /** Reads what {@link #toString} writes. */
+  public static Dedicated parse(String text) {
+    Map<String, Long> amounts = new HashMap<>();
+    for (String word : Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(text)) {
+      Matcher amount = AMOUNT.matcher(word);
+      if (!amount.matches()
+          || amounts.put(amount.group(1), Long.valueOf(amount.group(2))) != null) {
+        throw new BadInput("must give each name one whole number, as in cpus=4 huge2048k_mib=8192");
+      }
+    }
+    return of(amounts);
+  }
+
+  public boolean isEmpty() {
+    return amounts.isEmpty();
+  }
+
+  /** What a host has left once these are taken so many times. -1 gives them back. */
+  public Dedicated less(Dedicated taken, int times) {
+    return isEmpty() || taken.isEmpty()
+        ? this
+        : of(
+            Maps.toMap(
+                amounts.keySet(),
+                name ->
+                    amounts.getOrDefault(name, 0L) - times * taken.amounts.getOrDefault(name, 0L)));
+  }
+
+  /** The largest share that a host lacks of any amount that is wanted: 0 if it has them all. */
+  public double lack(Dedicated wanted) {
+    double most = 0;
+    for (var each : wanted.amounts.entrySet()) {
+      long amount = each.getValue();
+      if (amount > 0 && amounts.get(each.getKey()) instanceof Long own) {
+        most = Math.max(most, (double) (amount - own) / (double) amount);
+      }
+    }
+    return most;
+  }
+
+  @Override
+  public String toString() {
+    return Joiner.on(' ').withKeyValueSeparator('=').join(amounts);
+  }
+}

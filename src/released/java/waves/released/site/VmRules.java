@@ -1,0 +1,111 @@
+package waves.released.site;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where and when one VM may move.
+ *
+ * @param needs the labels that its destination must have
+ * @param spreadByRack whether it keeps off the racks of its spread group, and not only their hosts
+ * @param softSpreadGroup the VMs that it keeps apart from as far as there is room, or empty
+ * @param notBefore the earliest time for its switchover
+ * @param notAfter the latest time for its switchover
+ * @param ownHosts those that it began an evacuation on, and has left. It ran there, whatever their
+ *     labels say
+ * @param emptiedHosts those that were asked to be empty after it was asked back
+ * @param dedicated what it must have to itself on its host
+ */
+public record VmRules(
+    List<String> needs,
+    boolean spreadByRack,
+    String softSpreadGroup,
+    @Nullable Moment notBefore,
+    @Nullable Moment notAfter,
+    List<String> ownHosts,
+    List<String> emptiedHosts,
+    Dedicated dedicated) {
+  public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
+
+  /** As the operator's files give them. */
+  public VmRules(
+      List<String> needs,
+      boolean spreadByRack,
+      String softSpreadGroup,
+      @Nullable Moment notBefore,
+      @Nullable Moment notAfter) {
+    this(
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        List.of(),
+        List.of(),
+        Dedicated.NONE);
+  }
+
+  public boolean hasWindow() {
+    return notBefore != null || notAfter != null;
+  }
+
+  public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts, emptiedHosts, dedicated);
+  }
+
+  VmRules withOwnHosts(List<String> hosts) {
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts, emptiedHosts, dedicated);
+  }
+
+  public VmRules withDedicated(Dedicated own) {
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, emptiedHosts, own);
+  }
+
+  public VmRules withEmptiedHosts(List<String> hosts) {
+    return new VmRules(
+        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, hosts, dedicated);
+  }
+
+  /** Whether its window ends at a date and time that has passed. */
+  public boolean closedBefore(long epochMs) {
+    return notAfter != null && notAfter.atEpochMs() instanceof Long closes && closes < epochMs;
+  }
+
+  /** The same, with its window in dates and times, for an evacuation acknowledged at that time. */
+  public VmRules onTheClock(long acknowledgedEpochMs) {
+    return withWindow(
+        notBefore == null ? null : Moment.at(notBefore.epochMs(acknowledgedEpochMs)),
+        notAfter == null ? null : Moment.at(notAfter.epochMs(acknowledgedEpochMs)));
+  }
+
+  /** With the part of its window that lies in the other's, where seconds count from that time. */
+  public VmRules within(VmRules other, long epochMs) {
+    return withWindow(
+        Moment.at(epochsMs(notBefore, other.notBefore, epochMs).max(Long::compare).orElse(epochMs)),
+        epochsMs(notAfter, other.notAfter, epochMs)
+            .min(Long::compare)
+            .map(Moment::at)
+            .orElse(null));
+  }
+
+  /** With the latest opening of all these, as they compare where seconds count from that time. */
+  public VmRules openingWith(Collection<VmRules> others, long epochMs) {
+    return withWindow(
+        Stream.concat(Stream.of(this), others.stream())
+            .flatMap(one -> Stream.ofNullable(one.notBefore))
+            .max(Comparator.comparingLong(opens -> opens.epochMs(epochMs)))
+            .orElse(null),
+        notAfter);
+  }
+
+  private static Stream<Long> epochsMs(@Nullable Moment one, @Nullable Moment other, long epochMs) {
+    return Stream.concat(Stream.ofNullable(one), Stream.ofNullable(other))
+        .map(moment -> moment.epochMs(epochMs));
+  }
+}
