@@ -2,14 +2,10 @@ package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +18,7 @@ import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.BlockGraph;
+import waves.agent.qemu.Descriptors;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
@@ -49,7 +46,7 @@ record OpenDisks(List<Drive> drives) {
   /** {@code copied} says which top images move with the guest. Their drives get no volumes. */
   static OpenDisks read(QemuCommands qmp, Volumes volumes, Predicate<String> copied)
       throws IOException {
-    Path process = process(qmp);
+    Descriptors process = Descriptors.of(qmp);
     List<Drive> drives = new ArrayList<>();
     for (var drive : images(qmp, process).entrySet()) {
       List<Volume> images = new ArrayList<>();
@@ -66,9 +63,9 @@ record OpenDisks(List<Drive> drives) {
   }
 
   static Storage.Opened all(QemuCommands qmp) throws IOException {
-    Path process = process(qmp);
+    Descriptors process = Descriptors.of(qmp);
     List<String> files = new ArrayList<>();
-    QemuProcess.of(Long.parseLong(process.getFileName().toString()))
+    QemuProcess.of(Long.parseLong(process.process().getFileName().toString()))
         .namedFiles()
         .forEach(files::add);
     files.addAll(MemoryBackend.paths(qmp));
@@ -121,15 +118,16 @@ record OpenDisks(List<Drive> drives) {
     return GuestRefusedException.because(vm, why);
   }
 
-  private static Map<String, List<Disk>> images(QemuCommands qmp, Path process) throws IOException {
+  private static Map<String, List<Disk>> images(QemuCommands qmp, Descriptors process)
+      throws IOException {
     Map<String, List<Disk>> images = servedAside(qmp);
     images.putAll(drives(qmp, process, false));
     return images;
   }
 
   /** By device, the images of the firmware's flash chips, or else of the disks. */
-  private static Map<String, List<Disk>> drives(QemuCommands qmp, Path process, boolean flash)
-      throws IOException {
+  private static Map<String, List<Disk>> drives(
+      QemuCommands qmp, Descriptors process, boolean flash) throws IOException {
     Map<String, List<Disk>> images = new LinkedHashMap<>();
     List<JsonNode> drives =
         qmp.call("query-block")
@@ -174,48 +172,20 @@ record OpenDisks(List<Drive> drives) {
     return devices;
   }
 
-  /** A relative path counts from QEMU's own folder, if the agent may know that. */
-  private static Disk whole(Disk image, Path process) {
-    if (!image.hasPath() || image.name().startsWith("/")) {
-      return image;
-    }
-    try {
-      Path folder = Files.readSymbolicLink(process.resolve("cwd"));
-      return Disk.file(folder + "/" + image.name(), image.readOnly());
-    } catch (IOException anotherUsers) {
-      return image;
-    }
+  private static Disk whole(Disk image, Descriptors process) {
+    return image.hasPath() ? Disk.file(process.absolute(image.name()), image.readOnly()) : image;
   }
 
   /**
-   * Whether the name leads to a file that QEMU does not have open: that was replaced since, or QEMU
-   * sees other mounts than the agent. The kernel tells this only of a process of the agent's user.
+   * Whether the name leads to a file that QEMU does not have open, because QEMU sees other mounts
+   * than the agent, or because a destination's file was replaced as its QEMU started.
    */
-  private static boolean hasOtherOpen(Path process, Disk image) throws IOException {
-    if (!image.hasPath() || !image.name().startsWith("/")) {
-      return false;
-    }
-    Set<Object> open = new HashSet<>();
-    try {
-      for (Path descriptor : MoreFiles.listFiles(process.resolve("fd"))) {
-        key(descriptor).ifPresent(open::add);
-      }
-    } catch (AccessDeniedException anotherUsers) {
-      return false;
-    }
-    return !open.isEmpty()
-        && key(RealPath.parse(image.name())).filter(key -> !open.contains(key)).isPresent();
-  }
-
-  private static Optional<Object> key(Path file) {
-    try {
-      return Optional.of(Files.getAttribute(file, "fileKey"));
-    } catch (IOException closedOrHidden) {
-      return Optional.empty();
-    }
-  }
-
-  private static Path process(QemuCommands qmp) throws IOException {
-    return Path.of("/proc", qmp.call("query-cpus-fast").path(0).path("thread-id").asText());
+  private static boolean hasOtherOpen(Descriptors process, Disk image) throws IOException {
+    return image.hasPath()
+        && image.name().startsWith("/")
+        && process.keys().orElse(null) instanceof Set<String> open
+        && Descriptors.findKey(RealPath.parse(image.name()))
+            .filter(key -> !open.contains(key))
+            .isPresent();
   }
 }

@@ -34,6 +34,7 @@ import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.MemoryRisks;
+import waves.agent.qemu.OpenImages;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
@@ -70,6 +71,7 @@ final class QemuGuest implements DrivenGuest {
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
   private final StorageProbe.Images images = new StorageProbe.Images(StorageProbe::openFiles);
+  private final OpenImages openImages;
   private volatile @Nullable Outgoing outgoing;
   private volatile @Nullable Incoming incoming;
   private volatile @Nullable Custody custody;
@@ -109,6 +111,7 @@ final class QemuGuest implements DrivenGuest {
     this.emulated = emulated;
     this.diskMoves = diskMoves;
     this.volumes = volumes;
+    openImages = new OpenImages(volumes::isVouched);
     this.vm = vm;
     this.folder = folder;
     monitor = new Monitor(vm, folder, claim, this::takeOver, this::heard);
@@ -211,7 +214,13 @@ final class QemuGuest implements DrivenGuest {
     if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    return Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, emulated, wary(qmp));
+    Guest guest = Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, emulated, wary(qmp));
+    return guest.state() == State.RUNNING && guest.obstacle().isEmpty()
+        ? openImages
+            .obstacle(wary(qmp), diskMoves.folders::isLocal)
+            .map(guest::withObstacle)
+            .orElse(guest)
+        : guest;
   }
 
   @Override
@@ -274,6 +283,7 @@ final class QemuGuest implements DrivenGuest {
     Qmp qmp = requireRunning();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     requireNone(emulated.obstacle(qmp));
+    requireNone(openImages.obstacleAtStart(wary(qmp), path -> diskMoves.isBeingCopied(vm, path)));
     return Description.of(
         OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
   }
@@ -325,6 +335,7 @@ final class QemuGuest implements DrivenGuest {
     try {
       Outgoing copy = outgoing();
       Qmp qmp = requireRunning();
+      requireNone(openImages.obstacleAtStop());
       DiskLatches latches = DiskLatches.close(wary(qmp), folder.file(vm, "latch"), false);
       Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
       copy.stop(() -> {

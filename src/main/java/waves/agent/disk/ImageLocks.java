@@ -15,8 +15,11 @@ import waves.agent.qemu.Libc;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.FileLocks;
 
-/** Asks a store whether any of its hosts has an image open. It takes no lock. */
-final class ImageLocks {
+/**
+ * Tells whether an image is open, by this host's table of locks and by asking its store, which
+ * knows of other hosts' locks too. It takes no lock itself.
+ */
+public final class ImageLocks {
   /** A QEMU that has been told to end gives its locks up within this. */
   private static final Duration ENDING = Duration.ofSeconds(2);
 
@@ -33,9 +36,13 @@ final class ImageLocks {
   private ImageLocks() {}
 
   /** Of an image that the agent may not read, only this host's locks show. */
-  static boolean isOpen(Path image) throws IOException {
-    return !Files.notExists(image)
-        && (FileLocks.read().has(image.toRealPath()) || isLockedInItsStore(image));
+  public static boolean isOpen(Path image) throws IOException {
+    return !Files.notExists(image) && isOpen(image.toRealPath(), FileLocks.read());
+  }
+
+  /** For many images, which share one reading of the table. A symbolic link is never open. */
+  static boolean isOpen(Path image, FileLocks locks) throws IOException {
+    return !Files.isSymbolicLink(image) && (locks.has(image) || isLockedInItsStore(image));
   }
 
   static boolean staysOpen(Path image) throws IOException {

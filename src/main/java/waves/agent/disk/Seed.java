@@ -177,7 +177,7 @@ record Seed(
 
   private boolean isOpen() throws IOException {
     FileLocks locks = FileLocks.read();
-    return hasAny(copy -> locks.has(copy.image()) || ImageLocks.isLockedInItsStore(copy.image()));
+    return hasAny(copy -> ImageLocks.isOpen(copy.image(), locks));
   }
 
   /** libvirt may have left a copy to another owner, which is then of no use. */

@@ -70,7 +70,7 @@ record Shelf(Folders folders) {
     private boolean isSpare(FileLocks locks) throws IOException {
       Path image = Path.of(to);
       return Folders.exists(image)
-          && !locks.has(image)
+          && !ImageLocks.isOpen(image, locks)
           && (writtenEpochNs == 0 || lastWrite(image) <= writtenEpochNs);
     }
   }

@@ -41,6 +41,7 @@ final class Attachment implements Closeable {
   final Ownership ownership = new Ownership(this);
   final Path folder;
   final EmulatedGuests emulated;
+  final Volumes volumes;
 
   /** By VM, what is set aside for it until its arrival is over. */
   final Map<String, Allotment> arriving = new ConcurrentHashMap<>();
@@ -50,7 +51,6 @@ final class Attachment implements Closeable {
 
   private final Path socket;
   private final Path streams;
-  private final Volumes volumes;
   private final Runnable onLost;
   private final Claim claim;
   private final HostLock lock;

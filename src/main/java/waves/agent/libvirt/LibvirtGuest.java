@@ -39,6 +39,7 @@ import waves.agent.qemu.Disks;
 import waves.agent.qemu.FlashWatch;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
+import waves.agent.qemu.OpenImages;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
@@ -68,6 +69,7 @@ final class LibvirtGuest implements DrivenGuest {
 
   private final DiskRisks risks = new DiskRisks(true);
   private final StorageProbe.Images images = new StorageProbe.Images(_ -> imageFiles());
+  private final OpenImages openImages;
   private final String vm;
   private final Attachment attachment;
   private final QemuDiskMoves diskMoves;
@@ -111,7 +113,7 @@ final class LibvirtGuest implements DrivenGuest {
     this.vm = vm;
     this.attachment = attachment;
     notes = attachment.notes;
-
+    openImages = new OpenImages(attachment.volumes::isVouched);
     button = new PowerButton(notes.file(vm, "button"));
   }
 
@@ -298,6 +300,10 @@ final class LibvirtGuest implements DrivenGuest {
               ? standing
               : sharedFiles(domain, path -> diskMoves.folders.storeOf(path).isPresent())
                   .undeclared();
+      standing =
+          standing.isPresent()
+              ? standing
+              : openImages.obstacle(wary(domain), diskMoves.folders::isLocal);
       return standing.isPresent() ? standing.get() : risks.obstacle(wary(domain)).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
@@ -401,6 +407,8 @@ final class LibvirtGuest implements DrivenGuest {
     requireFit(objection(domain));
     risks.forget();
     requireNone(risks.obstacle(wary(domain)));
+    requireNone(
+        openImages.obstacleAtStart(wary(domain), path -> diskMoves.isBeingCopied(vm, path)));
     describedSizes = diskSizes(domain);
     requireNone(button.obstacle(domain));
     requireNone(memoryRisk(domain));
@@ -546,6 +554,7 @@ final class LibvirtGuest implements DrivenGuest {
     Departure under = departure;
     try {
       requireNone(button.obstacle(departure().domain));
+      requireNone(openImages.obstacleAtStop());
       departure().stopAndFinish();
     } catch (IOException e) {
       throw under != null && under.hasStopped() ? e : new StopRefusedException(e);
@@ -607,6 +616,7 @@ final class LibvirtGuest implements DrivenGuest {
       arrival =
           new Arrival(
               vm, libvirt, socket, reception::keep, reception.bootFiles(), reception::keepFlash);
+      reception.requireSameVolumes(attachment.host(libvirt));
       return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {
       preparing = false;

@@ -12,10 +12,10 @@ import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
 import waves.agent.disk.Folders;
+import waves.agent.disk.ImageLocks;
 import waves.agent.disk.Nvram;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.reference.ImageChain.Image;
-import waves.agent.storage.FileLocks;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.site.Json;
@@ -193,7 +193,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
 
   /** libvirt copies a domain's template before it looks for its firmware, which this one lacks. */
   private synchronized void copy(Path from, Path to, Libvirt libvirt) throws IOException {
-    if (Files.isRegularFile(to) && FileLocks.read().has(to)) {
+    if (Files.isRegularFile(to) && ImageLocks.isOpen(to)) {
       throw new IOException("a guest has " + to + " open");
     }
     String helper =

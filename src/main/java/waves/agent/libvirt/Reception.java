@@ -170,15 +170,24 @@ final class Reception {
     return true;
   }
 
-  private void requireAllThatItNeeds(Element live, Need.Host host) throws IOException {
-    List<Need> all = new ArrayList<>(List.of(description.cpu()));
-    all.addAll(Resource.of(live));
-    all.addAll(needs);
-    for (Need need : all) {
+  /** Follows {@link #prepare}: a file may have been replaced between its check and QEMU's start. */
+  void requireSameVolumes(Need.Host host) throws IOException {
+    requireMet(needs.stream().filter(SameVolume.class::isInstance).toList(), host);
+  }
+
+  private void requireMet(List<Need> wanted, Need.Host host) throws IOException {
+    for (Need need : wanted) {
       if (need.objection(host).orElse(null) instanceof String objection) {
         throw GuestRefusedException.because(vm, objection);
       }
     }
+  }
+
+  private void requireAllThatItNeeds(Element live, Need.Host host) throws IOException {
+    List<Need> all = new ArrayList<>(List.of(description.cpu()));
+    all.addAll(Resource.of(live));
+    all.addAll(needs);
+    requireMet(all, host);
     for (Disk disk : DomainDisks.of(live)) {
       if (!relocation.isCopy(disk)
           && needs.stream()

@@ -24,7 +24,7 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
   /** How the names begin of the empty nodes that hold the bitmaps of a last round of disks. */
   public static final String BITMAP_HOLDER = "waves-marks-";
 
-  private static final String PREFIX = "waves-latch-";
+  static final String PREFIX = "waves-latch-";
   private static final int CLUSTER_BITS = 9;
 
   /**

@@ -106,7 +106,7 @@ public final class Volumes {
     if (here.description().equals(ABSENT)) {
       return Optional.of("it has no " + name);
     } else if ((mark.isEmpty() && source.sharesAnIdWith(here))
-        || (!mark.equals(Volume.WWID) && vouched.stream().anyMatch(name::startsWith))) {
+        || (!mark.equals(Volume.WWID) && isVouched(name))) {
       return Optional.empty();
     } else if (mark.equals(CONTENT)) {
       return Optional.of(
@@ -126,6 +126,11 @@ public final class Volumes {
                 + " source it is %s. If you know that it is, add \"&same=%1$s\" to the destination"
                 + " agent's --hypervisor")
             .formatted(name, here.description(), source.description()));
+  }
+
+  /** Whether the operator has said, with {@code &same=}, that this name leads to one volume. */
+  public boolean isVouched(String name) {
+    return vouched.stream().anyMatch(name::startsWith);
   }
 
   /** Whether a file is in a folder of a shared file system, and no link or mount comes between. */

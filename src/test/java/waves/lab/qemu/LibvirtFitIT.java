@@ -114,6 +114,13 @@ final class LibvirtFitIT {
     Files.delete(root.resolve("base"));
     Files.writeString(root.resolve("base"), "another template");
     assertRefused("thin", description, "/../base has other content");
+    assertThat(source.guests())
+        .filteredOn(guest -> guest.vm().equals("thin"))
+        .singleElement()
+        .satisfies(guest -> assertThat(guest.obstacle()).contains("base has been replaced"));
+    assertThatIOException()
+        .isThrownBy(() -> handshake(source).describe("thin"))
+        .withMessageContaining("base has been replaced");
   }
 
   /** The source's agent is honest here, and a hostile one would send the same description. */

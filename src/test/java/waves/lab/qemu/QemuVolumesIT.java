@@ -1,8 +1,11 @@
 package waves.lab.qemu;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.handshake;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
@@ -50,11 +54,51 @@ final class QemuVolumesIT extends OrdinaryQemus {
   }
 
   @Test
-  void aFileThatWasReplacedUnderItsGuestIsRefused() throws IOException {
-    boot(PLAIN + drive("a", root + "/one"), 64 * MIB);
-    Files.delete(root.resolve("one"));
+  void anImageThatWasReplacedOrDeletedUnderItsGuestIsListedAndRefused() throws IOException {
+    run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bone", root + "/top");
+    boot(PLAIN + drive("a", root + "/top"), 64 * MIB);
+    Files.move(root.resolve("one"), root.resolve("original"));
+    assertKeptAtSource("one has been deleted or renamed");
     Files.move(root.resolve("two"), root.resolve("one"));
-    assertRefused(drive("a", root + "/one"), "not the file that QEMU has open");
+    assertKeptAtSource("one has been replaced");
+
+    Files.move(root.resolve("original"), root.resolve("one"), REPLACE_EXISTING);
+    assertThat(source.guests().getFirst().obstacle()).isEmpty();
+    assertMoves(drive("a", root + "/top"));
+  }
+
+  /** QEMU has both files open, so only the lock of each node shows which is whose. */
+  @Test
+  void twoImagesThatHaveSwappedNamesAreRefused() throws IOException {
+    boot(PLAIN + drive("a", root + "/one") + drive("b", root + "/two"), 64 * MIB);
+    Files.move(root.resolve("one"), root.resolve("three"));
+    Files.move(root.resolve("two"), root.resolve("one"));
+    Files.move(root.resolve("three"), root.resolve("two"));
+    assertThatIOException()
+        .isThrownBy(() -> handshake(source).describe(VM))
+        .withMessageContaining("has been replaced");
+    assertKeptAtSource("has been replaced");
+  }
+
+  /** The destination would open a writable image again by its path when it takes the disks. */
+  @Test
+  void aGuestWhoseImageIsReplacedDuringItsCopyIsNotStopped() throws IOException {
+    boot(PLAIN + drive("a", root + "/one"), 64 * MIB);
+    var _ = handshake(source).describe(VM);
+    try (var _ = source.startSending(VM, 1)) {
+      Files.move(root.resolve("two"), root.resolve("one"), REPLACE_EXISTING);
+      assertThatThrownBy(() -> source.stopAndFinish(VM))
+          .isInstanceOf(StopRefusedException.class)
+          .hasMessageContaining("has been replaced");
+    }
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  private void assertKeptAtSource(String why) throws IOException {
+    assertThat(source.guests().getFirst().obstacle()).contains(why);
+    assertThatIOException()
+        .isThrownBy(() -> handshake(source).describe(VM))
+        .withMessageContaining(why);
   }
 
   @Test
