@@ -381,6 +381,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
           requireNonNull(halls.hosts.get(attempt.getDestination())).failToLoad(attempt);
         }
       } else {
+        tell(agent -> agent.neverStopped(attempt.getId(), node.nowS()));
         fail(attempt, "the hypervisor refused to stop the guest");
       }
     });

@@ -71,6 +71,11 @@ final class Meter {
   private double stoppedInGapsS;
   private double urgentUntilS;
   private double easedAtS = Side.NEVER;
+
+  /** The throttle at the order to stop, until it is known how long the guest ran on under it. */
+  private double throttleAtStop;
+
+  private double stopOrderedAtS;
   private boolean pauseMayBeShort;
   private boolean throttleMayBeShort;
 
@@ -90,26 +95,47 @@ final class Meter {
 
   /** The hypervisor has carried out all that it was told until {@code toldAtS}. */
   void obeyed(double toldAtS, double nowS) {
-    doubtEasing(nowS);
+    throttleMayBeShort |= isEasingLate(nowS);
     easedAtS = toldAtS >= easedAtS ? Side.NEVER : easedAtS;
   }
 
   /**
    * A throttle counts as lowered from the order on, but a freeze of either process holds that up.
    */
-  private void doubtEasing(double nowS) {
-    throttleMayBeShort |= nowS - easedAtS > 2 * GAP_S;
+  private boolean isEasingLate(double nowS) {
+    return nowS - easedAtS > 2 * GAP_S;
   }
 
-  void setStopped(boolean isStopped, double nowS) {
-    advance(nowS);
-    stopped = isStopped;
+  /** The pause is counted from here on, and the throttle only once {@link #ranUntil} is told. */
+  void orderStop(double nowS) {
+    throttleAtStop = throttle;
+    stopOrderedAtS = nowS;
+    setThrottle(0, nowS);
+    stopped = true;
     urgentUntilS = nowS + Source.URGENT_FOR_S - URGENT_GAP_S;
+  }
+
+  /**
+   * Adds the throttle under which the guest ran on after the order to stop, as it does while its
+   * disks finish their copy. Gaps in this clock are left out, since they may be leaps, and so is
+   * any time after the watchdog may have ended the copy. If that leaves out more than a moment, the
+   * figure becomes a lower bound.
+   */
+  void ranUntil(double atS) {
+    if (throttleAtStop > 0) {
+      advance(Math.max(readAtS, atS));
+      double sureS =
+          Math.clamp(atS - stopOrderedAtS - stoppedInGapsS, 0, Timing.THROTTLED_STALL_S);
+      throttleS += throttleAtStop * sureS;
+      throttleAtStop = 0;
+      easedAtS += sureS;
+    }
   }
 
   /** The guest has run again since this time, which may be some way back. */
   void resumed(double atS, double nowS) {
-    setStopped(false, nowS);
+    advance(nowS);
+    stopped = false;
     for (ListIterator<Stretch> each = unsure.listIterator(); each.hasNext(); ) {
       Stretch stretch = each.next();
       if (stretch.stopped() && stretch.untilS() > atS) {
@@ -123,6 +149,7 @@ final class Meter {
 
   /** Takes back the whole pause, since the guest has run all along. */
   void neverStopped(double nowS) {
+    ranUntil(nowS);
     resumed(Double.NEGATIVE_INFINITY, nowS);
     unsure.removeIf(Stretch::stopped);
     stoppedS = 0;
@@ -246,7 +273,6 @@ final class Meter {
    */
   void report(AttemptReport.Builder report, boolean pauseCounts, double nowS) {
     advance(nowS);
-    doubtEasing(nowS);
     double unsureThrottleS = 0;
     boolean unsurePause = false;
     for (int i = 0; i < unsure.size(); i++) {
@@ -258,7 +284,7 @@ final class Meter {
         .setThrottleS(throttleS)
         .setStoppedForS(stoppedS)
         .setPauseMayBeShort(pauseMayBeShort)
-        .setThrottleMayBeShort(throttleMayBeShort)
+        .setThrottleMayBeShort(throttleMayBeShort || isEasingLate(nowS))
         .setUnsureThrottleS(unsureThrottleS)
         .setUnsure(unsureThrottleS > 0 || (unsurePause && pauseCounts));
   }

@@ -142,8 +142,8 @@ final class Source extends Side {
       effects.startSending(attempt);
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
-      endThrottle(nowS);
-      meter.setStopped(true, nowS);
+      throttle.end();
+      meter.orderStop(nowS);
       step = Step.STOPPED;
       stoppedAtS = nowS;
       giveUpAtS = nowS + order.getStopForS();
@@ -439,13 +439,16 @@ final class Source extends Side {
 
   @Override
   void turned(double atS) {
-    meter.obeyed(atS, atS);
     if (awaits(Task.RELEASE)) {
       // Of two answers that follow the order to release, the first was for the stop.
       turnedAtS = Math.min(turnedAtS, resumedAtS);
       resumedAtS = atS;
     } else {
       super.turned(atS);
+    }
+    if (turnedAtS < NEVER) {
+      meter.ranUntil(turnedAtS);
+      meter.obeyed(turnedAtS, turnedAtS);
     }
   }
 

@@ -1,5 +1,7 @@
 package waves.control.host;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -330,6 +332,46 @@ class HostAgentTest {
     tell(true, Outcome.LANDED, 1_003);
     agent.inspected(ID, OWN_PAUSED, 1_003);
     assertThat(did.take()).containsExactly("destroy");
+  }
+
+  /** The guest's disks finish their copy between the order to stop and the stop. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aThrottleCountsUntilTheGuestReallyStops(boolean stopsAtLast) {
+    orderAThrottledGuestToStop();
+    for (int step = 1; step <= 40; step++) {
+      order(Order.newBuilder(), 2 + step / 20.0, 2 + step / 20.0);
+      agent.wake(2 + step / 20.0);
+    }
+    double untilOrderS = did.report.getAttempts(0).getThrottleS();
+    if (stopsAtLast) {
+      agent.turned(ID, 4);
+    } else {
+      agent.neverStopped(ID, 4);
+    }
+    agent.wake(4.3);
+
+    assertThat(did.report.getAttempts(0).getThrottleS()).isCloseTo(untilOrderS + 1, within(0.05));
+    assertThat(did.report.getAttempts(0).getThrottleMayBeShort()).isFalse();
+  }
+
+  @Test
+  void aThrottleIsALowerBoundIfTheAgentsClockJumpsBeforeTheGuestStops() {
+    orderAThrottledGuestToStop();
+    agent.turned(ID, 3);
+    agent.wake(3);
+
+    assertThat(did.report.getAttempts(0).getThrottleS()).isCloseTo(0.5, within(0.05));
+    assertThat(did.report.getAttempts(0).getThrottleMayBeShort()).isTrue();
+  }
+
+  /** It is throttled by half from 1 s, and is ordered to stop at 2 s. */
+  private void orderAThrottledGuestToStop() {
+    copying();
+    order(Order.newBuilder().setThrottle(0.5), 1, 1);
+    agent.progressed(ID, Progress.newBuilder().setRound(2).build(), 2);
+    order(Order.newBuilder().setStopForS(5), 2, 2);
+    assertThat(did.take()).contains("stop");
   }
 
   @Test
