@@ -55,3 +55,26 @@ and a VLAN could lose two silent guests in each /24. Only the last two of these 
 
 The price is where VLANs are unknown: two guests of wholly silent subnets leave one place, so each further subnet's first guest goes alone,
 and one failure then blocks the unproved subnets until `waves resume`. A bridge's name is taken to mean one VLAN on all hosts.
+
+## A check that needs no set-up
+
+Without `--verify` nothing was checked, and nothing said so. A default must work with no `ips`, no route into tenants' networks and no privilege.
+It must probe no stranger, and must never stop an evacuation for nothing.
+
+| design | why not, or why |
+| --- | --- |
+| Make `--verify ping` the default | Every subnet of silent guests would block after two. Under Nova a tenant's address may be another machine's on the host's own network, which would be probed and would give a false pass. |
+| Refuse to evacuate without `--verify` | A waiver proves nothing. |
+| Count the frames on the destination's tap | Guests on the same host send it frames with or without a trunk. |
+| Send raw frames on the guest's VLAN | The agent would need `CAP_NET_RAW` and a port on each tenant's network. |
+| **Listen for QEMU's announcement at the source** | QEMU broadcasts each card's MAC when it has loaded a guest, whatever the guest does. The source's bridge then learns that MAC on its uplink, which `bridge fdb` shows to any user. The agent sends nothing, and each guest is proved on its own new host. |
+| **Ping only what the ARP table ties to the guest's MAC** | The address is then the guest's own. It also covers Open vSwitch, where the host has an address on the VLAN. |
+
+**When the default fails a guest.** A missing announcement is no proof: a trunk with no native VLAN drops it, and so may a routed fabric. A missing ping is none either,
+since the guest may be rebooting. They have no harmless cause in common, so a guest fails only if it had both signs and has lost both, while the source's bridge still has its uplink.
+Only such guests count towards the limit of three at the stop, so the others cost no switchovers.
+
+It was weighed to fail a silent guest if the same bridge had heard an earlier guest's announcement. That one may have gone to a host in the same hall, over switches that pass broadcasts
+where the link between the halls does not. So that stays the operator's statement, `--verify announcement`.
+
+`NetworkCheckIT` has each case on real bridges, with a real QEMU's announcement.

@@ -1,6 +1,6 @@
 # A trunk that only some hosts lack is not noticed
 
-**Open.** Found by a reading of [the checks after a move](../canaries.md).
+**Partly fixed** (see the end). Found by a reading of [the checks after a move](../canaries.md).
 
 **How it shows.** One guest of a network passes its check on one host, and all its silent guests then move, also to hosts that lack the trunk. Without `--verify` nothing is checked at all.
 
@@ -16,3 +16,7 @@
 
 **Tried: no pass speaks for a silent guest.** That test then passed, but `oneGuestThatPassesFreesTheSilentOnesOfItsNetwork` failed: on a sound network the silent
 guests stayed until an operator accepted them. The two halls give the schedulers the same reports, so any rule that empties the one cuts guests off in the other.
+
+**Fixed for Linux bridges, and said elsewhere.** The claim that a silent guest looks the same with and without its network was wrong: its QEMU announces it, and the source's
+bridge hears that or not. [Every guest is now checked by default](../canaries.md#a-check-that-needs-no-set-up), and one that nothing proves is named as unchecked.
+What is left: without `--verify announcement`, or on another kind of switch, silent guests are named but not bounded host by host. The expected failure shows that case.

@@ -47,3 +47,13 @@ By reading, a long freeze also went unflagged if a leap fell in the same span. T
 
 A link's step holds the bytes that were reported in it, so a late report can lift it over the budget. The chart now says so. Moving an excess into
 the step before would also hide a true one.
+
+**The throttle of a guest with moving disks.** The source ended its count at the order to stop, but the guest runs on, throttled, until its disks rest, which can take the whole pause limit
+in each attempt. The count now ends when the hypervisor says that the guest stopped, or when the stop is dropped (`Meter.ranUntil`, `HostAgentTest.aThrottleCountsUntilTheGuestReallyStops`).
+Gaps of over 0.3 s in that span are left out, and flagged if they pass 0.6 s. The first try left out every gap of a pause, which is 80 ms. That left out the whole span, since an agent
+whose poll waits behind the stop reads its clock only every 100 ms.
+
+**A pause of 2.75 s for 0.04** (drains 9500468) was the simulator's: it did not retract the pause of a stop that was never carried out, as the real agent does.
+
+**A short leap that no second clock sees stays open.** An agent times a pause by the monotonic clock, so only a fault of that clock leaps. To the process that is a freeze, which lengthens
+the pause in truth. Leaving every such gap out was tried above, and turns true figures into bounds.

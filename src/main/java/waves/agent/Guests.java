@@ -23,6 +23,7 @@ import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.Storage;
@@ -217,18 +218,46 @@ final class Guests {
     }
   }
 
+  private List<NetworkCard> cards(Attempt attempt) throws IOException {
+    return machinery.monitoring() instanceof Monitoring monitoring
+        ? monitoring.cards(attempt.getVm())
+        : List.of();
+  }
+
+  private void prepareCheck(Attempt attempt, Command step) {
+    commands.inOrder(
+        attempt.getVm(),
+        step,
+        failure ->
+            LOG.warn(
+                "cannot check {} cause=\"{}\"", AttemptStream.id(attempt), failure.toString()));
+  }
+
+  /**
+   * For an agent that has restarted since the guest that has left was {@link #expectSending sent}.
+   */
+  void recallCards(Attempt attempt) {
+    if (!checks.knows(attempt)) {
+      prepareCheck(attempt, () -> checks.recall(attempt, cards(attempt)));
+    }
+  }
+
   void expectSending(Attempt attempt) {
+    prepareCheck(
+        attempt,
+        () -> {
+          if (checks.watch(attempt, cards(attempt))) {
+            loop.post((core, _) -> core.checkCanFail(attempt.getId()));
+          }
+        });
     if (attempt.hasCheck()) {
-      commands.inOrder(
-          attempt.getVm(),
+      prepareCheck(
+          attempt,
           () -> {
             if (!checks.before(attempt, () -> learnAddresses(attempt.getVm()))) {
               loop.post((core, _) -> core.unprobed(attempt.getId()));
             }
-          },
-          failure ->
-              LOG.warn(
-                  "cannot check {} cause=\"{}\"", AttemptStream.id(attempt), failure.toString()));
+          });
     }
     if (hypervisor.capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
       commands.inOrder(
@@ -341,8 +370,8 @@ final class Guests {
           if (hypervisor.capability(Bookings.class).orElse(null) instanceof Bookings bookings) {
             bookings.giveBack(attempt.getVm(), attempt.getId(), ending);
           }
-          if (ending == Ending.LEFT && attempt.hasCheck()) {
-            HealthChecks.Result result = checks.after(attempt);
+          if (ending == Ending.LEFT
+              && checks.after(attempt).orElse(null) instanceof HealthChecks.Result result) {
             loop.post(
                 (core, _) -> core.checked(attempt.getId(), result.passed(), result.failure()));
           }

@@ -10,17 +10,23 @@ import waves.net.Address;
 
 /** A way for a guest's source to tell whether that guest is well. */
 public sealed interface HealthProbe {
-  /** Reads {@code ping}, {@code tcp:PORT} or a program's path. */
+  /** Reads {@code announcement}, {@code ping}, {@code tcp:PORT} or a program's path. */
   static HealthProbe parse(String text, Duration limit) {
-    if (text.equals("ping")) {
+    if (text.equals("announcement")) {
+      return new Announcement();
+    } else if (text.equals("ping")) {
       return new Ping();
     } else if (text.matches("tcp:\\d{1,5}")) {
       return new Tcp(Address.parse(text).port());
     } else if (text.contains("/")) {
       return new Program(new HookProgram(Path.of(text), limit));
     }
-    throw new IllegalArgumentException("'" + text + "' is not ping, tcp:PORT or a program's path");
+    throw new IllegalArgumentException(
+        "'" + text + "' is not announcement, ping, tcp:PORT or a program's path");
   }
+
+  /** Makes a missing announcement fail the {@link NetworkCheck} that every guest gets. */
+  record Announcement() implements HealthProbe {}
 
   /** The operator's own. It runs only after the move. */
   record Program(HookProgram program) implements HealthProbe {}

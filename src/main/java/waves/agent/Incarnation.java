@@ -434,6 +434,9 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void destroy(Attempt attempt) {
+    if (attempt.getSource().equals(host)) {
+      guests.recallCards(attempt);
+    }
     guests.destroy(attempt);
   }
 
@@ -447,6 +450,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     Ending atSource = outcome == Outcome.LANDED ? Ending.LEFT : Ending.STAYED;
     if (atSource == Ending.LEFT && attempt.getSource().equals(host)) {
       indexer.ifPresent(own -> own.forget(attempt.getVm()));
+      guests.recallCards(attempt);
     }
     guests.settle(
         attempt,

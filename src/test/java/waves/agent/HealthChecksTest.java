@@ -34,13 +34,13 @@ class HealthChecksTest {
     try (var guest = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       checks = checks("tcp:" + guest.getLocalPort());
       assertThat(checks.before(MOVE, List::of)).isTrue();
-      assertThat(checks.after(MOVE).passed()).isTrue();
+      assertThat(checks.probe(MOVE).passed()).isTrue();
     }
-    assertThat(checks.after(MOVE).failure())
+    assertThat(checks.probe(MOVE).failure())
         .matches("127.0.0.1 no longer answers TCP port \\d+ from a");
 
     assertThat(checks.before(MOVE, List::of)).isFalse();
-    assertThat(checks.after(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
+    assertThat(checks.probe(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
   }
 
   @Test
@@ -65,7 +65,7 @@ class HealthChecksTest {
           .isFalse();
       assertThat(checks.before(bare, () -> learnt)).isTrue();
     }
-    assertThat(checks.after(bare).failure()).contains("127.0.0.1 no longer answers");
+    assertThat(checks.probe(bare).failure()).contains("127.0.0.1 no longer answers");
   }
 
   @Test
@@ -74,7 +74,7 @@ class HealthChecksTest {
         Files.writeString(folder.resolve("well"), "#!/bin/sh\necho \"$1 on $2\" >&2\nexit 4\n");
     assertThat(program.toFile().setExecutable(true)).isTrue();
 
-    assertThat(checks(program.toString()).after(MOVE).failure())
+    assertThat(checks(program.toString()).probe(MOVE).failure())
         .endsWith("ended with status 4: web on b");
   }
 
@@ -90,9 +90,9 @@ class HealthChecksTest {
               LIMIT);
       Attempt one =
           MOVE.toBuilder().setCheck(CheckTarget.newBuilder().addAddresses("127.0.0.1")).build();
-      assertThat(restarted.after(one).passed()).isTrue();
+      assertThat(restarted.probe(one).passed()).isTrue();
     }
-    assertThat(restarted.after(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
+    assertThat(restarted.probe(MOVE)).isEqualTo(new HealthChecks.Result(false, ""));
   }
 
   @ParameterizedTest

@@ -43,6 +43,10 @@ class CanariesTest implements Parts {
   private final List<Check> running = new ArrayList<>();
   private final List<String> landed = new ArrayList<>();
   private final Map<String, Guest> definitions = new HashMap<>();
+
+  /** If not, agents make only the check that needs no set-up. */
+  private boolean verifies = true;
+
   private Drill drill = new Drill(Drill.hall(VMS), this);
   private IntPredicate cutOff = _ -> false;
   private Predicate<String> silent = _ -> false;
@@ -61,7 +65,6 @@ class CanariesTest implements Parts {
         (method, args, passOn) -> {
           if (method.equals("settle")
               && args.getFirst() instanceof Attempt attempt
-              && attempt.hasCheck()
               && attempt.getSource().equals(name)
               && args.getLast() == Outcome.LANDED) {
             check(drill.simulation.halls.host(name), attempt, passOn);
@@ -88,7 +91,7 @@ class CanariesTest implements Parts {
           }
           if (method.equals("startSending")
               && args.getFirst() instanceof Attempt attempt
-              && silent.test(attempt.getVm())) {
+              && verifies == silent.test(attempt.getVm())) {
             running.add(
                 new Check(
                     nowS,
@@ -97,9 +100,15 @@ class CanariesTest implements Parts {
                             .simulation
                             .halls
                             .host(name)
-                            .tell(agent -> agent.unprobed(attempt.getId()))));
+                            .tell(agent -> {
+                              if (verifies) {
+                                agent.unprobed(attempt.getId());
+                              } else {
+                                agent.checkCanFail(attempt.getId());
+                              }
+                            })));
           }
-          return method.equals("checksGuests") ? true : passOn.get();
+          return method.equals("checksGuests") ? verifies : passOn.get();
         });
   }
 
@@ -137,6 +146,18 @@ class CanariesTest implements Parts {
 
     assertThat(drill.finish().moved()).isEqualTo(VMS);
     assertThat(status().warnings()).isEmpty();
+  }
+
+  @Test
+  void withNoSetUpAMissingNetworkCutsOffThreeOfTheGuestsThatCanBeChecked() {
+    verifies = false;
+    drill = new Drill(Drill.hall(VMS), this);
+    cutOff = _ -> true;
+    drill.evacuate();
+    pass(200);
+
+    assertThat(landed).hasSize(3);
+    assertThat(drill.ledger().fleet().evacuationPaused()).contains("waves move --back");
   }
 
   /** Half of the guests are on each of two networks. */

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
@@ -20,7 +19,6 @@ import waves.agent.qemu.TpmStates;
 
 /** What a QEMU says of its guest. */
 final class Facts {
-  private static final Pattern MAC = Pattern.compile("macaddr=([\\p{XDigit}:]{17})");
   private static final int MOST_REASONS = 3;
 
   private Facts() {}
@@ -66,8 +64,7 @@ final class Facts {
 
   /** QMP lists the addresses of virtio cards alone, and changes their state as it does. */
   static List<String> addresses(Qmp qmp) throws IOException {
-    String cards = qmp.human("info network");
-    return MAC.matcher(cards).results().map(found -> found.group(1)).distinct().toList();
+    return Cards.macs(qmp.human("info network"));
   }
 
   private static State state(Qmp qmp, Phase phase) throws IOException {

@@ -26,6 +26,7 @@ import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Capabilities;
@@ -226,6 +227,11 @@ final class QemuGuest implements DrivenGuest {
   @Override
   public List<String> addresses() throws IOException {
     return Facts.addresses(monitor.require());
+  }
+
+  @Override
+  public List<NetworkCard> cards() throws IOException {
+    return Cards.parse(monitor.require().human("info network"));
   }
 
   @Override

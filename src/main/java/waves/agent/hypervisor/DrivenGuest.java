@@ -10,6 +10,8 @@ import java.util.Optional;
 public interface DrivenGuest {
   List<String> addresses() throws IOException;
 
+  List<NetworkCard> cards() throws IOException;
+
   long sample(double windowS) throws IOException;
 
   Monitoring.Pages samplePages(int mostBytes) throws IOException;

@@ -30,6 +30,11 @@ public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, Ch
   }
 
   @Override
+  public final List<NetworkCard> cards(String vm) throws IOException {
+    return of(vm).cards();
+  }
+
+  @Override
   public final long sampleDirtyBytes(String vm, double windowS) throws IOException {
     return of(vm).sample(windowS);
   }

@@ -19,6 +19,11 @@ public interface Monitoring extends Capability {
    */
   List<String> addresses(String vm) throws IOException;
 
+  /** The cards that a move could cut off. It also answers for a guest that is stopped. */
+  default List<NetworkCard> cards(String vm) throws IOException {
+    return List.of();
+  }
+
   /** Watches a running guest for a while, and returns how many distinct bytes it wrote. */
   long sampleDirtyBytes(String vm, double windowS) throws IOException;
 

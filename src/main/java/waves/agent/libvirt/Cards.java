@@ -9,11 +9,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.NetworkCard;
 import waves.control.proto.VlanNames;
 
 /** Reads what a definition's network cards are plugged into. */
 final class Cards {
   private Cards() {}
+
+  /** From a live definition, which names each card's tap. */
+  static List<NetworkCard> plugged(Element domain) {
+    return children(child(domain, "devices"), "interface").stream()
+        .filter(card -> !card.getAttribute("type").matches("user|null"))
+        .filter(card -> !attribute(card, "link", "state").equals("down"))
+        .map(card ->
+            new NetworkCard(attribute(card, "mac", "address"), attribute(card, "target", "dev")))
+        .toList();
+  }
 
   /** Empty if something outside the definition, such as a controller, chooses a card's VLAN. */
   static Optional<VlanNames> vlans(Element domain) {

@@ -28,6 +28,7 @@ import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
@@ -323,6 +324,15 @@ final class LibvirtGuest implements DrivenGuest {
         .flatMap(card -> Xml.children(card, "mac").stream())
         .map(mac -> mac.getAttribute("address"))
         .toList();
+  }
+
+  @Override
+  public List<NetworkCard> cards() throws IOException {
+    Domain domain = active();
+    if (domain == null) {
+      throw new IOException(vm + " is not here");
+    }
+    return Cards.plugged(Xml.parse(client().xml(domain, 0)));
   }
 
   waves.control.proto.Guest usedParts() throws IOException {

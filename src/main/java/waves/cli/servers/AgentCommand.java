@@ -116,8 +116,8 @@ public sealed class AgentCommand implements Callable<Integer> permits LabAgentCo
       names = "--verify",
       paramLabel = "PROBE",
       description =
-          "Check that each guest which leaves is well afterwards: ping, tcp:PORT, or the path of a"
-              + " program to run with VM HOST. May be repeated.")
+          "A stricter check of each guest that leaves than the default one: announcement, ping,"
+              + " tcp:PORT, or the path of a program to run with VM HOST. May be repeated.")
   List<String> verify = List.of();
 
   @Option(

@@ -614,11 +614,19 @@ public final class HostAgent {
     }
   }
 
+  /** The check that needs no set-up could find the attempt's guest cut off after its move. */
+  public void checkCanFail(long attempt) {
+    if (sides.get(attempt) instanceof Source source) {
+      source.checkCanFail = true;
+    }
+  }
+
   /** A guest that has left has passed its check, or has this failure, or else is unchecked. */
   public void checked(long attempt, boolean passed, String failure) {
     if (sides.get(attempt) instanceof Source source) {
       source.checkPassed = passed;
       source.checkFailure = failure;
+      source.unchecked = !passed && failure.isEmpty();
     }
   }
 

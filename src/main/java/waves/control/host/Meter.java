@@ -76,6 +76,7 @@ final class Meter {
   private double throttleAtStop;
 
   private double stopOrderedAtS;
+  private double longGapsSinceStopS;
   private boolean pauseMayBeShort;
   private boolean throttleMayBeShort;
 
@@ -125,7 +126,7 @@ final class Meter {
     if (throttleAtStop > 0) {
       advance(Math.max(readAtS, atS));
       double sureS =
-          Math.clamp(atS - stopOrderedAtS - stoppedInGapsS, 0, Timing.THROTTLED_STALL_S);
+          Math.clamp(atS - stopOrderedAtS - longGapsSinceStopS, 0, Timing.THROTTLED_STALL_S);
       throttleS += throttleAtStop * sureS;
       throttleAtStop = 0;
       easedAtS += sureS;
@@ -162,6 +163,7 @@ final class Meter {
       boolean gap = lengthS > (stopped && readAtS < urgentUntilS ? URGENT_GAP_S : GAP_S);
       unsure.add(new Stretch(readAtS, nowS, throttle, stopped, gap));
       stoppedInGapsS += stopped && gap ? lengthS : 0;
+      longGapsSinceStopS += stopped && lengthS > GAP_S ? lengthS : 0;
       recount(unsure.getLast(), 0, lengthS);
     }
     readAtS = nowS;

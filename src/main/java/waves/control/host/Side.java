@@ -47,6 +47,8 @@ abstract sealed class Side permits Source, Destination, Witness {
   String checkFailure = "";
   boolean checkPassed;
   boolean unprobed;
+  boolean checkCanFail;
+  boolean unchecked;
 
   /** What is last known of the attempt's own copy here. */
   GuestState copy = GuestState.UNKNOWN;
@@ -203,6 +205,8 @@ abstract sealed class Side permits Source, Destination, Witness {
         .setCheckFailure(checkFailure)
         .setCheckPassed(checkPassed)
         .setUnprobed(unprobed)
+        .setCheckCanFail(checkCanFail)
+        .setUnchecked(unchecked)
         .setCopy(copy)
         .setTrouble(trouble)
         .setCanCompress(true);

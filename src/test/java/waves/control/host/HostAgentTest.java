@@ -1,8 +1,7 @@
 package waves.control.host;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
@@ -350,6 +350,7 @@ class HostAgentTest {
       agent.neverStopped(ID, 4);
     }
     agent.wake(4.3);
+    agent.wake(4.4);
 
     assertThat(did.report.getAttempts(0).getThrottleS()).isCloseTo(untilOrderS + 1, within(0.05));
     assertThat(did.report.getAttempts(0).getThrottleMayBeShort()).isFalse();
@@ -360,6 +361,7 @@ class HostAgentTest {
     orderAThrottledGuestToStop();
     agent.turned(ID, 3);
     agent.wake(3);
+    agent.wake(3.1);
 
     assertThat(did.report.getAttempts(0).getThrottleS()).isCloseTo(0.5, within(0.05));
     assertThat(did.report.getAttempts(0).getThrottleMayBeShort()).isTrue();

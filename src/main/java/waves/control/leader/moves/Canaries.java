@@ -23,7 +23,7 @@ import waves.site.Subnets;
 public record Canaries(Ledger ledger, Collection<Flight> flights) {
   /** Whether the unit may stop now. A larger group goes alone, and a split one never waits. */
   boolean allow(List<Flight> unit) {
-    long checked = unit.stream().filter(flight -> flight.attempt.hasCheck()).count();
+    long checked = unit.stream().filter(Canaries::canFail).count();
     if (checked == 0 || ledger.fleet().isSplit(unit.getFirst().vm.affinityGroup())) {
       return true;
     }
@@ -32,6 +32,11 @@ public record Canaries(Ledger ledger, Collection<Flight> flights) {
             || awaited.size() + checked <= FailedChecks.untilPause(ledger, unit.getFirst().attempt))
         && unit.stream()
             .allMatch(flight -> !flight.attempt.hasCheck() || hasPlace(flight, unit, awaited));
+  }
+
+  /** Without {@code --verify}, a guest that can only pass or go unchecked holds up no other. */
+  private static boolean canFail(Flight flight) {
+    return flight.attempt.hasCheck() || flight.reports.source().getCheckCanFail();
   }
 
   private boolean hasPlace(Flight flight, List<Flight> unit, List<Flight> awaited) {
@@ -61,7 +66,7 @@ public record Canaries(Ledger ledger, Collection<Flight> flights) {
 
   /** A move that waits for a failed host would hold up all others for as long. */
   private static boolean awaitsCheck(Flight flight) {
-    if (!flight.attempt.hasCheck() || !flight.sender.connected) {
+    if (!canFail(flight) || !flight.sender.connected) {
       return false;
     }
     return flight.attempt.getOutcome() == Outcome.LANDED
