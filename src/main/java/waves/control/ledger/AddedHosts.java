@@ -152,9 +152,7 @@ final class AddedHosts {
           .forEach((host, dropped) ->
               reasons.put(host, "it may be the cordoned %s under a new name".formatted(dropped)));
     }
-    if (!ledger.isFormat4()) {
-      guardAgainstDrains(ledger, change, inbound, reasons);
-    }
+    guardAgainstDrains(ledger, change, inbound, reasons);
     reasons.keySet().removeAll(cordoned);
     if (reasons.isEmpty()) {
       return "";

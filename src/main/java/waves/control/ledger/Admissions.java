@@ -168,7 +168,7 @@ public final class Admissions {
     }
     // Plans know only the room of a seed whose VM is not to move. It is placed again if it must be.
     if (ledger.transfers().seedOf(vm.name()) instanceof Transfer seed
-        && (ledger.isFormat4() || ledger.diskRules().goal(vm) != null)) {
+        && ledger.diskRules().goal(vm) != null) {
       hosts.add(seed.getDestination());
     }
     if (ledger.bookings().openOf(vm.name()) instanceof Booking booking) {
@@ -203,7 +203,7 @@ public final class Admissions {
         SwitchWindow.of(
             unit.stream()
                 .map(fleet::get)
-                .filter(one -> one.present() && (alone || !one.staysInHall() || fleet.isFormat4()))
+                .filter(one -> one.present() && (alone || !one.staysInHall()))
                 .map(VmState::vm)
                 .toList(),
             ledger.settings().getAcknowledgedEpochMs());

@@ -271,8 +271,7 @@ public final class Census {
             && !known.present()
             && guest.getState() == GuestState.PAUSED
             && ledger.era().getNumber() != 0
-            && known.observed().getPresence() != ObservedVm.Presence.GONE
-            && !ledger.isFormat4();
+            && known.observed().getPresence() != ObservedVm.Presence.GONE;
     return (runs || back || movedUnlogged)
         && (known == null || !known.present() || (runs && known.observed().getFoundStopped()))
         && isAtRest(ledger, guest.getVm(), host);

@@ -131,9 +131,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     // An evacuation that is vetoed is logged without its inventory.
     if (entry.getVeto().isEmpty()) {
       action.setOptions(Details.options(command));
-      if (!ledger.isFormat4()) {
-        action.setMoreOptions(Details.moreOptions(command));
-      }
+      action.setMoreOptions(Details.moreOptions(command));
     }
     ledger.history().add(action.build());
 
@@ -143,8 +141,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   /** Files that put a drain's host in the hall that is being emptied do not open the hall to it. */
   private void keepShut(SiteIndex before) {
     Fleet fleet = ledger.fleet();
-    if (!ledger.isFormat4()
-        && before.fromHall().equals(fleet.files().fromHall())
+    if (before.fromHall().equals(fleet.files().fromHall())
         && !Inbound.of(ledger).filler().isEmpty()) {
       fleet.keepHallShut();
     }
@@ -153,7 +150,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   /** Nor do files open a store to disks, if its rack may have been called safe. */
   private void keepStoresIdle(SiteIndex before, Set<String> openRacks) {
     Fleet fleet = ledger.fleet();
-    if (ledger.isFormat4() || !before.fromHall().equals(fleet.files().fromHall())) {
+    if (!before.fromHall().equals(fleet.files().fromHall())) {
       return;
     }
     ledger.revise();
@@ -332,10 +329,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     Set<String> groups =
         toggled(ledger.controls().stagingGroups(), change.getGroup(), change.getAllowed());
     Set<String> groupsAhead =
-        toggled(
-            ledger.settings().getStagingGroupsAheadList(),
-            change.getGroup(),
-            ahead && !ledger.isFormat4());
+        toggled(ledger.settings().getStagingGroupsAheadList(), change.getGroup(), ahead);
     ledger.changeSettings(s ->
         s.clearStagingGroups()
             .addAllStagingGroups(groups)
@@ -371,7 +365,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     if (!REVOCABLE.matcher(identity).matches()) {
       throw new Refusal("name agent:HOST, scheduler:ID, operator:NAME or viewer:NAME");
     } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED
-        || (!ledger.isFormat4() && revokedBytes() >= MOST_REVOKED_BYTES)) {
+        || revokedBytes() >= MOST_REVOKED_BYTES) {
       throw new Refusal("too many are revoked already; give the cluster new credentials");
     }
     long atMs = Math.max(epochMs, ledger.settings().getRevokedEpochMsOrDefault(identity, 0));

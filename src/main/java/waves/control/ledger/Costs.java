@@ -62,13 +62,13 @@ final class Costs {
   static void noteSourceLost(Fleet fleet, Attempt attempt) {
     boolean aborted = attempt.getOutcome() == Outcome.ABORTED;
     // The leader that stopped the guest may have lost its office before it could log that.
-    boolean stopped = aborted && (attempt.getStoppedEpochMs() != 0 || !fleet.isFormat4());
-    noteGaps(fleet, attempt, stopped || attempt.getOutcome() == Outcome.REVERTED, aborted);
+
+    noteGaps(fleet, attempt, aborted || attempt.getOutcome() == Outcome.REVERTED, aborted);
   }
 
   /** Only the destination of a commit can say when its guest ran again. */
   static void noteResumeLost(Fleet fleet, Attempt attempt) {
-    noteGaps(fleet, attempt, !fleet.isFormat4(), false);
+    noteGaps(fleet, attempt, true, false);
   }
 
   private static void noteGaps(Fleet fleet, Attempt attempt, boolean pause, boolean copy) {

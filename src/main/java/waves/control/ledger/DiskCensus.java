@@ -108,9 +108,6 @@ final class DiskCensus {
       List<SetAside> images = record.getSetAside().getImagesList();
       HostSetAside.Builder next = HostSetAside.newBuilder().setHost(host).addAllImages(images);
       images.stream().filter(before.getToDeleteList()::contains).forEach(next::addToDelete);
-      if (ledger.isFormat4()) {
-        next.addAllDeleting(Format4.numbersStillMarked(before, images));
-      }
       ledger.transfers().put(next.build());
       if (images.size() < before.getImagesCount()) {
         ledger.revise();

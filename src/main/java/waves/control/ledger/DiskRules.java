@@ -53,8 +53,7 @@ public record DiskRules(
     Map<String, String> down,
     Map<String, String> keptIdle,
     Map<String, String> filled,
-    Map<String, String> exposedRacks,
-    boolean isFormat4) {
+    Map<String, String> exposedRacks) {
 
   static DiskRules of(Ledger ledger) {
     Fleet fleet = ledger.fleet();
@@ -74,11 +73,9 @@ public record DiskRules(
           .forEach(drain -> drained.put(drain.getId(), store.name()));
     }
     Map<String, String> down = new HashMap<>();
-    if (!ledger.isFormat4()) {
-      evacuated.forEach(store -> down.put(store, Goal.EVACUATION));
-      for (HostDrain drain : fleet.hostDrains().open()) {
-        drained.get(drain.getId()).forEach(store -> down.put(store, drain.getAsked().getName()));
-      }
+    evacuated.forEach(store -> down.put(store, Goal.EVACUATION));
+    for (HostDrain drain : fleet.hostDrains().open()) {
+      drained.get(drain.getId()).forEach(store -> down.put(store, drain.getAsked().getName()));
     }
     Map<String, String> keptIdle = new HashMap<>();
     for (Store store : fleet.site().stores()) {
@@ -112,9 +109,7 @@ public record DiskRules(
     }
     Map<String, String> exposedRacks = new HashMap<>();
     for (Store store : fleet.site().stores()) {
-      if (wanted.contains(store.name())
-          && !filled.containsKey(store.name())
-          && !ledger.isFormat4()) {
+      if (wanted.contains(store.name()) && !filled.containsKey(store.name())) {
         fleet.racksToEmpty().keySet().stream()
             .filter(rack -> store.standsIn(fleet.files().fromHall(), rack))
             .filter(rack -> !keepsDisksOut(rack, store, ledger))
@@ -130,8 +125,7 @@ public record DiskRules(
         down,
         keptIdle,
         filled,
-        exposedRacks,
-        ledger.isFormat4());
+        exposedRacks);
   }
 
   /** Whether the store stays barred until a command opens a host of this very rack. */
@@ -220,7 +214,7 @@ public record DiskRules(
   private boolean isPreparedFor(VmState vm) {
     return preparing
         && vm.host().hall().equals(evacuation.from())
-        && !(vm.askedHall().equals(evacuation.from()) && (isFormat4 || vm.pending()));
+        && !(vm.askedHall().equals(evacuation.from()) && vm.pending());
   }
 
   /** The copies that a move to the VM's {@link #goal} needs. */
@@ -343,7 +337,7 @@ public record DiskRules(
   /** The stores that lose power behind the VM. */
   private Set<String> leaving(VmState vm) {
     Set<String> leaving = new HashSet<>();
-    boolean turnsBack = vm.goal() != null && !vm.due() && !vm.drainsOnly() && !isFormat4;
+    boolean turnsBack = vm.goal() != null && !vm.due() && !vm.drainsOnly();
     vm.drains().forEach(drain -> leaving.addAll(drained.get(drain)));
     // A store that names no other does not keep a split group from turning back.
     leaving.removeIf(

@@ -40,10 +40,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     HostDrain known = drains().find(HostDrains.nameOf(given));
     // Files may since have dropped or renamed what an open drain names.
     AskDrain asked =
-        known != null
-                && known.getEndedEpochMs() == 0
-                && !ledger.isFormat4()
-                && namesTheSame(given, known.getAsked())
+        known != null && known.getEndedEpochMs() == 0 && namesTheSame(given, known.getAsked())
             ? given.toBuilder()
                 .setName(known.getAsked().getName())
                 .setHall(known.getAsked().getHall())
@@ -64,10 +61,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
             .setAskedEpochMs(epochMs)
             .addAllWaiting(hosts);
     Fleet fleet = ledger.fleet();
-    if (!ledger.isFormat4()) {
-      fixReach(drain, fleet.files());
-      SplitCheck.requireStores(ledger, drain.build(), epochMs);
-    }
+    fixReach(drain, fleet.files());
+    SplitCheck.requireStores(ledger, drain.build(), epochMs);
     requireWayOut(drain.build(), hosts);
     long nightMs =
         new Requests(ledger, fleet, epochMs).isNightDue()
@@ -324,12 +319,10 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   private void giveUpVms(HostDrain.Builder drain, Stream<VmState> vms) {
-    if (!ledger.isFormat4()) {
-      Set<String> names = vms.map(VmState::name).collect(toCollection(TreeSet::new));
-      drain.setVmsGivenUp(drain.getVmsGivenUp() + names.size());
-      for (String vm : Iterables.limit(names, MOST_LEFT - drain.getLeftCount())) {
-        drain.addLeftBuilder().setVm(vm).setHost(ledger.fleet().get(vm).host().name());
-      }
+    Set<String> names = vms.map(VmState::name).collect(toCollection(TreeSet::new));
+    drain.setVmsGivenUp(drain.getVmsGivenUp() + names.size());
+    for (String vm : Iterables.limit(names, MOST_LEFT - drain.getLeftCount())) {
+      drain.addLeftBuilder().setVm(vm).setHost(ledger.fleet().get(vm).host().name());
     }
   }
 
@@ -368,9 +361,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
 
   void pause(HostDrain drain, DrainPause pause) {
     HostDrain.Builder next = drain.toBuilder();
-    put(
-        ledger.isFormat4() ? next.setPaused(pause.getReason()) : DrainPauses.add(next, pause),
-        "paused: " + pause.getReason());
+    put(DrainPauses.add(next, pause), "paused: " + pause.getReason());
   }
 
   /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
@@ -395,28 +386,25 @@ record DrainCommands(Ledger ledger, long epochMs) {
     for (HostDrain drain : drains().open()) {
       HostDrain.Builder next = drain.toBuilder();
       Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getAsked()));
-      if (!ledger.isFormat4()) {
-        List<String> owed =
-            Stream.concat(drain.getWaitingList().stream(), drain.getDroppedList().stream())
-                .toList();
+      List<String> owed =
+          Stream.concat(drain.getWaitingList().stream(), drain.getDroppedList().stream()).toList();
 
-        owed.stream().filter(host -> files.findHost(host) != null).forEach(waiting::add);
+      owed.stream().filter(host -> files.findHost(host) != null).forEach(waiting::add);
 
-        next.clearDropped()
-            .addAllDropped(owed.stream().filter(host -> files.findHost(host) == null).toList());
+      next.clearDropped()
+          .addAllDropped(owed.stream().filter(host -> files.findHost(host) == null).toList());
 
-        next.clearWithRack()
-            .addAllWithRack(
-                Stream.concat(
-                        drain.getWithRackList().stream(),
-                        HostDrains.withRack(drain.getAsked(), files).stream())
-                    .distinct()
-                    .toList());
-        if (next.getDroppedCount() > drain.getDroppedCount()) {
-          note =
-              "the files lack %s, which drain %s has yet to empty"
-                  .formatted(next.getDropped(0), drain.getAsked().getName());
-        }
+      next.clearWithRack()
+          .addAllWithRack(
+              Stream.concat(
+                      drain.getWithRackList().stream(),
+                      HostDrains.withRack(drain.getAsked(), files).stream())
+                  .distinct()
+                  .toList());
+      if (next.getDroppedCount() > drain.getDroppedCount()) {
+        note =
+            "the files lack %s, which drain %s has yet to empty"
+                .formatted(next.getDropped(0), drain.getAsked().getName());
       }
       Iterables.concat(drain.getOutList(), drain.getBackList()).forEach(waiting::remove);
       put(next.clearWaiting().addAllWaiting(waiting), "");
@@ -450,7 +438,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Set<String> now = new TreeSet<>(next.getOutList());
     boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
-    if ((ends || (old.getBackCount() == 0 && next.getBackCount() > 0 && !ledger.isFormat4()))
+    if ((ends || (old.getBackCount() == 0 && next.getBackCount() > 0))
         && HostDrains.emptiesAll(HostDrains.inEffect(next), asked.getHall())) {
       // Its guests may now stay in that hall, or other drains' no longer follow them.
       ledger.fleet().refreshOn(drains().out());

@@ -28,22 +28,17 @@ public final class DrainJourneys {
             .orElse(null);
   }
 
-  /**
-   * Opens a journey for each drain that now wants the VM. The latest is in its row's own field.
-   * Format 4 kept only that one, for all of them.
-   */
+  /** Opens a journey for each drain that now wants the VM. The latest is in its row's own field. */
   static void begin(Fleet fleet, VmState vm) {
     ObservedVm before = vm.observed();
-    if (vm.drains().isEmpty()
-        || (fleet.isFormat4() && before.getMovedForList().containsAll(vm.drains()))) {
+    if (vm.drains().isEmpty()) {
       return;
     }
-    List<Long> latest = fleet.isFormat4() ? vm.drains() : List.of(vm.drains().getLast());
+    List<Long> latest = List.of(vm.drains().getLast());
     List<DrainJourney> others =
         Stream.concat(served(before), vm.drains().stream())
             .distinct()
-            .filter(drain ->
-                !fleet.isFormat4() && fleet.hostDrains().has(drain) && !latest.contains(drain))
+            .filter(drain -> fleet.hostDrains().has(drain) && !latest.contains(drain))
             .map(drain ->
                 DrainJourney.newBuilder()
                     .addDrains(drain)

@@ -9,12 +9,7 @@ final class Dropouts {
 
   /** The VM is about to end, to be excluded, or to be asked the other way. */
   static void note(Ledger ledger, VmState vm, long epochMs) {
-    if (!ledger.isFormat4()
-        && vm.present()
-        && vm.seen()
-        && vm.unmet()
-        && !vm.excluded()
-        && isOfNight(ledger, vm)) {
+    if (vm.present() && vm.seen() && vm.unmet() && !vm.excluded() && isOfNight(ledger, vm)) {
       ledger.changeSettings(next -> next.setDroppedEpochMs(epochMs));
     }
   }

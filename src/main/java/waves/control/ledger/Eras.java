@@ -61,9 +61,7 @@ public final class Eras {
       ledger.attempts().setLastId(era.getNumber());
       ledger.events().skipTo(era.getNumber());
       List.copyOf(ledger.attempts().all()).forEach(attempt -> moves.doubt(attempt, foundLate));
-      if (!ledger.isFormat4()) {
-        new DrainCommands(ledger, epochMs).pauseRollingPrograms();
-      }
+      new DrainCommands(ledger, epochMs).pauseRollingPrograms();
     }
     ledger.setEra(era.build());
   }

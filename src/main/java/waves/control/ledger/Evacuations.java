@@ -28,9 +28,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
     if (request.getBack()) {
       requireOne(ledger.fleet().files());
-      return ledger.isFormat4() && ledger.fleet().files().toHalls().size() > 1
-          ? moveAllBack(request)
-          : goBack(request);
+      return goBack(request);
     }
     boolean turns = ledger.fleet().returnsUnswapped() && isAtRest();
     Intake files =
@@ -71,10 +69,10 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         Drain.newBuilder()
             .setEmpties(empties)
             .addAllToHalls(next.toHalls())
-            .setWithFiles(intake != null && !ledger.isFormat4());
+            .setWithFiles(intake != null);
     Reply.Builder reply = send(leaving, drain).setMessage(note);
     requests.liftCancels(scope);
-    List<String> ended = ledger.isFormat4() ? List.of() : new MovesBack(ledger).callOff(scope);
+    List<String> ended = new MovesBack(ledger).callOff(scope);
     Stream.concat(
             ended.stream(),
             leaving.stream().filter(vm -> vm.request().hasUndo()).map(VmState::name))
@@ -90,8 +88,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   /** To schedule the night does not send an open drain's guests out of the hall ahead of it. */
   private void leaveOpenUntil(long startEpochMs) {
     Fleet fleet = ledger.fleet();
-    if (!ledger.isFormat4()
-        && epochMs < startEpochMs
+    if (epochMs < startEpochMs
         && fleet.hostDrains().filling(fleet.files()) != null
         && !ledger.emptying().getWholeHall()) {
       fleet.keepEmptied();
@@ -130,9 +127,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   }
 
   private boolean isSwappedReturn() {
-    return !ledger.isFormat4()
-        && ledger.fleet().isReturning()
-        && !ledger.fleet().returnsUnswapped();
+    return ledger.fleet().isReturning() && !ledger.fleet().returnsUnswapped();
   }
 
   private boolean isStill() {
@@ -239,7 +234,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     } else if (start != null && !adds) {
       requireStartsAbout(start);
     }
-    if (!begins && !ledger.isFormat4()) {
+    if (!begins) {
       dropFormerMates();
     }
     fetch(returning().stream().filter(this::isInFurtherHall));
@@ -283,32 +278,13 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
    */
   private boolean isInFurtherHall(VmState vm) {
     Fleet fleet = ledger.fleet();
-    return !ledger.isFormat4()
-        && !fleet.files().isEitherHall(vm.host().hall())
+    return !fleet.files().isEitherHall(vm.host().hall())
         && fleet.withMates(List.of(vm)).stream()
             .map(VmState::observed)
             .anyMatch(one ->
                 one.hasDrainedFrom()
                     || one.getCrossing().getDrainsOnly()
                     || one.getJourney().getOwedHome());
-  }
-
-  /** Under {@link Format4}, the VMs of several halls move back within the same evacuation. */
-  private Reply.Builder moveAllBack(Evacuate request) throws Refusal {
-    Fleet fleet = ledger.fleet();
-    WayBack way = WayBack.of(ledger, epochMs);
-    boolean idle = fleet.vmsLeft() == 0;
-    if (fleet.all().stream()
-        .anyMatch(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))) {
-      throw new Refusal("VMs are still to leave the hall; wait for them or cancel them");
-    }
-    fleet.drains().stopEmptying();
-    fleet.followScopes();
-    List<VmState> away = fleet.get(way.hosts().keySet());
-    Reply.Builder reply = send(away, Drain.newBuilder().addToHalls(fleet.files().fromHall()));
-    setClock(away, request.hasStartEpochMs() ? request.getStartEpochMs() : null, idle, idle);
-    renewStaging(request, idle, idle);
-    return reply;
   }
 
   /** Closes the way out, and notes for each VM where it is to return to. */
@@ -429,9 +405,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     if (clock.deadlineEpochMs() != 0 && clock.deadlineEpochMs() <= clock.startEpochMs()) {
       throw new Refusal("the deadline must come after the start");
     }
-    if (!ledger.isFormat4()) {
-      SplitCheck.requireStart(ledger, clock.startEpochMs(), epochMs);
-    }
+    SplitCheck.requireStart(ledger, clock.startEpochMs(), epochMs);
     FinishedTimes.keep(ledger, epochMs);
     ledger.setClock(clock);
   }

@@ -100,7 +100,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
 
   /** Tells of a preparation that an entry has begun or ended, whichever command did that. */
   void ofPreparation(boolean wasPreparing) {
-    if (wasPreparing != ledger.transfers().isPreparing() && !ledger.isFormat4()) {
+    if (wasPreparing != ledger.transfers().isPreparing()) {
       add(aboutPreparation());
     }
   }

@@ -154,9 +154,7 @@ public final class FailedChecks {
       String left =
           vm.observed().getFailedCheck().getDrainsList().contains(EVACUATION)
               ? vm.leftHost()
-              : ledger.isFormat4()
-                  ? vm.observed().getDrainJourney().getLeftHost()
-                  : vm.observed().getDrainedFrom().getHost();
+              : vm.observed().getDrainedFrom().getHost();
       for (HostDrain drain : ledger.fleet().hostDrains().havingOut(left)) {
         String name = drain.getAsked().getName();
         steps.add(

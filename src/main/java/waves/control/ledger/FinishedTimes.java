@@ -15,8 +15,7 @@ public final class FinishedTimes {
   /** Before {@code schedule} changes the clock. */
   static void keep(Ledger ledger, long epochMs) {
     EvacuationClock own = ledger.clock();
-    if (!ledger.isFormat4()
-        && !ledger.settings().hasFinished()
+    if (!ledger.settings().hasFinished()
         && own.acknowledgedEpochMs() != 0
         && own.startEpochMs() <= epochMs
         && !hasOwnVmDue(ledger.fleet())) {

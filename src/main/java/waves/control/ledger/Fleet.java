@@ -44,7 +44,7 @@ import waves.site.Vm;
  */
 public final class Fleet {
   private final Drains drains = new Drains();
-  private final HostDrains hostDrains = new HostDrains(drains, this::isFormat4);
+  private final HostDrains hostDrains = new HostDrains(drains);
   private final CloudRows cloud = new CloudRows();
   private final Splits splits = new Splits(this);
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
@@ -54,21 +54,6 @@ public final class Fleet {
 
   private SiteIndex files = SiteIndex.NONE;
   private long lastId;
-  private final int format;
-
-  Fleet(int format) {
-    this.format = format;
-  }
-
-  /** That of the log entries whose rules derive the VMs' states. */
-  int format() {
-    return format;
-  }
-
-  /** As {@link Ledger#isFormat4}. */
-  boolean isFormat4() {
-    return format == Format4.VERSION;
-  }
 
   /** The latest files. New files make a new one. */
   public SiteIndex files() {
@@ -411,12 +396,10 @@ public final class Fleet {
    * earlier drains.
    */
   void keepEmptied() {
-    if (!isFormat4()) {
-      drains.keepEmpty(
-          drains.emptiedAfter(0, files).stream()
-              .filter(host -> residents(host).isEmpty() && drains.isEvacuating(host(host)))
-              .toList());
-    }
+    drains.keepEmpty(
+        drains.emptiedAfter(0, files).stream()
+            .filter(host -> residents(host).isEmpty() && drains.isEvacuating(host(host)))
+            .toList());
   }
 
   /** The same for all the hall that is being emptied, when no command is behind a move into it. */
@@ -452,9 +435,7 @@ public final class Fleet {
     List<VmState> affected = withMatesOn(hosts);
     affected.stream().map(VmState::group).distinct().forEach(splits::followRequests);
     affected.forEach(vm -> refresh(get(vm.name())));
-    if (!isFormat4()) {
-      splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
-    }
+    splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
   }
 
   /** Says whether that may have changed a goal. */

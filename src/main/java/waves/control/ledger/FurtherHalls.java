@@ -11,7 +11,7 @@ import waves.control.proto.Assignment;
 /** Says when the evacuation's requests reach into a hall that it neither empties nor fills. */
 record FurtherHalls(Fleet fleet) {
   boolean has(String hall) {
-    return !fleet.isFormat4() && !fleet.files().isEitherHall(hall);
+    return !fleet.files().isEitherHall(hall);
   }
 
   /**

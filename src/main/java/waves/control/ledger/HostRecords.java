@@ -43,9 +43,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
           Abort.newBuilder().addAllAttempts(joined.getCostsList()).setReason(reason).build());
       succeed(host, next, reason);
       presences.agentRestarted(host);
-      if (!ledger.isFormat4()) {
-        ledger.hostKeys().shown(host, join.getKeySha256());
-      }
+      ledger.hostKeys().shown(host, join.getKeySha256());
       if (!next.getHasResumeProgram()) {
         ledger.fleet().programsOwed(host).forEach(this::excuseProgram);
       }
@@ -230,7 +228,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
         .forEach(group -> Newcomers.reachFurther(ledger.fleet(), group, presences.epochMs()));
     Set<String> groups =
         ledger.fleet().get(vms).stream()
-            .filter(vm -> vm.due() || (!ledger.isFormat4() && vm.drainsOnly() && !vm.staysInHall()))
+            .filter(vm -> vm.due() || (vm.drainsOnly() && !vm.staysInHall()))
             .map(VmState::group)
             .collect(toSet());
     for (Attempt attempt : ledger.attempts().undecided()) {

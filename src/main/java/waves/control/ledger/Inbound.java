@@ -51,8 +51,7 @@ public record Inbound(
     Set<String> groups = new TreeSet<>();
     fleet.groups().open().forEach(split -> groups.add(split.getGroup()));
     for (Attempt attempt : ledger.attempts().all()) {
-      if (attempt.getOutcome() == Outcome.COMMITTED
-          || (attempt.getDoubted() && !ledger.isFormat4())) {
+      if (attempt.getOutcome() == Outcome.COMMITTED || attempt.getDoubted()) {
         VmState vm = fleet.get(attempt.getVm());
         groups.add(MoveRecords.isInHall(fleet, attempt) ? "" : vm.group());
         returning =
@@ -95,8 +94,6 @@ public record Inbound(
     Fleet fleet = ledger.fleet();
     if (fleet.hostDrains().filling(fleet.files()) instanceof String drain) {
       return "drain " + drain + " may send guests";
-    } else if (ledger.isFormat4()) {
-      return "";
     }
     Stream<String> backs =
         fleet.index().undoing.stream()
@@ -144,7 +141,8 @@ public record Inbound(
   private static boolean fills(Fleet fleet, VmState vm) {
     return vm.drainsOnly()
         && (fleet.hostDrains().filling(fleet.files()) != null
-            || (!fleet.isFormat4() && (undoesInto(fleet, vm) || crossesInto(fleet, vm.group()))));
+            || undoesInto(fleet, vm)
+            || crossesInto(fleet, vm.group()));
   }
 
   /**
@@ -156,8 +154,7 @@ public record Inbound(
         && request.halls().contains(fleet.files().fromHall())
         && !vm.excluded()
         && (request.state() != Request.State.CANCELLED
-            || (fleet.isCrossing(vm.group())
-                && (fleet.isFormat4() || fleet.groups().of(vm.group()).drainedTo() == null)));
+            || (fleet.isCrossing(vm.group()) && fleet.groups().of(vm.group()).drainedTo() == null));
   }
 
   /**
@@ -175,7 +172,7 @@ public record Inbound(
         || (fills(fleet, vm) && !fleet.drains().closes(host))
         || isAskedInto(fleet, vm, Kind.EVACUATION)
         || host.name().equals(vm.leftHost())
-        || (!ledger.isFormat4() && hasTakenAMate(fleet, vm, host))
+        || hasTakenAMate(fleet, vm, host)
         || fleet.residents(host.name()).stream().anyMatch(other -> neverLeft(fleet.get(other)));
   }
 

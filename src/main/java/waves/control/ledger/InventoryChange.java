@@ -119,10 +119,7 @@ final class InventoryChange {
       ledger.archive().close(ledger, epochMs);
     }
     ledger.history().clearUsage();
-    if (ledger.isFormat4()) {
-      fleet.drains().paused = "";
-    }
-    if (ledger.isFormat4() || !next.fromHall().equals(change.old().fromHall())) {
+    if (!next.fromHall().equals(change.old().fromHall())) {
       ledger.transfers().setPreparingSince(0);
     }
     fleet.drains().stopEmptying();
@@ -205,9 +202,7 @@ final class InventoryChange {
   }
 
   private boolean changesOnlyTargets() {
-    return !ledger.isFormat4()
-        && !change.keepsHalls()
-        && next.fromHall().equals(change.old().fromHall());
+    return !change.keepsHalls() && next.fromHall().equals(change.old().fromHall());
   }
 
   /** A VM that no return has yet taken home still belongs there, if the halls change again. */
@@ -227,8 +222,7 @@ final class InventoryChange {
 
   /** Exclusions and the moves that undo a drain's outlast an evacuation, and bind new mates too. */
   private boolean sharesRequests(@Nullable VmState old, VmState vm) {
-    return !ledger.isFormat4()
-        && (vm.request().hasUndo() || !vm.group().equals(old == null ? "" : old.group()));
+    return vm.request().hasUndo() || !vm.group().equals(old == null ? "" : old.group());
   }
 
   /**

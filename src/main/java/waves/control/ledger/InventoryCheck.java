@@ -61,9 +61,8 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
           "VMs are still to move between %s and %s; wait for them or cancel them"
               .formatted(change.old().fromHall(), change.old().toHall()));
     } else if (ledger.fleet().groups().open().stream()
-        .anyMatch(split ->
-            !split.getToHall().isEmpty()
-                && (ledger.isFormat4() || ledger.fleet().isCrossing(split.getGroup())))) {
+        .anyMatch(
+            split -> !split.getToHall().isEmpty() && ledger.fleet().isCrossing(split.getGroup()))) {
       throw new Refusal("a drain has split a group; wait until it is whole");
     } else if (!underWay.isEmpty()) {
       Attempt last = underWay.getFirst();
@@ -118,9 +117,7 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
       members.removeIf(
           vm -> next.row(vm.name()) instanceof Vm row && !row.affinityGroup().equals(group));
       members.addAll(joining.get(group));
-      if (!ledger.isFormat4()) {
-        requireOneWayBack(group, members);
-      }
+      requireOneWayBack(group, members);
       if (!goesOn) {
         continue;
       }

@@ -54,7 +54,7 @@ public final class Ledger {
   private Map<String, AgentState> agents = new LinkedHashMap<>();
   private Map<String, Long> excessBytes = new TreeMap<>();
   private WithdrawnRows withdrawn = new WithdrawnRows();
-  private Fleet fleet;
+  private Fleet fleet = new Fleet();
 
   private @Nullable Checkpoint checkpoint;
 
@@ -80,23 +80,6 @@ public final class Ledger {
   public record Applied(
       List<Attempt> attempts, @Nullable Reply reply, List<RuntimeException> faults) {}
 
-  public Ledger() {
-    this(FORMAT_VERSION);
-  }
-
-  /** An empty one, for entries of that format. */
-  public Ledger(int format) {
-    fleet = new Fleet(format);
-  }
-
-  /**
-   * Whether it replays entries of {@link Format4}, by the rules that they were logged under. A
-   * leader's never does.
-   */
-  public boolean isFormat4() {
-    return fleet.isFormat4();
-  }
-
   public Applied apply(Entry entry) {
     return apply(entry, null);
   }
@@ -108,7 +91,7 @@ public final class Ledger {
    * @param intake of the entry's command, if the caller has made it already
    */
   public Applied apply(Entry entry, @Nullable Intake intake) {
-    requireFormat(entry.getVersion(), fleet.format(), "log entry");
+    requireFormat(entry.getVersion(), "log entry");
     Checkpoint undo = checkpoint != null ? checkpoint : new Checkpoint(this);
     SiteIndex files = fleet.files();
     List<Attempt> changed = new ArrayList<>();
@@ -135,8 +118,8 @@ public final class Ledger {
     return new Applied(changed, reply, faults);
   }
 
-  static void requireFormat(int version, int expected, String what) {
-    if (version != expected) {
+  static void requireFormat(int version, String what) {
+    if (version != FORMAT_VERSION) {
       throw new IllegalStateException(
           "a %s has format version %d, and this release reads up to version %d; upgrade this scheduler"
               .formatted(what, version, FORMAT_VERSION));
@@ -219,7 +202,7 @@ public final class Ledger {
       followDrains();
       moves.abortUnwanted("a program may be working on its destination");
     }
-    boolean redirected = mayChangeRoom && !isFormat4() && new FullHalls(this).review();
+    boolean redirected = mayChangeRoom && new FullHalls(this).review();
     if (fleet.groups().takeGoalsChanged() || started || redirected) {
       revise();
       moves.abortUnwanted("its group is no longer to move that way");
@@ -311,9 +294,7 @@ public final class Ledger {
   void endStaging() {
     changeSettings(next -> {
       next.setStagingAll(settings.getStagingAhead());
-      if (!isFormat4()) {
-        next.clearStagingGroups().addAllStagingGroups(settings.getStagingGroupsAheadList());
-      }
+      next.clearStagingGroups().addAllStagingGroups(settings.getStagingGroupsAheadList());
     });
   }
 

@@ -32,8 +32,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
 
   /** Whether the log knows something of it that neither files nor hypervisors could give back. */
   boolean matters(VmState vm) {
-    boolean asked = ledger.isFormat4() ? vm.due() || !vm.drains().isEmpty() : vm.hasOpenRequest();
-    return asked || vm.observed().getTried() || isSingledOut(vm);
+    return vm.hasOpenRequest() || vm.observed().getTried() || isSingledOut(vm);
   }
 
   private static boolean isSingledOut(VmState vm) {
@@ -48,7 +47,8 @@ record LeftOut(Ledger ledger, SiteIndex files) {
     boolean goesOn = ledger.fleet().files().hasHallsOf(files);
     boolean hasHost = files.findHost(vm.host().name()) != null;
     return isSingledOut(vm)
-        || (!ledger.isFormat4() && (vm.request().hasUndo() || isNeededByADrain(vm)))
+        || vm.request().hasUndo()
+        || isNeededByADrain(vm)
         || !ledger.attempts().ofVm(vm.name()).isEmpty()
         || (hasHost && vm.keepsDistance() && !vm.inFiles())
         || (hasHost && (vm.due() || (vm.seen() && (vm.present() || vm.awaited()))))

@@ -178,8 +178,7 @@ record MoveRecords(
     named.replaceAll(attempt -> enlist(attempt.toBuilder()).build());
     // The hosts that a group left in an earlier crossing may have been called safe since.
     named.stream()
-        .filter(attempt ->
-            (attempt.getDrainsOnly() || !ledger.isFormat4()) && !isInHall(fleet, attempt))
+        .filter(attempt -> !isInHall(fleet, attempt))
         .map(attempt -> fleet.get(attempt.getVm()).group())
         .distinct()
         .filter(group -> !fleet.isCrossing(group))
@@ -202,7 +201,7 @@ record MoveRecords(
     boolean leaves =
         fleet.files().isBeingEmptied(attempt.getSource())
             && fleet.groups().of(vm.group()).retreatsTo() == null
-            && (ledger.isFormat4() || !new MovesBack(ledger).meets(attempt));
+            && !new MovesBack(ledger).meets(attempt);
     if (!isInHall(fleet, attempt)) {
       Dropouts.noteIfFirstLate(ledger, vm, epochMs);
     }
@@ -227,7 +226,7 @@ record MoveRecords(
               row.setSeen(true).clearPresumed().clearFoundStopped().getJourneyBuilder();
           if (attempt.getDrainsOnly()) {
             journey.setTurnedUp(true);
-            if (leaves && vm.pending() && !isInHall(fleet, attempt) && !ledger.isFormat4()) {
+            if (leaves && vm.pending() && !isInHall(fleet, attempt)) {
               journey.setDrainedOutEpochMs(epochMs);
             }
           } else if (vm.journey().getSwitchedEpochMs() == 0) {
@@ -257,7 +256,7 @@ record MoveRecords(
     } else if (attempt.getDrainsOnly()
         && vm.standing() == Standing.MET
         && fleet.get(vm.name()).unmet()
-        && (ledger.isFormat4() || !hasMateToMove(vm))) {
+        && !hasMateToMove(vm)) {
       // The host drain came later, so the evacuation does not fetch the VM again.
       fleet.assign(vm.name(), Assignment.Builder::clearDrain);
     }
@@ -323,7 +322,6 @@ record MoveRecords(
   private void tellIfDoubtedAbort(Attempt attempt) {
     if (attempt.getDoubted()
         && attempt.getOutcome() == Outcome.ABORTED
-        && !ledger.isFormat4()
         && ledger.fleet().find(attempt.getVm()) instanceof VmState vm) {
       Journey journey = attempt.getDrainsOnly() ? vm.observed().getDrainJourney() : vm.journey();
       told.ofMove(Kind.ABORTED, attempt, journey.getLastFailure());
@@ -334,7 +332,7 @@ record MoveRecords(
   private void followScope(Attempt attempt) {
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.get(attempt.getVm());
-    if (!ledger.isFormat4() && fleet.drains().emptying(vm.host()) > vm.assignment().getDrain()) {
+    if (fleet.drains().emptying(vm.host()) > vm.assignment().getDrain()) {
       Newcomers.takeIn(fleet, List.of(vm.name()));
     }
   }
@@ -364,11 +362,9 @@ record MoveRecords(
       }
       String hall = fleet.host(attempt.getDestination()).hall();
       Iterable<String> members =
-          ledger.isFormat4()
-              ? Format4.countedInCommit(fleet, attempt)
-              : Iterables.concat(
-                  fleet.toCross(group, hall),
-                  Iterables.filter(fleet.members(group), crossing::containsKey));
+          Iterables.concat(
+              fleet.toCross(group, hall),
+              Iterables.filter(fleet.members(group), crossing::containsKey));
       for (String name : members) {
         if (!hall.equals(crossing.getOrDefault(name, fleet.get(name).host().hall()))) {
           return false;
@@ -411,7 +407,7 @@ record MoveRecords(
       attempt.setDoubted(true).setUnconfirmed(true);
     }
     put(attempt.setOutcome(Outcome.ABORTED));
-    if (!attempt.getDoubted() || ledger.isFormat4()) {
+    if (!attempt.getDoubted()) {
       told.ofMove(Kind.ABORTED, changed.getLast(), reason);
     }
     String brief = Ascii.truncate(reason, MOST_REASON_CHARS, "...");
@@ -581,9 +577,7 @@ record MoveRecords(
         fleet.get(cause.getVm()).assignment().getFromAnyHall()
             && !fleet.files().isEitherHall(fleet.host(cause.getSource()).hall());
     boolean outlivedItsRequest =
-        !ledger.isFormat4()
-            && cause.getDoubted()
-            && fleet.get(cause.getVm()).standing() == Standing.UNASKED;
+        cause.getDoubted() && fleet.get(cause.getVm()).standing() == Standing.UNASKED;
     String toHall =
         (cause.getDrainsOnly() || outlivedItsRequest || fetched) && !isInHall(fleet, cause)
             ? fleet.host(cause.getDestination()).hall()

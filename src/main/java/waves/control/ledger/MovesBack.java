@@ -40,7 +40,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
 
   /** Whether a {@code move --back} of the VM undoes a drain's move, and not the evacuation's. */
   boolean isFor(VmState vm) {
-    return ledger.isFormat4() ? Format4.wasLastDrained(vm) : hallOf(vm) != null;
+    return hallOf(vm) != null;
   }
 
   /** The hall to which that takes it, or null. */
@@ -125,17 +125,14 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   boolean meets(Attempt attempt) {
     Undo undo = fleet.get(attempt.getVm()).request().getUndo();
     return undo.getFromHost().equals(attempt.getSource())
-        && (ledger.isFormat4()
-            || fleet.files().hasHostIn(undo.getToHall(), attempt.getDestination()));
+        && fleet.files().hasHostIn(undo.getToHall(), attempt.getDestination());
   }
 
   /** Sends each VM back. To another hall, its group goes too. */
   Reply.Builder ask(List<VmState> named) throws Refusal {
-    Map<String, Undo> undos = ledger.isFormat4() ? Format4.undos(fleet, named) : undos(named);
+    Map<String, Undo> undos = undos(named);
     undos.forEach((vm, undo) -> fleet.request(vm, row -> row.setUndo(undo)));
-    if (!ledger.isFormat4()) {
-      undos.keySet().forEach(vm -> turnGroup(fleet.get(vm)));
-    }
+    undos.keySet().forEach(vm -> turnGroup(fleet.get(vm)));
     Set<String> halls = undos.values().stream().map(Undo::getToHall).collect(toSet());
     fleet.reopen(host -> halls.contains(host.hall()));
     boolean closed =
@@ -271,7 +268,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     DrainedFrom origin = originAfter(attempt);
     if (meets(attempt)) {
       fleet.request(name, RequestedVm.Builder::clearUndo);
-    } else if (!ledger.isFormat4() && !MoveRecords.isInHall(fleet, attempt)) {
+    } else if (!MoveRecords.isInHall(fleet, attempt)) {
       fleet.observe(
           name,
           row ->
@@ -284,9 +281,6 @@ record MovesBack(Ledger ledger, Fleet fleet) {
           && !fleet.get(name).observed().getCrossing().getDrainedOutOfList().contains(left)) {
         fleet.observe(name, row -> row.getCrossingBuilder().addDrainedOutOf(left));
       }
-    }
-    if (ledger.isFormat4()) {
-      return;
     }
     fleet.observe(
         name,
@@ -313,7 +307,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
 
   /** After the VM has come to another host, or into another group. */
   void follow(String name) {
-    if (ledger.isFormat4() || fleet.index().undoing.isEmpty()) {
+    if (fleet.index().undoing.isEmpty()) {
       return;
     }
     VmState vm = fleet.get(name);
@@ -353,7 +347,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   void rejoin(String name, long epochMs) {
     String group = fleet.get(name).group();
     GroupState state = fleet.groups().of(group);
-    if (ledger.isFormat4() || state.halls().size() != 2 || state.isCrossing()) {
+    if (state.halls().size() != 2 || state.isCrossing()) {
       return;
     }
     List<VmState> members =

@@ -51,7 +51,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
             journey.clearSwitchedTo();
           }
         });
-    if (before != null && !fleet.isFormat4()) {
+    if (before != null) {
       noteColdMove(fleet, before, host);
     }
     if (before != null && endsMoveBack(fleet, before, host)) {
@@ -82,7 +82,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
   static void noteStop(Fleet fleet, VmState vm) {
     for (HostDrains.Claim claim :
         fleet.hostDrains().claims(vm.host(), List.of(), vm.request().getFullHall())) {
-      if (claim.crosses() && !fleet.isFormat4()) {
+      if (claim.crosses()) {
         var origin =
             DrainedFrom.newBuilder()
                 .setHost(vm.host().name())

@@ -96,7 +96,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         vm.name(),
         row -> {
           row.setPresence(presence).setAwaitedUntilEpochMs(untilMs > epochMs ? untilMs : 0);
-          row.setMayRestart(mayReboot && !ledger.isFormat4());
+          row.setMayRestart(mayReboot);
           row.clearProgramOwed().clearProgramFailure().clearUnwatched();
           row.getJourneyBuilder().setLeftHost(crossing ? vm.leftHost() : "");
         });
@@ -166,7 +166,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
             guest.getVm(),
             row -> {
               row.clearDiskServers().addAllDiskServers(guest.getDiskServersList());
-              if (guest.hasStorage() && !ledger.isFormat4()) {
+              if (guest.hasStorage()) {
                 row.setStorage(guest.getStorage());
               }
             });

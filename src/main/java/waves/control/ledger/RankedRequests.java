@@ -64,7 +64,7 @@ record RankedRequests(
         && group.isFree()
         && claims.stream()
             .filter(claim -> claim.active() && claim.crosses())
-            .allMatch(claim -> !fleet.isFormat4() && isAskedBackAfter(claim));
+            .allMatch(this::isAskedBackAfter);
   }
 
   private boolean isAskedBackAfter(Claim claim) {
@@ -81,8 +81,7 @@ record RankedRequests(
   }
 
   private Request moveBack(Undo undo) {
-    boolean active =
-        vm.undoing() && !group.mustGoOn() && (fleet.isFormat4() || !yieldsToADrain(undo));
+    boolean active = vm.undoing() && !group.mustGoOn() && !yieldsToADrain(undo);
     return new Request(Kind.MOVE_BACK, List.of(undo.getToHall()), false, activeIf(active));
   }
 
@@ -127,7 +126,7 @@ record RankedRequests(
         claim.drain(),
         vm.group().isEmpty() ? claim.halls() : List.of(here()),
         false,
-        activeIf(active && (group.isFree() || !fleet.isFormat4())),
+        activeIf(active),
         holdsOn(claim));
   }
 

@@ -98,8 +98,8 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
             .drains()
             .open(
                 asked
-                    .setEvacuates(asked.hasEmpties() && !ledger.isFormat4())
-                    .setAfterHostDrain(ledger.isFormat4() ? 0 : fleet.hostDrains().lastId()));
+                    .setEvacuates(asked.hasEmpties())
+                    .setAfterHostDrain(fleet.hostDrains().lastId()));
     vms.stream()
         .map(VmState::group)
         .distinct()
@@ -193,7 +193,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
         Drain.newBuilder()
             .addAllToHalls(halls)
             .setPriority(priority)
-            .setBetweenNights(!ledger.isFormat4() && !isNightDue());
+            .setBetweenNights(!isNightDue());
 
     int asked = ask(named, drain).size();
     for (VmState vm : named) {
@@ -220,9 +220,6 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
 
   /** Calls off the evacuation, and leaves the moves that were asked for beside it. */
   Reply.Builder endEvacuation() throws Refusal {
-    if (ledger.isFormat4()) {
-      return cancel(Cancel.newBuilder().setEverything(true).build());
-    }
     List<VmState> named = fleet.withMates(ofTheNight().toList());
     Reply.Builder reply =
         cancel(named.stream().filter(vm -> !vm.request().hasUndo()).toList(), true);
@@ -241,8 +238,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
 
   /** Whether an {@code evacuate} or a {@code return} has VMs left, and not only a {@code move}. */
   boolean isNightDue() {
-    return fleet.vmsLeft() > 0
-        && (ledger.isFormat4() || ofTheNight().anyMatch(vm -> vm.due() && !isOnlyMoved(vm)));
+    return fleet.vmsLeft() > 0 && ofTheNight().anyMatch(vm -> vm.due() && !isOnlyMoved(vm));
   }
 
   /** A VM that was put first keeps that request through a later {@code evacuate}. */
@@ -272,7 +268,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     boolean stopsAny = false;
     for (VmState vm : named) {
       if (!fleet.groups().of(vm.group()).mustGoOn()) {
-        stopsAny |= ledger.isFormat4() ? vm.pending() || vm.drainsOnly() : vm.hasOpenRequest();
+        stopsAny |= vm.hasOpenRequest();
         reply.setVms(reply.getVms() + (vm.due() || vm.drainsOnly() ? 1 : 0));
       } else if ((vm.due() || vm.drainsOnly()) && reply.getContinuingCount() < MOST_NAMED) {
         reply.addContinuing(vm.name());
@@ -294,7 +290,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     }
     List<Long> open = fleet.hostDrains().open().stream().map(HostDrain::getId).toList();
     Set<String> arrived =
-        ends || ledger.isFormat4()
+        ends
             ? Set.of()
             : named.stream()
                 .map(VmState::group)
@@ -368,15 +364,13 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
   }
 
   private boolean mayHaveCrossed(VmState vm, List<Long> unconfirmed) {
-    return !ledger.isFormat4()
-        && ledger.attempts().ofVm(vm.name()).stream()
-            .anyMatch(attempt -> attempt.getStaged() && unconfirmed.contains(attempt.getId()));
+    return ledger.attempts().ofVm(vm.name()).stream()
+        .anyMatch(attempt -> attempt.getStaged() && unconfirmed.contains(attempt.getId()));
   }
 
   private boolean isSwitching(VmState vm) {
     return ledger.attempts().mayRevert(vm.name())
-        || (!ledger.isFormat4()
-            && ledger.attempts().ofVm(vm.name()).stream().anyMatch(Attempt::getDoubted));
+        || ledger.attempts().ofVm(vm.name()).stream().anyMatch(Attempt::getDoubted);
   }
 
   List<VmState> lookUp(List<String> names) throws Refusal {

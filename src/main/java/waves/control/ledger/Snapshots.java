@@ -55,7 +55,7 @@ public final class Snapshots {
             .setSettings(ledger.settings());
     Snapshot rest =
         Snapshot.newBuilder()
-            .setVersion(fleet.format())
+            .setVersion(Ledger.FORMAT_VERSION)
             .setDeclared(declared)
             .setObserved(observed)
             .setRequested(requested)
@@ -104,7 +104,7 @@ public final class Snapshots {
   }
 
   public static Ledger restore(Snapshot in) {
-    Ledger.requireFormat(in.getVersion(), Ledger.FORMAT_VERSION, "snapshot");
+    Ledger.requireFormat(in.getVersion(), "snapshot");
     Ledger ledger = new Ledger();
     if (in.getDeclared().hasCloud()) {
       ledger.fleet().cloud().apply(in.getDeclared().getCloud());

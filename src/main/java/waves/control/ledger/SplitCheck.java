@@ -197,7 +197,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
    */
   private @Nullable String changedStore(String group) {
     Map<String, Store> stores = Maps.uniqueIndex(next.site().stores(), Store::name);
-    for (VmState member : ledger.isFormat4() ? List.<VmState>of() : old.get(old.members(group))) {
+    for (VmState member : old.get(old.members(group))) {
       if (ledger.diskRules().move(member) instanceof DiskMove move && move.obstacle() == null) {
         for (String name : List.of(move.fromStore(), move.toStore())) {
           if (ledger.diskRules().stores().get(name) instanceof Store was

@@ -134,7 +134,7 @@ final class Splits {
     SplitState begun = fromAHallBehind(begun(group, fromHall, toHall, epochMs));
     if (split != null
         && !toHall.isEmpty()
-        && (split.getToHall().isEmpty() || (!fleet.isFormat4() && !of(group).isCrossing()))) {
+        && (split.getToHall().isEmpty() || !of(group).isCrossing())) {
       split = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs()).build();
     } else if (split != null && isMerelyFound(split)) {
       split = split.toBuilder().clearToHall().build();
@@ -146,7 +146,7 @@ final class Splits {
 
   /** A group that a drain draws from several halls is leaving one that it is still in. */
   private SplitState fromAHallBehind(SplitState split) {
-    if (split.getToHall().isEmpty() || fleet.isFormat4()) {
+    if (split.getToHall().isEmpty()) {
       return split;
     }
     List<String> behind =
@@ -198,8 +198,7 @@ final class Splits {
    * Whether nobody is left in the hall to which a drain had begun to take it, as after a revert.
    */
   private boolean isMerelyFound(SplitState split) {
-    return !fleet.isFormat4()
-        && !of(split.getGroup()).isCrossing()
+    return !of(split.getGroup()).isCrossing()
         && takingPart(split.getGroup(), split)
             .noneMatch(vm -> vm.host().hall().equals(split.getToHall()))
         && runsInBothHalls(split.getGroup(), null);
@@ -234,7 +233,7 @@ final class Splits {
     Optional<VmState> due =
         takingPart(group)
             .filter(of(group).drainedTo() == null ? VmState::due : vm -> vm.goal() != null)
-            .filter(vm -> fleet.isFormat4() || !vm.staysInHall())
+            .filter(vm -> !vm.staysInHall())
             .findFirst();
     if (!fleet.mayRetreat(group)
         || due.isEmpty()
@@ -311,9 +310,7 @@ final class Splits {
             && takingPart(group, split).anyMatch(VmState::hasLeftAHost);
     SplitState kept = null;
     if (split != null && (isSplit || isCrossing)) {
-      boolean mayRetreat =
-          isSplit
-              && (isCrossing || isFreeToTurn(group, fleet.isFormat4() ? of(group).split() : split));
+      boolean mayRetreat = isSplit && (isCrossing || isFreeToTurn(group, split));
       kept = mayRetreat ? split : split.toBuilder().clearRetreating().build();
     }
     return new GroupState(
@@ -324,11 +321,11 @@ final class Splits {
         halls.size() > 1 ? halls : Set.of(),
         halls.size() > 1 ? seenHalls : Set.of(),
         List.copyOf(claims),
-        halls.size() > 1 && !claims.isEmpty() && !fleet.isFormat4()
+        halls.size() > 1 && !claims.isEmpty()
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))
             : Set.of(),
         members.stream()
-            .filter(vm -> (vm.present() || vm.keepsPlace()) && !fleet.isFormat4())
+            .filter(vm -> vm.present() || vm.keepsPlace())
             .map(vm -> vm.listed().rules())
             .filter(VmRules::hasWindow)
             .distinct()

@@ -182,10 +182,7 @@ record TransferRecords(Ledger ledger, long epochMs) {
           images.add(image);
         }
       }
-      marked.add(
-          ledger.isFormat4()
-              ? Format4.markedByNumber(host, images)
-              : host.toBuilder().clearToDelete().addAllToDelete(images).build());
+      marked.add(host.toBuilder().clearToDelete().addAllToDelete(images).build());
     }
     if (!found.containsAll(named)) {
       throw new Refusal(

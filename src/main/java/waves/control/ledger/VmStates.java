@@ -65,8 +65,7 @@ final class VmStates {
       standing = Standing.UNASKED;
     } else if (halls.contains(host.hall()) && !observed.getUnlanded()) {
       standing = Standing.MET;
-    } else if (assignment.getCancelled()
-        && (!group.mustGoOn() || (group.drainedTo() != null && !fleet.isFormat4()))) {
+    } else if (assignment.getCancelled() && (!group.mustGoOn() || group.drainedTo() != null)) {
       standing = Standing.CANCELLED;
     } else {
       standing = Standing.PENDING;
@@ -74,11 +73,11 @@ final class VmStates {
 
     boolean askedBack = standing == Standing.PENDING && hall.equals(files.fromHall());
     Vm vm = inForce(listed, host, observed, request, declared.getSource());
-    if (group.mustGoOn() && !fleet.isFormat4()) {
+    if (group.mustGoOn()) {
       // Its window had opened when the first member crossed, whatever the clock counts from now.
       vm = vm.withRules(vm.rules().withWindow(null, vm.rules().notAfter()));
     }
-    if (request.hasUndo() && !fleet.isFormat4()) {
+    if (request.hasUndo()) {
       vm =
           vm.withOwnHosts(
               observed.getJourney().getHome(),
@@ -99,7 +98,7 @@ final class VmStates {
                     listed.affinityGroup().isEmpty() ? "" : request.getFullHall())
             : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
-    if (!claims.isEmpty() && isFoundSplit(group, fleet)) {
+    if (!claims.isEmpty() && isFoundSplit(group)) {
       // A mate that is drained within its hall moves alone, so nothing else looks at its window.
       long aboutMs = fleet.hostDrains().get(claims.getFirst().drain()).getWindowsFromEpochMs();
       vm = vm.withRules(vm.rules().openingWith(group.timed(), aboutMs));
@@ -167,10 +166,7 @@ final class VmStates {
                       ? vm.request().getUndo().getToHost()
                       : vm.cameFrom();
               // A host that is out is only the last resort of a group that was told to turn.
-              boolean shunned =
-                  vm.request().hasUndo()
-                      && fleet.hostDrains().out().contains(home)
-                      && !fleet.isFormat4();
+              boolean shunned = vm.request().hasUndo() && fleet.hostDrains().out().contains(home);
               yield request.met()
                   ? null
                   : sent(vm, request.halls(), shunned ? "" : home, urgent, fleet);
@@ -203,8 +199,7 @@ final class VmStates {
         && ranked.group().absenteeIn(other -> !back.contains(other)) instanceof Absentee mate) {
       return vm.heading(vm.vm(), null, mate, false);
     }
-    HostDrain served =
-        fleet.isFormat4() ? null : mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
+    HostDrain served = mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
     return sent(vm, back, vm.request().getUndo().getToHost(), served, fleet);
   }
 
@@ -230,8 +225,8 @@ final class VmStates {
     return night != null && !fleet.drains().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;
   }
 
-  private static boolean isFoundSplit(GroupState group, Fleet fleet) {
-    return group.isSplit() && !group.mustGoOn() && !fleet.isFormat4();
+  private static boolean isFoundSplit(GroupState group) {
+    return group.isSplit() && !group.mustGoOn();
   }
 
   private static @Nullable HostDrain mostUrgent(List<Claim> claims, Fleet fleet) {
@@ -254,14 +249,14 @@ final class VmStates {
             : vm.request().getUndo().getWindowsFromEpochMs();
     if (fromMs != 0) {
       rules = rules.withWindow(listed.notBefore(), listed.notAfter());
-      if (!fleet.isFormat4() && group.mustGoOn() && !halls.contains(vm.host().hall())) {
+      if (group.mustGoOn() && !halls.contains(vm.host().hall())) {
         rules = rules.withWindow(null, listed.notAfter());
-      } else if (!fleet.isFormat4() && listed.hasWindow() && listed.notBefore() == null) {
+      } else if (listed.hasWindow() && listed.notBefore() == null) {
         // A window's margin is a share of its length, which would count from the evacuation.
         rules = rules.withWindow(Moment.after(0), listed.notAfter());
       }
       rules = rules.onTheClock(fromMs);
-      if (halls.contains(vm.host().hall()) || isFoundSplit(group, fleet)) {
+      if (halls.contains(vm.host().hall()) || isFoundSplit(group)) {
         // It may move alone, so no mate's window is looked at later.
         for (VmRules mate : group.timed()) {
           rules = rules.within(mate, fromMs);
@@ -315,7 +310,7 @@ final class VmStates {
     }
     Assignment assignment = vm.assignment();
     boolean outward = vm.askedHall().equals(files.toHall());
-    boolean seenSplit = !fleet.isFormat4() && group.isSplit() && group.seenHalls().size() > 1;
+    boolean seenSplit = group.isSplit() && group.seenHalls().size() > 1;
     boolean returns = returns(assignment, vm.askedHall(), files);
     if ((outward || returns) && paused && !group.mustGoOn() && !seenSplit) {
       return null;

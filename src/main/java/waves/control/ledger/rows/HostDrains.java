@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,7 @@ public final class HostDrains {
   }
 
   private final Drains evacuation;
-  private final BooleanSupplier isFormat4;
+
   private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
   private final Map<String, Long> byName = new HashMap<>();
   private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
@@ -78,9 +77,8 @@ public final class HostDrains {
   /** Whether the evacuation's start lay ahead at the last entry. */
   public boolean beforeStart;
 
-  public HostDrains(Drains evacuation, BooleanSupplier isFormat4) {
+  public HostDrains(Drains evacuation) {
     this.evacuation = evacuation;
-    this.isFormat4 = isFormat4;
   }
 
   /** Its own name, or else that of the first thing that it empties, with a count of the rest. */
@@ -186,8 +184,7 @@ public final class HostDrains {
 
   /** Whether it took the whole hall at once, and has given no host back. */
   public boolean hasAllOut(HostDrainOrBuilder drain, String hall) {
-    return emptiesAll(inEffect(drain), hall)
-        && (drain.getBackCount() == 0 || isFormat4.getAsBoolean());
+    return emptiesAll(inEffect(drain), hall) && drain.getBackCount() == 0;
   }
 
   /** What was asked, without a limit on the hosts at once that held none back. */
