@@ -13,7 +13,7 @@ and so is a rack in which a VM's `store` stands. One verdict on hosts already fe
 | Address and port, with a listener behind it | A server that is restarting would make its rack safe, and a forwarded port has no listener. |
 | **Addresses** | Chosen. It errs only towards not safe: a monitor that was retired still counts while a running guest's definition names it. |
 
-A Ceph disk names only monitors, and its data is on the OSDs. So a host that runs an OSD also serves at the addresses of the monitors that it is connected to.
+A Ceph disk names only monitors, and its data is on the OSDs. So a host that ran an OSD also served at the addresses of the monitors that it was connected to. That [proved wrong](ceph-clusters.md).
 
 **What is logged.** Listings alone had two holes. A new leader never hears a silent host, whose guests run on. And a guest leaves its source's listing before it is in its
 destination's. So the log has each VM's servers, which costs one record in most VMs' lives. A host's own addresses need no record, since its rack is unknown while it is silent.

@@ -11,3 +11,7 @@ QEMU is not asked: a listing keeps what it last knew, and a move fails with that
 change with no sign in the block graph. A hang that begins between the two looks, or of a file that the agent may not see, still holds the guest.
 
 **Test.** `OwnersActsIT.qemuIsNotAskedForItsImagesWhileTheStorageOfOneHangs`.
+
+**Narrowed.** Listings now [keep QEMU's answers while the block graph stands](agent-freezes-guest-on-stalled-ceph.md), so a guest with no disk in a disk folder is
+asked only when its disks change. One with such a disk is still asked every 20 s, behind the probe, since the plan needs its size and snapshots. Reading those from
+the image's header was weighed, but QEMU keeps new bitmaps and sizes in memory. The race remains for those guests, and `aStoreThatHangsJustAfter…` is expected to fail.

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.ceph.RbdImage;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Disk;
 import waves.control.proto.Guest;
@@ -58,6 +59,7 @@ final class DiskServers {
   private final Storage storage;
   private final StoreFolders stores;
   private final Finder finder;
+  private final CephClusters ceph;
   private final Predicate<String> isOwnAddress;
   private final Stopwatch age = Stopwatch.createStarted();
   private final Map<String, List<Item>> disks = new HashMap<>();
@@ -67,21 +69,25 @@ final class DiskServers {
   /** The disks of the guests that were last listed as running or stopped. */
   private volatile Map<String, List<Item>> watched = Map.of();
 
-  DiskServers(Storage storage, Finder finder, Predicate<String> isOwnAddress) {
+  /** A look-up has found something that the last listing lacks. */
+  private volatile boolean hasNews;
+
+  DiskServers(Storage storage, Finder finder, CephClusters ceph, Predicate<String> isOwnAddress) {
+    this.ceph = ceph;
     this.isOwnAddress = isOwnAddress;
     this.storage = storage;
     this.finder = finder;
     stores = new StoreFolders(storage.storeFolders());
   }
 
-  /** Whether a guest that was last listed as running or stopped has other disks now. */
+  /** Whether a guest that was last listed as running or stopped has other disks or servers now. */
   boolean isOutdated(Set<String> leftAlone) {
     for (var last : Maps.filterKeys(watched, vm -> !leftAlone.contains(vm)).entrySet()) {
       if (ask(last.getKey()).filter(now -> !now.equals(last.getValue())).isPresent()) {
         return true;
       }
     }
-    return false;
+    return hasNews;
   }
 
   synchronized List<Guest> addTo(List<Guest> guests, Set<String> moving) {
@@ -94,8 +100,9 @@ final class DiskServers {
             .map(Guest::getVm)
             .collect(toSet());
     watched = Map.copyOf(Maps.filterKeys(disks, whole::contains));
-    Set<Disk> used = disks.values().stream().flatMap(List::stream).map(Item::disk).collect(toSet());
-    found.keySet().retainAll(used);
+    Map<Disk, String> users = new HashMap<>();
+    disks.forEach((vm, items) -> items.forEach(item -> users.put(item.disk, vm)));
+    found.keySet().retainAll(users.keySet());
     boolean stale = age.elapsed().compareTo(KEPT) > 0;
     if (stale) {
       age.reset().start();
@@ -104,22 +111,31 @@ final class DiskServers {
         .entrySet()
         .removeIf(each ->
             each.getValue().isDone()
-                && (stale || mayBeProxied(each.getKey()) || !found.containsKey(each.getKey())));
+                && (stale || mayBeProxied(each.getKey()) || !isSettled(each.getKey())));
     List<CompletableFuture<?>> firsts = new ArrayList<>();
-    for (Disk disk : used) {
+    users.forEach((disk, vm) -> {
       if (!lookUps.containsKey(disk)) {
         boolean first = !found.containsKey(disk) || mayBeProxied(disk);
-        CompletableFuture<?> begun = lookUp(disk);
+        CompletableFuture<?> begun = lookUp(vm, disk);
         lookUps.put(disk, begun);
         if (first) {
           firsts.add(begun);
         }
       }
-    }
+    });
     CompletableFuture.allOf(firsts.toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, PATIENCE.toNanos(), NANOSECONDS)
         .join();
+    hasNews = false;
     return guests.stream().map(this::withServers).toList();
+  }
+
+  /**
+   * False if its look-up failed or could not read Ceph's maps, so that each listing tries again.
+   */
+  private boolean isSettled(Disk disk) {
+    return found.get(disk) instanceof Found last
+        && !(disk.protocol().equals(RbdImage.PROTOCOL) && last.servers.contains(Store.ANYWHERE));
   }
 
   /**
@@ -156,16 +172,29 @@ final class DiskServers {
   }
 
   /** A virtual thread that waits for a dead mount would hold up all others. */
-  private CompletableFuture<?> lookUp(Disk disk) {
+  private CompletableFuture<?> lookUp(String vm, Disk disk) {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            found.put(disk, new Found(finder.servers(disk), stores.holding(disk.words())));
+            var now = new Found(serversOf(vm, disk), stores.holding(disk.words()));
+            if (!now.equals(found.put(disk, now))) {
+              hasNews = true;
+            }
           } catch (IOException e) {
             LOG.debug("cannot find the servers of disk={}", disk.words(), e);
           }
         },
         Thread.ofPlatform().daemon()::start);
+  }
+
+  /** An RBD disk names only some of its cluster's monitors, and none of its OSDs. */
+  private Set<String> serversOf(String vm, Disk disk) throws IOException {
+    Set<String> servers = new TreeSet<>(finder.servers(disk));
+    if (disk.protocol().equals(RbdImage.PROTOCOL)) {
+      servers.addAll(
+          storage.cephLogin(vm, disk).map(ceph::serversOf).orElse(Set.of(Store.ANYWHERE)));
+    }
+    return servers;
   }
 
   private Guest withServers(Guest guest) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
+import waves.agent.ceph.ClusterMap;
 import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Compatibility;
@@ -34,6 +35,7 @@ import waves.control.host.Holding;
 import waves.control.proto.Attempt;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
+import waves.control.proto.Forward;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.GuestState;
@@ -49,6 +51,7 @@ final class Guests {
   private final @Nullable Recovery recovery;
   private final Volumes volumes = new Volumes(List.of());
   private final @Nullable DiskServers diskServers;
+  private final CephClusters ceph = new CephClusters(ClusterMap::read);
   private final HostForwards forwards = new HostForwards(volumes::forwards, Ticker.systemTicker());
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
   private final CommandQueues commands;
@@ -59,6 +62,8 @@ final class Guests {
 
   /** One that floats to another machine is news for the racks. */
   private volatile Set<String> listedAddresses = Set.of();
+
+  private volatile List<Forward> listedCephMachines = List.of();
 
   Guests(
       Machinery machinery,
@@ -76,7 +81,7 @@ final class Guests {
             .capability(Storage.class)
             .map(storage ->
                 new DiskServers(
-                    storage, volumes::servers, address -> listedAddresses.contains(address)))
+                    storage, volumes::servers, ceph, address -> listedAddresses.contains(address)))
             .orElse(null);
     this.commands = machinery.commands();
     this.loop = machinery.loop();
@@ -128,6 +133,7 @@ final class Guests {
         () -> {
           if (servers.isOutdated(moving)
               || forwards.isOutdated()
+              || !ceph.machines().equals(listedCephMachines)
               || !Machine.own().addresses().equals(listedAddresses)) {
             loop.post((core, nowS) -> core.disksChanged(nowS));
           }
@@ -141,8 +147,10 @@ final class Guests {
         Listing.newBuilder().setTellsNeeds(hypervisor.capability(Compatibility.class).isPresent());
     if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
       listedAddresses = Machine.own().addresses();
+      listedCephMachines = ceph.machines();
       facts
           .addAllServesAt(volumes.ownAddresses())
+          .addAllForwards(listedCephMachines)
           .mergeFrom(forwards.forListing())
           .addAllShutOff(new TreeSet<>(storage.shutOff()));
     }

@@ -33,6 +33,9 @@ public record Store(
   /** Begins the address of a Fibre Channel target, before the 16 digits of its node's name. */
   public static final String FIBRE_CHANNEL = "fc-";
 
+  /** Begins the name of a Ceph cluster among a disk's servers, before its fsid. */
+  public static final String CEPH = "ceph-";
+
   /** The hall of a store that stands in none of the site's. */
   public static final String ELSEWHERE = "elsewhere";
 

@@ -9,20 +9,49 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.ceph.CephLogin;
+import waves.agent.ceph.ClusterMap;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Disk;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.OpenFile.Trace;
 
 final class DiskServersTest implements Storage {
   private final List<Disk> plugged = new ArrayList<>();
   private List<String> files = List.of();
   private Map<String, Path> folders = Map.of();
+  private CephClusters ceph = new CephClusters(_ -> new ClusterMap("f1", Set.of("10.0.0.8")));
+
+  @Test
+  void anRbdDiskIsServedByItsWholeCluster() {
+    assertThat(listWithRbdDisk().getDiskServersList()).containsExactly("10.0.0.7", "ceph-f1");
+    assertThat(ceph.machines())
+        .extracting(machine -> machine.getAt() + " " + machine.getTo())
+        .containsExactly("ceph-f1 10.0.0.8");
+  }
+
+  @Test
+  void anRbdDiskMayBeServedAnywhereIfItsClustersMapsCannotBeRead() {
+    ceph =
+        new CephClusters(_ -> {
+          throw new IOException("access denied");
+        });
+    assertThat(listWithRbdDisk().getStorage().getFiles(1).getTrace()).isEqualTo(Trace.HIDDEN);
+  }
+
+  private Guest listWithRbdDisk() {
+    plugged.add(new Disk("rbd", List.of("10.0.0.7"), "vms/web", "", false));
+    return servers(disk -> Set.copyOf(disk.servers()))
+        .addTo(List.of(guest("web", GuestState.RUNNING)), Set.of())
+        .getFirst();
+  }
 
   @Test
   void aLocalProxyIsFollowedAfreshForEachListing() {
@@ -72,6 +101,7 @@ final class DiskServersTest implements Storage {
         .containsExactly(true, false);
 
     hung.complete(Set.of("10.0.0.6"));
+    await().until(() -> servers.isOutdated(Set.of()));
     await().until(() -> !servers.addTo(both, Set.of()).getFirst().getDiskServersUnknown());
     assertThat(
             servers
@@ -117,13 +147,18 @@ final class DiskServersTest implements Storage {
   }
 
   private DiskServers servers(DiskServers.Finder finder) {
-    return new DiskServers(this, finder, "10.0.0.9"::equals);
+    return new DiskServers(this, finder, ceph, "10.0.0.9"::equals);
   }
 
   @Override
   public Opened opened(String vm) {
     return new Opened(
         Stream.concat(Stream.of(Disk.file("/" + vm, false)), plugged.stream()).toList(), files);
+  }
+
+  @Override
+  public Optional<CephLogin> cephLogin(String vm, Disk disk) {
+    return Optional.of(new CephLogin(disk.servers(), "", "", ""));
   }
 
   @Override

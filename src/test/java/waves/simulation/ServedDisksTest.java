@@ -343,6 +343,38 @@ class ServedDisksTest {
         .contains("b1 has yet to tell whether it forwards");
   }
 
+  @Test
+  void aCephDiskCountsOnEveryMachineOfItsCluster() {
+    assertSafe(onCeph("b2", "a1").evacuate().pass(30), "r0", "r2");
+  }
+
+  @Test
+  void noRackIsSafeWhileAMachineOfACephClusterIsNobodysOrNoAgentListsAny() {
+    Drill drill = onCeph("b2", "10.0.0.9").evacuate().pass(30);
+    assertSafe(drill);
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons().getFirst())
+        .startsWith("10.0.0.9 serves the disks of vm0, vm1, and may stand in any rack");
+
+    drill = onCeph().evacuate().pass(30);
+    assertSafe(drill);
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons().getFirst())
+        .startsWith("no agent lists the machines of the Ceph cluster f1");
+  }
+
+  /** The guests' disks name the monitor b2, and their cluster's maps name these machines. */
+  private static Drill onCeph(String... machines) {
+    return listing((host, listing) -> {
+      listing.addServesAt(host);
+      for (String machine : machines) {
+        listing.addForwardsBuilder().setAt("ceph-f1").setTo(machine);
+      }
+      for (Guest.Builder guest : listing.getGuestsBuilderList()) {
+        guest.addDiskServers("b2").addDiskServers("ceph-f1");
+        guest.getStorageBuilder().addFilesBuilder().setKey(1).setTrace(Trace.TRACED);
+      }
+    });
+  }
+
   /** Guests dial b2, which passes them on to b1. Another server of b2 dials a2. */
   private Drill forwardedTo(String last) {
     return listing((host, listing) -> {

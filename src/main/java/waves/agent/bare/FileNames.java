@@ -5,9 +5,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import waves.agent.ceph.CephLogin;
+import waves.agent.ceph.RbdImage;
 import waves.agent.storage.Disk;
 import waves.site.Json;
 
@@ -33,8 +37,7 @@ final class FileNames {
     if (driver.startsWith("null-")) {
       return new Disk(Disk.NULL, List.of(), "", "", readOnly);
     }
-    JsonNode options =
-        Json.MAPPER.readTree(file.startsWith(JSON) ? file.substring(JSON.length()) : "{}");
+    JsonNode options = options(node);
     if (driver.matches("file|host_device|host_cdrom|io_uring")) {
       return Disk.file(options.path("filename").asText(file), readOnly);
     }
@@ -52,6 +55,29 @@ final class FileNames {
     return options.isEmpty()
         ? new Disk(driver + "?", List.of(), file, "", readOnly)
         : new Disk(driver, servers(options), name, options.path("conf").asText(), readOnly);
+  }
+
+  /** QEMU does not reveal a key, so Ceph's programs look for the user's in the host's keyrings. */
+  static Optional<RbdImage> rbdImage(JsonNode node) throws IOException {
+    if (!node.path("drv").asText().equals(RbdImage.PROTOCOL) || !options(node).has("image")) {
+      return Optional.empty();
+    }
+    JsonNode options = options(node);
+    var login =
+        new CephLogin(
+            servers(options), options.path("conf").asText(), options.path("user").asText(), "");
+    String name =
+        Stream.of("pool", "namespace", "image")
+            .map(part -> options.path(part).asText())
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("/"));
+    String snapshot = options.path("snapshot").asText();
+    return Optional.of(new RbdImage(login, snapshot.isEmpty() ? name : name + "@" + snapshot));
+  }
+
+  private static JsonNode options(JsonNode node) throws IOException {
+    String file = node.path("file").asText();
+    return Json.MAPPER.readTree(file.startsWith(JSON) ? file.substring(JSON.length()) : "{}");
   }
 
   private static List<String> servers(JsonNode options) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
+import waves.agent.ceph.CephLogin;
+import waves.agent.ceph.RbdImage;
 import waves.agent.disk.BootFiles;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
@@ -34,6 +37,7 @@ import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.EmulatedGuests;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.OpenImages;
 import waves.agent.qemu.Outgoing;
@@ -46,6 +50,7 @@ import waves.agent.qemu.RunState;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.qemu.SyncTimer;
 import waves.agent.qemu.Watchdog;
+import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
@@ -71,7 +76,8 @@ final class QemuGuest implements DrivenGuest {
   private final Monitor monitor;
   private final Pacing pacing = new Pacing();
   private final DiskRisks risks = new DiskRisks(false);
-  private final StorageProbe.Images images = new StorageProbe.Images(StorageProbe::openFiles);
+  private final ImageDescriptions images =
+      new ImageDescriptions(StorageProbe::openFiles, () -> rbdImages().values());
   private final OpenImages openImages;
   private volatile @Nullable Outgoing outgoing;
   private volatile @Nullable Incoming incoming;
@@ -215,10 +221,11 @@ final class QemuGuest implements DrivenGuest {
     if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    Guest guest = Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, emulated, wary(qmp));
+    Guest guest =
+        Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, emulated, images.recent(qmp));
     return guest.state() == State.RUNNING && guest.obstacle().isEmpty()
         ? openImages
-            .obstacle(wary(qmp), diskMoves.folders::isLocal)
+            .obstacle(images.layout(qmp), diskMoves.folders::isLocal)
             .map(guest::withObstacle)
             .orElse(guest)
         : guest;
@@ -260,6 +267,7 @@ final class QemuGuest implements DrivenGuest {
 
   void expectSending(long attempt) throws IOException {
     if (hardware == null || hardwareOf != attempt) {
+      images.requireStorageAnswers(monitor.require());
       hardware = Hardware.read(wary(monitor.require()));
       hardwareOf = attempt;
     }
@@ -270,11 +278,30 @@ final class QemuGuest implements DrivenGuest {
   }
 
   private QemuCommands wary(Qmp qmp) {
-    return new StorageProbe(qmp, images);
+    return images.current(qmp);
+  }
+
+  ImageDescriptions images() {
+    return images;
+  }
+
+  /** The login of one of the disks that {@link #opened} gives. */
+  Optional<CephLogin> cephLogin(Disk disk) throws IOException {
+    return Optional.ofNullable(rbdImages().get(disk.writable())).map(RbdImage::login);
+  }
+
+  private Map<Disk, RbdImage> rbdImages() throws IOException {
+    Map<Disk, RbdImage> found = new HashMap<>();
+    for (JsonNode node : images.lastNodes()) {
+      if (FileNames.rbdImage(node).orElse(null) instanceof RbdImage image) {
+        found.put(FileNames.disk(node).writable(), image);
+      }
+    }
+    return found;
   }
 
   Storage.Opened opened() throws IOException {
-    return OpenDisks.all(wary(monitor.require()));
+    return OpenDisks.all(images.layout(monitor.require()));
   }
 
   waves.control.proto.Guest usedParts() throws IOException {
@@ -289,6 +316,7 @@ final class QemuGuest implements DrivenGuest {
     Qmp qmp = requireRunning();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     requireNone(emulated.obstacle(qmp));
+    images.requireStorageAnswers(qmp);
     requireNone(openImages.obstacleAtStart(wary(qmp), path -> diskMoves.isBeingCopied(vm, path)));
     return Description.of(
         OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
@@ -601,6 +629,9 @@ final class QemuGuest implements DrivenGuest {
   private void heard(JsonNode event) {
     if (ACTS.contains(event.path("event").asText())) {
       actInPause = event.path("event").asText();
+    }
+    if (event.path("event").asText().matches("DEVICE_DELETED|DEVICE_TRAY_MOVED")) {
+      images.forget();
     }
     if (Qmp.isTurn(event)) {
       turnedAt = Qmp.timeOf(event);

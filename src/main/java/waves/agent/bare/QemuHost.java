@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import waves.agent.bare.QemuGuest.Sighting;
+import waves.agent.ceph.CephLogin;
 import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
@@ -31,6 +32,7 @@ import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.HostMemory;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
@@ -208,6 +210,16 @@ final class QemuHost extends DrivenHost
   @Override
   public Opened opened(String vm) throws IOException {
     return of(vm).opened();
+  }
+
+  @Override
+  public Optional<CephLogin> cephLogin(String vm, Disk disk) throws IOException {
+    return of(vm).cephLogin(disk);
+  }
+
+  @Override
+  public ImageDescriptions images(String vm) {
+    return of(vm).images();
   }
 
   @Override

@@ -90,6 +90,15 @@ record Drive(
     return drives;
   }
 
+  /** Whether the guest writes a file in one of the folders. */
+  static boolean anyIsIn(Folders folders, QemuCommands qmp) throws IOException {
+    var graph = new BlockGraph(qmp);
+    Map<String, JsonNode> nodes = nodes(qmp);
+    return writtenDevices(qmp).stream()
+        .map(device -> nodes.get(fileOf(device.at("/inserted/node-name").asText(), graph)))
+        .anyMatch(leaf -> leaf != null && folders.storeOf(leaf.path("file").asText()).isPresent());
+  }
+
   private static Qcow2Options optionsOf(JsonNode image) {
     JsonNode header = image.at("/format-specific/data");
     return Qcow2Options.newBuilder()

@@ -37,6 +37,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.References;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.Indexes;
@@ -67,6 +68,11 @@ public final class QemuDiskMoves implements DiskMoves {
   public interface Qemus extends Indexes.Guests {
     /** Empty if the VM has no QEMU here. The monitor stays the driver's, and is not closed. */
     Optional<QemuCommands> monitor(String vm) throws IOException;
+
+    /** How the VM's QEMU last described its images. By default nothing is remembered. */
+    default ImageDescriptions images(String vm) {
+      return new ImageDescriptions(_ -> List.of(), List::of);
+    }
 
     /** Where the VM's QEMU may listen for the agent. It is the same for every agent of the host. */
     Path diskSocket(String vm) throws IOException;
@@ -153,9 +159,15 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
-    return folders.byStore().isEmpty()
-        ? List.of()
-        : Drive.read(monitor(vm), folders).stream().map(Drive::disk).toList();
+    if (folders.byStore().isEmpty()) {
+      return List.of();
+    }
+    // Only a disk that can move needs current sizes, for which QEMU touches all its storage.
+    QemuCommands qmp = monitor(vm);
+    ImageDescriptions images = qemus.images(vm);
+    return Drive.anyIsIn(folders, images.layout(qmp))
+        ? Drive.read(images.recent(qmp), folders).stream().map(Drive::disk).toList()
+        : List.of();
   }
 
   /** A folder whose storage hangs is listed with no size, and is not asked again meanwhile. */
@@ -219,6 +231,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private DiskSender.Opened openDisks(Transfer transfer, long attempt) throws IOException {
     String vm = transfer.getVm();
     QemuCommands qmp = monitor(vm);
+    qemus.images(vm).requireStorageAnswers(qmp);
     release(vm, qmp); // An earlier agent may have died in mid-stream.
     List<Drive> drives = Drive.of(transfer, qmp, folders);
     List<OfferedDisk> offered = new ArrayList<>();

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import waves.agent.ceph.CephLogin;
 import waves.agent.storage.Disk;
 
 /** Tells what would be lost with a host's power, beside its running guests. */
@@ -18,6 +20,11 @@ public interface Storage extends Capability {
 
   /** Of a running guest. It is asked at each listing. */
   Opened opened(String vm) throws IOException;
+
+  /** How a guest logs in to the Ceph cluster of one of its RBD disks, if that is known. */
+  default Optional<CephLogin> cephLogin(String vm, Disk disk) throws IOException {
+    return Optional.empty();
+  }
 
   /** By store, its folder on this host. The empty name stands for the local disks. */
   Map<String, Path> storeFolders();

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.ceph.CephLogin;
+import waves.agent.ceph.RbdImage;
 import waves.agent.disk.BootFiles;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
@@ -38,6 +41,7 @@ import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.FlashWatch;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.OpenImages;
@@ -69,7 +73,8 @@ final class LibvirtGuest implements DrivenGuest {
   final Pacing pacing = new Pacing();
 
   private final DiskRisks risks = new DiskRisks(true);
-  private final StorageProbe.Images images = new StorageProbe.Images(_ -> imageFiles());
+  private final ImageDescriptions images =
+      new ImageDescriptions(_ -> imageFiles(), () -> rbdImages(0).values());
   private final OpenImages openImages;
   private final String vm;
   private final Attachment attachment;
@@ -79,6 +84,9 @@ final class LibvirtGuest implements DrivenGuest {
 
   /** Keeps a listing's dry run from waiting behind this agent's own job. */
   private final ReentrantLock jobs = new ReentrantLock();
+
+  /** All that libvirt's last dry run depended on, if it passed. It is guarded by {@link #jobs}. */
+  private List<Object> passedDryRun = List.of();
 
   private @Nullable Libvirt client;
   private boolean clientUsed;
@@ -285,8 +293,8 @@ final class LibvirtGuest implements DrivenGuest {
       } else if (client().hasJob(domain)) {
         return "libvirt is busy with another job on it";
       }
-      var _ = new Phases(client()).dryRun(domain, hasMovableDisks(domain), "");
       QemuCommands qmp = client().monitor(domain);
+      requireLibvirtAllows(domain, qmp);
       Optional<String> standing = RunState.obstacle(qmp);
       standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
@@ -304,12 +312,34 @@ final class LibvirtGuest implements DrivenGuest {
       standing =
           standing.isPresent()
               ? standing
-              : openImages.obstacle(wary(domain), diskMoves.folders::isLocal);
-      return standing.isPresent() ? standing.get() : risks.obstacle(wary(domain)).orElse("");
+              : openImages.obstacle(images.layout(qmp), diskMoves.folders::isLocal);
+      return standing.isPresent() ? standing.get() : risks.obstacle(images.recent(qmp)).orElse("");
     } catch (Refused e) {
       return String.valueOf(e.getMessage());
+    } catch (StorageProbe.Stalled e) {
+      return e.reason();
     } finally {
       jobs.unlock();
+    }
+  }
+
+  /**
+   * libvirt's dry run has QEMU describe every disk, which freezes the guest if storage stalls. So a
+   * pass stands until something changes that libvirt looks at.
+   */
+  private void requireLibvirtAllows(Domain domain, QemuCommands qmp) throws IOException {
+    boolean unshared = hasMovableDisks(domain);
+    List<Object> inputs =
+        List.of(
+            unshared,
+            client().xml(domain, 0).replaceFirst("<currentMemory .*", ""), // A balloon changes it.
+            client().call(Procedure.COUNT_SNAPSHOTS, Libvirt.on(domain).integer(0)).integer(),
+            ImageDescriptions.graphOf(qmp),
+            qmp.call("query-migrate").path("blocked-reasons"));
+    if (!inputs.equals(passedDryRun)) {
+      images.requireStorageAnswers(qmp);
+      var _ = new Phases(client()).dryRun(domain, unshared, "");
+      passedDryRun = inputs;
     }
   }
 
@@ -415,6 +445,7 @@ final class LibvirtGuest implements DrivenGuest {
     // The copy of an agent that has just died lasts until its keeper has looked at the guest.
     var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
     requireFit(objection(domain));
+    images.requireStorageAnswers(client().monitor(domain));
     risks.forget();
     requireNone(risks.obstacle(wary(domain)));
     requireNone(
@@ -478,7 +509,24 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private QemuCommands wary(Domain domain) throws IOException {
-    return new StorageProbe(client().monitor(domain), images);
+    return images.current(client().monitor(domain));
+  }
+
+  ImageDescriptions images() {
+    return images;
+  }
+
+  /** The login of one of the disks that {@link #opened} gives. */
+  Optional<CephLogin> cephLogin(Disk disk) throws IOException {
+    Map<Disk, RbdImage> all = rbdImages(Libvirt.XML_INACTIVE);
+    all.putAll(rbdImages(0));
+    return Optional.ofNullable(all.get(disk.writable())).map(RbdImage::login);
+  }
+
+  private Map<Disk, RbdImage> rbdImages(int xmlFlags) throws IOException {
+    return active() instanceof Domain domain
+        ? new RbdDisks(client()).of(Xml.parse(client().xml(domain, xmlFlags)))
+        : new HashMap<>();
   }
 
   private List<Path> imageFiles() throws IOException {

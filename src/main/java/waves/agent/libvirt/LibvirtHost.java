@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
+import waves.agent.ceph.CephLogin;
 import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
@@ -43,6 +44,7 @@ import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
@@ -219,6 +221,16 @@ final class LibvirtHost extends DrivenHost
   @Override
   public Opened opened(String vm) throws IOException {
     return of(vm).opened();
+  }
+
+  @Override
+  public Optional<CephLogin> cephLogin(String vm, Disk disk) throws IOException {
+    return of(vm).cephLogin(disk);
+  }
+
+  @Override
+  public ImageDescriptions images(String vm) {
+    return of(vm).images();
   }
 
   @Override

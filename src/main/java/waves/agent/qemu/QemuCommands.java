@@ -8,7 +8,7 @@ import java.util.Map;
 /** A way to give one QEMU its monitor's commands, directly or through libvirt. */
 public interface QemuCommands extends Closeable {
   /** QEMU has answered a command with an error. After any other failure, it may yet obey. */
-  final class Refusal extends IOException {
+  class Refusal extends IOException {
     private static final long serialVersionUID = 1;
 
     private final String reason;

@@ -18,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.ceph.RbdImage;
 import waves.agent.storage.RealPath;
 
 /**
@@ -26,15 +29,29 @@ import waves.agent.storage.RealPath;
  * agent looks at them first, and refuses in QEMU's place if one does not answer.
  */
 public record StorageProbe(QemuCommands qmp, Images images) implements QemuCommands {
-  private static final String NODES = "query-named-block-nodes";
+  private static final Logger LOG = LoggerFactory.getLogger(StorageProbe.class);
+  static final String NODES = "query-named-block-nodes";
   private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** A look at a Ceph image starts a program and logs in, which takes longer. */
+  private static final Duration CEPH_PATIENCE = Duration.ofSeconds(3);
 
   /** A look that hangs would keep a virtual thread's carrier. */
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("storage-probe").daemon().factory());
 
-  /** Those under way. A file that hangs gets no second, and is waited for only once. */
-  private static final Map<Path, CompletableFuture<Boolean>> LOOKS = new ConcurrentHashMap<>();
+  /** The looks under way. Storage that hangs gets no second look, and is waited for only once. */
+  private static final Map<Object, CompletableFuture<Boolean>> LOOKS = new ConcurrentHashMap<>();
+
+  /** The agent has not asked QEMU, because the storage of one of its images does not answer. */
+  public static final class Stalled extends Refusal {
+    private static final long serialVersionUID = 1;
+
+    Stalled(QemuCommands qmp, Object image) {
+      super(
+          qmp.toString(), "to describe its disks", "the storage of " + image + " does not answer");
+    }
+  }
 
   /** Finds the files of a guest's images, without touching them. */
   public interface Finder {
@@ -58,6 +75,12 @@ public record StorageProbe(QemuCommands qmp, Images images) implements QemuComma
 
     public Images(Finder atFirst) {
       this.atFirst = atFirst;
+    }
+
+    void requireAnswers(QemuCommands qmp) throws IOException {
+      if (findHung(qmp).orElse(null) instanceof Path file) {
+        throw new Stalled(qmp, file);
+      }
     }
 
     private Optional<Path> findHung(QemuCommands qmp) throws IOException {
@@ -87,9 +110,8 @@ public record StorageProbe(QemuCommands qmp, Images images) implements QemuComma
 
   @Override
   public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
-    if ((command.equals(NODES) || command.equals("query-block"))
-        && images.findHung(qmp).orElse(null) instanceof Path file) {
-      throw new Refusal(toString(), command, "the storage of " + file + " does not answer");
+    if (describesImages(command)) {
+      images.requireAnswers(qmp);
     }
     JsonNode result = qmp.call(command, arguments);
     if (command.equals(NODES)) {
@@ -98,18 +120,53 @@ public record StorageProbe(QemuCommands qmp, Images images) implements QemuComma
     return result;
   }
 
+  static boolean describesImages(String command) {
+    return command.equals(NODES) || command.equals("query-block");
+  }
+
   /** Whether a look at the file ends in time. */
   public static boolean answers(Path file) {
+    return endsWithin(
+        PATIENCE,
+        file,
+        () -> {
+          var _ = Files.isRegularFile(file);
+        });
+  }
+
+  /**
+   * Whether a read of the image ends in time. While one read hangs, so are all images of that
+   * cluster taken to, or a listing would wait for each in turn.
+   */
+  static boolean answers(RbdImage image) {
+    return LOOKS.entrySet().stream()
+            .noneMatch(look ->
+                look.getKey() instanceof RbdImage other
+                    && other.login().equals(image.login())
+                    && !look.getValue().getNow(true))
+        && endsWithin(
+            CEPH_PATIENCE,
+            image,
+            () -> {
+              try {
+                image.readFirstBytes();
+              } catch (IOException e) {
+                LOG.warn("cannot probe {} cause=\"{}\"", image, e.toString());
+              }
+            });
+  }
+
+  private static boolean endsWithin(Duration patience, Object subject, Runnable read) {
     var look = new CompletableFuture<Boolean>();
-    if (LOOKS.putIfAbsent(file, look) instanceof CompletableFuture<Boolean> earlier) {
+    if (LOOKS.putIfAbsent(subject, look) instanceof CompletableFuture<Boolean> earlier) {
       return earlier.join();
     }
     THREADS.execute(() -> {
-      var _ = Files.isRegularFile(file);
-      LOOKS.remove(file, look);
+      read.run();
+      LOOKS.remove(subject, look);
       look.complete(true);
     });
-    return look.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
+    return look.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   @Override

@@ -130,6 +130,7 @@ public record BlockDevices(Path root) {
         servers.add(node.replace("0x", Store.FIBRE_CHANNEL));
       } else if (name.matches("rbd\\d+")) {
         servers.addAll(new Ceph(root).monitors(""));
+        servers.add(Store.ANYWHERE); // The kernel keeps the key with which its OSDs could be read.
       } else if (name.matches("(drbd|nbd|ublkb)\\d+")) {
         servers.add(Store.ANYWHERE);
       }

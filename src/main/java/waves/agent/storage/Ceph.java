@@ -2,6 +2,8 @@ package waves.agent.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,15 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * What a host knows of Ceph. A disk names only its cluster's monitors, though its data is on every
- * host that runs an OSD.
+ * What a host's own files and processes say about Ceph. What a cluster says of itself is in {@link
+ * waves.agent.ceph.ClusterMap}.
  *
  * @param root holds {@code etc} and {@code proc}
  */
@@ -27,9 +27,9 @@ record Ceph(Path root) {
   private static final Pattern MONITORS = Pattern.compile("(?m)^\\s*mon[ _]host\\s*=([^#\\n]*)");
   private static final Pattern MONITOR = Pattern.compile("\\[[\\p{XDigit}:]+]|[\\w.-]+");
 
-  /** The far end of a line of {@code /proc/net/tcp}, if that is at a monitor's port. */
+  /** Both ends of a line of {@code /proc/net/tcp}, if the far one is at a monitor's port. */
   private static final Pattern TO_MONITOR =
-      Pattern.compile("(?m)^\\s*\\d+: \\S+ (\\p{XDigit}+):(?:0CE4|1A85) 01 ");
+      Pattern.compile("(?m)^\\s*\\d+: (\\p{XDigit}+):\\S+ (\\p{XDigit}+):(?:0CE4|1A85) 01 ");
 
   /** The monitors in a configuration file, or in the usual one if that is empty. */
   List<String> monitors(String config) throws IOException {
@@ -45,20 +45,25 @@ record Ceph(Path root) {
         .toList();
   }
 
-  /** The addresses of the monitors of each cluster for which this host runs an OSD. */
-  Set<String> monitorsOfOwnOsds() throws IOException {
-    Set<String> monitors = new TreeSet<>();
+  /**
+   * If this host runs a Ceph daemon: by each monitor that it is connected to, the host's own
+   * address. The monitor's clients then depend on this host at once, though their agents have yet
+   * to read the new daemon in the cluster's maps, or cannot read those.
+   */
+  SetMultimap<String, String> ownDaemons() throws IOException {
+    SetMultimap<String, String> byMonitor = TreeMultimap.create();
     for (Path process : MoreFiles.listFiles(root.resolve("proc"))) {
       if (process.getFileName().toString().matches("\\d+")
-          && read(process.resolve("comm")).strip().matches("(ceph|crimson)-osd")) {
+          && read(process.resolve("comm")).strip().matches("ceph-(osd|mon|mds)|crimson-osd")) {
         String tables = read(process.resolve("net/tcp")) + read(process.resolve("net/tcp6"));
         for (MatchResult found : TO_MONITOR.matcher(tables).results().toList()) {
-          monitors.add(Machine.text(address(found.group(1))));
+          byMonitor.put(
+              Machine.text(address(found.group(2))), Machine.text(address(found.group(1))));
         }
         break;
       }
     }
-    return monitors;
+    return byMonitor;
   }
 
   /** The kernel prints each four bytes as a number in the machine's own order. */

@@ -26,8 +26,8 @@ public record Mounts(Path table) {
 
   private static final String LOCAL = "tmpfs|ramfs|hugetlbfs|ext[234]|xfs|btrfs|zfs|f2fs|overlay";
 
-  /** The kinds whose data is where the mount says. Ceph's OSDs are found from its monitors. */
-  private static final Pattern TRACEABLE = Pattern.compile("nfs4?|cifs|smb3|ceph|gfs2|ocfs2");
+  /** The kinds whose data is where the mount says. A CephFS mount names only monitors. */
+  private static final Pattern TRACEABLE = Pattern.compile("nfs4?|cifs|smb3|gfs2|ocfs2");
 
   /**
    * As in {@code //filer/vms}, {@code filer:/vms}, {@code [fd00::1]:/vms} and {@code filer:vms}.

@@ -156,7 +156,7 @@ public final class Volumes {
     for (String named : namedServers(disk)) {
       Set<String> own = machines.get().addresses();
       for (String server :
-          Proxies.isLocal(named, own)
+          !disk.protocol().equals(RBD) && Proxies.isLocal(named, own)
               ? Proxies.ofThisHost(own).behind(named, this::serversOfFiles)
               : List.of(named)) {
         endpoints.addAll(endpointsOf(server, !disk.protocol().equals(RBD)));
@@ -192,6 +192,7 @@ public final class Volumes {
         }
       }
     }
+    forwards.putAll(new Ceph(root).ownDaemons());
     return forwards;
   }
 
@@ -260,7 +261,6 @@ public final class Volumes {
   public Set<String> ownAddresses() throws IOException {
     Set<String> addresses = new TreeSet<>(machines.get().addresses());
     addresses.addAll(machines.get().linkLocal());
-    addresses.addAll(new Ceph(root).monitorsOfOwnOsds());
     return addresses;
   }
 

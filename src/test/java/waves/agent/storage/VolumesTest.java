@@ -140,7 +140,7 @@ final class VolumesTest {
   }
 
   @Test
-  void aHostThatRunsAnOsdServesAtItsMonitorsAddress() throws IOException {
+  void theClientsOfAMonitorDependOnAHostWhoseCephDaemonIsConnectedToIt() throws IOException {
     write(
         "1/proc/70/net/tcp",
         """
@@ -149,9 +149,12 @@ final class VolumesTest {
            1: 0100000A:9C41 0800000A:0016 01 00000000:00000000
         """);
     write("1/proc/70/comm", "qemu-kvm\n");
-    assertThat(host(1, LOCAL).ownAddresses()).containsExactly("10.0.0.1", BRIDGE);
-    write("1/proc/70/comm", "ceph-osd\n");
-    assertThat(host(1, LOCAL).ownAddresses()).containsExactly("10.0.0.1", "10.0.0.7", BRIDGE);
+    assertThat(host(1, LOCAL).forwards().get("10.0.0.7")).isEmpty();
+    for (String daemon : List.of("ceph-osd", "ceph-mon")) {
+      write("1/proc/70/comm", daemon + "\n");
+      assertThat(host(1, LOCAL).forwards().get("10.0.0.7")).containsExactly("10.0.0.1");
+      assertThat(host(1, LOCAL).ownAddresses()).containsExactly("10.0.0.1", BRIDGE);
+    }
   }
 
   @Test
@@ -170,6 +173,8 @@ final class VolumesTest {
         List.of("fuse.glusterfs localhost:/vms rw", "gpfs fs0 rw", "fuse.ceph-fuse ceph-fuse rw")) {
       assertThat(host(1, mount).servers(image)).as(mount).containsExactly(Store.ANYWHERE);
     }
+    assertThat(host(1, "ceph 10.0.0.7:/vms rw").servers(image))
+        .containsExactly(Store.ANYWHERE, "10.0.0.7");
     Volumes host = host(1, LOCAL);
     assertThat(host.servers(new Disk("gluster", List.of("10.0.0.7"), "vms/web", "", false)))
         .containsExactly(Store.ANYWHERE, "10.0.0.7");

@@ -318,6 +318,7 @@ public final class DiskDependents {
               forwards.addresses().stream())
           .distinct()
           .filter(isNobodys.get())
+          .filter(address -> !forwards.namesMachinesOf(address))
           .map(address -> unplaced(address, storesHaveAddresses))
           .reduce(Finding.CLEAR, Finding::and);
     }
@@ -330,6 +331,14 @@ public final class DiskDependents {
                 Finding.unknown(
                     "the agents cannot see what is behind the local disk servers of %s, and it may stand in any rack; say in vms.csv which store holds those disks"
                         .formatted(vms)));
+      }
+      if (address.startsWith(Store.CEPH)) {
+        return naming(
+            unplacedAt(address),
+            vms ->
+                Finding.unknown(
+                    "no agent lists the machines of the Ceph cluster %s, which serves the disks of %s; start the agents of their hosts, or say in vms.csv which store holds those disks"
+                        .formatted(address.substring(Store.CEPH.length()), vms)));
       }
       // A row's store that states its addresses accounts for no other.
       Stream<String> strayed =

@@ -16,6 +16,7 @@ import waves.control.ledger.Ledger;
 import waves.control.proto.Forward;
 import waves.control.proto.Listing;
 import waves.site.Endpoints;
+import waves.site.Store;
 
 /**
  * The machines behind the hosts' own servers. Where a host is silent or cannot tell, those of the
@@ -93,6 +94,13 @@ final class Forwards {
   /** The addresses that some host's server depends on, in order. */
   Set<String> addresses() {
     return fronts().keySet();
+  }
+
+  /**
+   * Whether this is the name of a Ceph cluster, and some host has listed that cluster's machines.
+   */
+  boolean namesMachinesOf(String name) {
+    return name.startsWith(Store.CEPH) && fronts().containsValue(name);
   }
 
   /** The endpoints that lead to this address, through any number of hosts. */
