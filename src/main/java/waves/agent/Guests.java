@@ -17,7 +17,6 @@ import waves.agent.CommandQueues.Command;
 import waves.agent.ceph.ClusterMap;
 import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.ChangeCheck;
-import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -54,6 +53,7 @@ final class Guests {
   private final CephClusters ceph = new CephClusters(ClusterMap::read);
   private final HostForwards forwards = new HostForwards(volumes::forwards, Ticker.systemTicker());
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
+  private final FitQuestions fitQuestions;
   private final CommandQueues commands;
   private final Loop loop;
   private final WithheldAutostarts autostarts;
@@ -83,6 +83,7 @@ final class Guests {
                 new DiskServers(
                     storage, volumes::servers, ceph, address -> listedAddresses.contains(address)))
             .orElse(null);
+    this.fitQuestions = new FitQuestions(hypervisor);
     this.commands = machinery.commands();
     this.loop = machinery.loop();
   }
@@ -144,7 +145,9 @@ final class Guests {
 
   private Listing hostFacts() throws IOException {
     Listing.Builder facts =
-        Listing.newBuilder().setTellsNeeds(hypervisor.capability(Compatibility.class).isPresent());
+        Listing.newBuilder()
+            .setTellsNeeds(fitQuestions.tellsNeeds())
+            .setTellsClaims(fitQuestions.tellsClaims());
     if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
       listedAddresses = Machine.own().addresses();
       listedCephMachines = ceph.machines();
@@ -211,7 +214,7 @@ final class Guests {
 
   void answer(CpuQuestion question, Consumer<CpuAnswer> reply) {
     commands.aside(
-        () -> reply.accept(FitQuestions.answer(question, hypervisor)),
+        () -> reply.accept(fitQuestions.answer(question, movableDisks)),
         failure -> LOG.warn("cannot say what guests need cause=\"{}\"", failure.toString()));
   }
 

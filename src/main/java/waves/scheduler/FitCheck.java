@@ -1,16 +1,14 @@
 package waves.scheduler;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -28,19 +26,21 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Listing;
 import waves.control.proto.ToAgent;
+import waves.planner.cost.Exclusives;
 import waves.planner.work.Goal;
 import waves.scheduler.api.Cpus;
 import waves.site.Evacuation;
 
 /**
- * Asks the sources what their guests need, and then every destination about each need. The leader
- * is told what they lack. One check runs at a time. Its methods are for the loop.
+ * Asks the sources what their guests need and claim, and then every destination what is taken there
+ * and about each need. The leader is told what they lack, and which guests cannot share a host. One
+ * check runs at a time. Its methods are for the loop.
  */
 final class FitCheck {
   private static final Duration PATIENCE = Duration.ofSeconds(6);
 
-  /** Each takes a few KiB, and a message holds 1 MiB. */
-  private static final int MOST_A_QUESTION = 64;
+  /** A need of any format may be told, since only agents that can read it are asked about it. */
+  private static final int FORMAT = Integer.MAX_VALUE;
 
   private final Questions<CpuAnswer> questions;
   private final Executor loop;
@@ -55,15 +55,16 @@ final class FitCheck {
 
   CompletableFuture<Cpus> start(LeaderView view) {
     if (!view.ledger().hasInventory()) {
-      return CompletableFuture.completedFuture(new Cpus(0, List.of(), List.of()));
+      return CompletableFuture.completedFuture(Cpus.NONE);
     }
     if (running == null || running.isDone()) {
       running = checkBothWays(view);
     }
     return running.thenApplyAsync(
         found -> {
+          view.foundExclusives(found.exclusives);
           view.foundMisfits(
-              found.misfits(), found::destinationsOf, found.isWhole(), clockS.getAsDouble());
+              found.misfits(), found::destinationsOf, found.isSettled(), clockS.getAsDouble());
           return found.out.toCpus();
         },
         loop);
@@ -88,27 +89,55 @@ final class FitCheck {
         }
       }
     }
-    return checkBothWays(from, to, stuck, others, connected(view, theirHalls));
+    FitFacts facts = FitFacts.of(view, all);
+    return checkBothWays(
+        from,
+        to,
+        stuck,
+        others,
+        connected(view, theirHalls),
+        facts,
+        () -> facts.addUnsettled(view.ledger()));
   }
 
   private static List<String> connected(LeaderView view, Collection<String> halls) {
     return halls.stream().flatMap(hall -> Questions.connected(view, hall).stream()).toList();
   }
 
-  /** {@code others} gives the host of each VM that is to go another way, to {@code theirHosts}. */
+  /**
+   * Checks the guests on {@code from} against {@code to}, but for those that are left out.
+   *
+   * @param others the host of each VM that is to go another way, to {@code theirHosts}
+   * @param updateFacts runs on the loop once the hosts have said what is taken on them
+   */
   CompletableFuture<Ways> checkBothWays(
       List<String> from,
       List<String> to,
       Set<String> leftOut,
       Map<String, String> others,
-      List<String> theirHosts) {
+      List<String> theirHosts,
+      FitFacts facts,
+      Runnable updateFacts) {
     List<String> holders = others.values().stream().distinct().sorted().toList();
-    return check(from, to, vm -> !leftOut.contains(vm) && !others.containsKey(vm))
-        .thenComposeAsync(
-            out ->
-                check(holders, theirHosts, others::containsKey)
-                    .thenApply(back -> new Ways(out, back, others.keySet())),
-            loop);
+    Predicate<String> outward = vm -> !leftOut.contains(vm) && !others.containsKey(vm);
+    return firstAnswers(
+            Sets.newTreeSet(Iterables.concat(from, holders)),
+            Sets.newTreeSet(Iterables.concat(to, theirHosts)))
+        .whenCompleteAsync((_, _) -> updateFacts.run(), loop)
+        .thenApplyAsync(
+            answers -> {
+              var claims = new HostClaims(answers, facts::runsOn);
+              return new Ways(
+                  new FitFindings(from, to, outward, answers, claims, facts),
+                  new FitFindings(holders, theirHosts, others::containsKey, answers, claims, facts),
+                  others.keySet(),
+                  facts.exclusives(claims.contested()));
+            },
+            Thread::startVirtualThread)
+        .thenCompose(ways ->
+            askDestinations(ways.out)
+                .thenCompose(_ -> askDestinations(ways.back))
+                .thenApply(_ -> ways));
   }
 
   /** Their own hypervisors give the true reason, and no destination could mend it. */
@@ -128,116 +157,58 @@ final class FitCheck {
     questions.answered(host, answer.getId(), answer);
   }
 
-  private CompletableFuture<Findings> check(
-      List<String> sources, List<String> destinations, Predicate<String> vms) {
-    var findings = new Findings(destinations);
-    return ask(sources, List.of())
-        .thenCompose(needs -> {
-          findings.takeNeeds(sources, needs, vms);
-          CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
-          for (List<String> cpus :
-              Lists.partition(List.copyOf(findings.needs.keySet()), MOST_A_QUESTION)) {
-            asked =
-                asked
-                    .thenComposeAsync(_ -> ask(List.copyOf(findings.answering()), cpus), loop)
-                    .thenAccept(verdicts -> findings.takeVerdicts(cpus, verdicts));
-          }
-          return asked.thenApply(_ -> findings);
-        });
+  /** Asks the sources, and if any guest has claims, the destinations for what is taken there. */
+  private CompletableFuture<Map<String, CpuAnswer>> firstAnswers(
+      Set<String> sources, Set<String> destinations) {
+    CpuQuestion needs = CpuQuestion.newBuilder().setFormat(FORMAT).build();
+    return ask(sources, needs)
+        .thenComposeAsync(
+            told -> {
+              boolean claims = told.values().stream().anyMatch(one -> one.getClaimsCount() > 0);
+              return ask(
+                      claims ? Sets.difference(destinations, sources) : Set.of(),
+                      needs.toBuilder().setClaimsOnly(true).build())
+                  .thenApply(taken ->
+                      ImmutableMap.<String, CpuAnswer>builder()
+                          .putAll(told)
+                          .putAll(taken)
+                          .buildOrThrow());
+            },
+            loop);
   }
 
-  private CompletableFuture<Map<String, CpuAnswer>> ask(List<String> hosts, List<String> cpus) {
+  /** Puts each of the findings' questions to its destinations, one after the other. */
+  private CompletableFuture<?> askDestinations(FitFindings findings) {
+    CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
+    for (FitFindings.Question question : findings.questions()) {
+      CpuQuestion needs = CpuQuestion.newBuilder().addAllCpus(question.terms()).build();
+      asked =
+          asked
+              .thenComposeAsync(_ -> ask(findings.whoCanAnswer(question), needs), loop)
+              .thenAccept(verdicts -> findings.takeVerdicts(question, verdicts));
+    }
+    return asked;
+  }
+
+  private CompletableFuture<Map<String, CpuAnswer>> ask(
+      Iterable<String> hosts, CpuQuestion question) {
     return questions.ask(
-        hosts,
-        (_, id) ->
-            ToAgent.newBuilder()
-                .setCpuQuestion(CpuQuestion.newBuilder().setId(id).addAllCpus(cpus)));
+        hosts, (_, id) -> ToAgent.newBuilder().setCpuQuestion(question.toBuilder().setId(id)));
   }
 
   /** What a check has found of the evacuation's way, and of the others. */
-  record Ways(Findings out, Findings back, Set<String> others) {
+  record Ways(FitFindings out, FitFindings back, Set<String> others, Exclusives exclusives) {
     List<Misfit> misfits() {
-      return Stream.concat(out.misfits.stream(), back.misfits.stream()).toList();
+      return Stream.concat(out.misfits().stream(), back.misfits().stream()).toList();
     }
 
     Set<String> destinationsOf(String vm) {
       return (others.contains(vm) ? back : out).answering();
     }
 
-    boolean isWhole() {
-      return out.unanswered.isEmpty() && back.unanswered.isEmpty();
-    }
-  }
-
-  /** What one check has heard so far. */
-  static final class Findings {
-    /** {@code sources} gives each VM's host. */
-    private record Need(String words, Map<String, String> sources) {}
-
-    private final Set<String> answering;
-    private final Map<String, Need> needs = new TreeMap<>();
-    private final Set<String> unanswered = new TreeSet<>();
-    private final List<Misfit> misfits = new ArrayList<>();
-
-    private Findings(List<String> destinations) {
-      answering = new TreeSet<>(destinations);
-    }
-
-    /** One that has missed a question is asked no more, or each would wait for it. */
-    private Set<String> answering() {
-      return answering;
-    }
-
-    private void takeNeeds(
-        List<String> sources, Map<String, CpuAnswer> answers, Predicate<String> vms) {
-      sources.stream().filter(host -> !answers.containsKey(host)).forEach(unanswered::add);
-      answers.forEach((host, answer) -> {
-        for (CpuAnswer.Need need : answer.getNeedsList()) {
-          for (String vm : need.getVmsList().stream().filter(vms).toList()) {
-            needs
-                .computeIfAbsent(need.getCpu(), _ -> new Need(need.getWords(), new TreeMap<>()))
-                .sources()
-                .put(vm, host);
-          }
-        }
-      });
-    }
-
-    private void takeVerdicts(List<String> asked, Map<String, CpuAnswer> answers) {
-      Map<String, CpuAnswer> whole =
-          Maps.filterValues(answers, answer -> answer.getObjectionsCount() == asked.size());
-      unanswered.addAll(Sets.difference(answering, whole.keySet()));
-      answering.retainAll(whole.keySet());
-      for (int i = 0; i < asked.size(); i++) {
-        SortedMap<String, String> objections = new TreeMap<>();
-        for (var answer : whole.entrySet()) {
-          if (!answer.getValue().getObjections(i).isEmpty()) {
-            objections.put(answer.getKey(), answer.getValue().getObjections(i));
-          }
-        }
-        if (!objections.isEmpty() && needs.get(asked.get(i)) instanceof Need need) {
-          misfits.add(new Misfit(need.words(), need.sources(), objections));
-        }
-      }
-    }
-
-    Cpus toCpus() {
-      long checked =
-          needs.values().stream()
-              .flatMap(need -> need.sources().keySet().stream())
-              .distinct()
-              .count();
-      return new Cpus(
-          (int) checked,
-          misfits.stream()
-              .map(misfit ->
-                  new Cpus.Misfit(
-                      List.copyOf(misfit.sources().keySet()),
-                      List.copyOf(misfit.objections().keySet()),
-                      misfit.objections().firstEntry().getValue(),
-                      Sets.difference(answering, misfit.objections().keySet()).size()))
-              .toList(),
-          List.copyOf(unanswered));
+    /** A host that did not answer is asked again, and so are rivals, which may be reconfigured. */
+    boolean isSettled() {
+      return out.isWhole() && back.isWhole() && exclusives.claims().isEmpty();
     }
   }
 }

@@ -1,5 +1,6 @@
 package waves.site;
 
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Constraint {
   /** Never broken by a move. */
-  List<Constraint> HARD = List.of(new Labels(), new Spread(), new Emptied());
+  List<Constraint> HARD = List.of(new Labels(), new Spread(), new Emptied(), new Claims());
 
   /** A VM, and a host that holds it or keeps room for it. */
   record Placed(Vm vm, Host host) {}
@@ -64,6 +65,22 @@ public interface Constraint {
     @Override
     public String words(Vm vm) {
       return "its needs (%s)".formatted(String.join(" ", vm.rules().needs()));
+    }
+  }
+
+  /** No two VMs share a host if both would take the same port, file name or the like there. */
+  record Claims() implements Constraint {
+    @Override
+    public boolean parts(Vm vm, Host host, Placed other) {
+      List<String> claims = vm.rules().claims();
+      return !claims.isEmpty()
+          && host.name().equals(other.host.name())
+          && !Collections.disjoint(claims, other.vm.rules().claims());
+    }
+
+    @Override
+    public String words(Vm vm) {
+      return "another guest that has " + String.join(" or ", vm.rules().claims());
     }
   }
 

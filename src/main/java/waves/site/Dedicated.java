@@ -74,8 +74,41 @@ public record Dedicated(Map<String, Long> amounts) {
     return most;
   }
 
+  public boolean hasHugePages() {
+    return amounts.keySet().stream().anyMatch(name -> name.contains("huge"));
+  }
+
+  /**
+   * What a guest takes that is worth counting. Ordinary memory is only where there are huge pages.
+   */
+  public Dedicated taken(boolean amongHugePages) {
+    return amongHugePages ? this : of(Maps.filterKeys(amounts, name -> !name.equals(ORDINARY_MIB)));
+  }
+
+  /**
+   * The limits of a host that has these amounts, for the names that guests use. Ordinary memory
+   * needs a limit of its own only beside huge pages.
+   *
+   * @param reserve the share of ordinary memory that the host keeps for itself
+   */
+  public Dedicated offered(Set<String> used, double reserve) {
+    Map<String, Long> limits = new HashMap<>(stating(used).amounts);
+    limits.remove(ORDINARY_MIB);
+    if (hasHugePages() && amounts.get(ORDINARY_MIB) instanceof Long mib) {
+      limits.put(ORDINARY_MIB, (long) (mib * (1 - reserve)));
+    }
+    return of(limits);
+  }
+
+  /** These amounts, and the other's for each name that these leave out. */
+  public Dedicated orElse(Dedicated other) {
+    Map<String, Long> both = new HashMap<>(other.amounts);
+    both.putAll(amounts);
+    return of(both);
+  }
+
   /** Exactly these names, with 0 for each that it leaves out. */
-  public Dedicated stating(Set<String> names) {
+  private Dedicated stating(Set<String> names) {
     return of(Maps.toMap(names, name -> amounts.getOrDefault(name, 0L)));
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     labels say
  * @param emptiedHosts those that were asked to be empty after it was asked back
  * @param dedicated what it must have to itself on its host
+ * @param claims the things of which a host has one, such as a fixed port, that both it and another
+ *     VM would take. Only the leader knows them, and they are never logged
  */
 public record VmRules(
     List<String> needs,
@@ -27,7 +29,8 @@ public record VmRules(
     @Nullable Moment notAfter,
     List<String> ownHosts,
     List<String> emptiedHosts,
-    Dedicated dedicated) {
+    Dedicated dedicated,
+    List<String> claims) {
   public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
 
   /** As the operator's files give them. */
@@ -45,7 +48,8 @@ public record VmRules(
         notAfter,
         List.of(),
         List.of(),
-        Dedicated.NONE);
+        Dedicated.NONE,
+        List.of());
   }
 
   public boolean hasWindow() {
@@ -54,27 +58,72 @@ public record VmRules(
 
   public VmRules withPlacement(List<String> labels, boolean byRack, String softGroup) {
     return new VmRules(
-        labels, byRack, softGroup, notBefore, notAfter, ownHosts, emptiedHosts, dedicated);
+        labels, byRack, softGroup, notBefore, notAfter, ownHosts, emptiedHosts, dedicated, claims);
   }
 
   public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
     return new VmRules(
-        needs, spreadByRack, softSpreadGroup, opens, closes, ownHosts, emptiedHosts, dedicated);
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        opens,
+        closes,
+        ownHosts,
+        emptiedHosts,
+        dedicated,
+        claims);
   }
 
   VmRules withOwnHosts(List<String> hosts) {
     return new VmRules(
-        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, hosts, emptiedHosts, dedicated);
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        hosts,
+        emptiedHosts,
+        dedicated,
+        claims);
   }
 
   public VmRules withDedicated(Dedicated own) {
     return new VmRules(
-        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, emptiedHosts, own);
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        ownHosts,
+        emptiedHosts,
+        own,
+        claims);
+  }
+
+  public VmRules withClaims(List<String> things) {
+    return new VmRules(
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        ownHosts,
+        emptiedHosts,
+        dedicated,
+        things);
   }
 
   public VmRules withEmptiedHosts(List<String> hosts) {
     return new VmRules(
-        needs, spreadByRack, softSpreadGroup, notBefore, notAfter, ownHosts, hosts, dedicated);
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        ownHosts,
+        hosts,
+        dedicated,
+        claims);
   }
 
   /** Whether its window ends at a date and time that has passed. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.GuestDisk;
@@ -64,6 +66,25 @@ class KnownToTheLeaderTest {
         .singleElement()
         .asString()
         .contains("both be web.qcow2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aSurveyNamesADiskFolderThatAgentsMayNotWrite(String hall) {
+    var drill =
+        new Drill(
+            WITH_DISK,
+            Spoilt.listings((host, listing) -> {
+              if (host.startsWith(hall)) {
+                listing.getDiskFoldersBuilderList().forEach(one -> one.setUnwritable("/images"));
+              }
+            }));
+    drill.survey(WITH_DISK.site());
+
+    assertThat(drill.pass(5).survey(WITH_DISK.site()).blocked())
+        .singleElement()
+        .asString()
+        .contains("write its disk folder /images");
   }
 
   @Test

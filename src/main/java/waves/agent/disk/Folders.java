@@ -17,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.agent.storage.Subfolders;
@@ -63,7 +64,7 @@ public record Folders(Map<String, Path> byStore, String host) {
     return folder;
   }
 
-  String pathIn(String store, String file) throws IOException {
+  public String pathIn(String store, String file) throws IOException {
     return of(store).relativize(RealPath.parse(file).normalize()).toString();
   }
 
@@ -81,6 +82,17 @@ public record Folders(Map<String, Path> byStore, String host) {
 
   Path hidden(String store) throws IOException {
     return of(store).resolve(HIDDEN).resolve(key(host));
+  }
+
+  /**
+   * The first folder that copying a disk to or from the store writes, and that the agent may not.
+   */
+  Optional<Path> unwritable(String store) throws IOException {
+    Path own = hidden(store);
+    Path nearestHidden = Files.exists(own) ? own : of(store).resolve(HIDDEN);
+    return Stream.of(of(store), nearestHidden)
+        .filter(folder -> Files.exists(folder) && !Files.isWritable(folder))
+        .findFirst();
   }
 
   Mounts.Mount mountOf(String store) throws IOException {

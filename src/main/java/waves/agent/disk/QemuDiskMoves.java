@@ -205,6 +205,7 @@ public final class QemuDiskMoves implements DiskMoves {
         .addDiskFolders(
             DiskFolder.newBuilder()
                 .setStore(store)
+                .setUnwritable(folders.unwritable(store).map(Path::toString).orElse(""))
                 .setSizeBytes(fileSystem.getTotalSpace())
                 .setFreeBytes(Math.max(0, DiskReceiver.usableBytes(fileSystem)) / step * step))
         .addAllSetAside(shelf.list(store, known))

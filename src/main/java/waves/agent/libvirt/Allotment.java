@@ -19,6 +19,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.w3c.dom.Element;
+import waves.agent.hypervisor.Compatibility.Way;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.qemu.HostMemory;
 import waves.site.Dedicated;
@@ -123,6 +124,12 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
     List<String> words = new ArrayList<>(cpus.isEmpty() ? List.of() : List.of("CPUs of its own"));
     memory.forEach(pool -> words.add("%d MiB of %s".formatted(pool.kib >> 10, pool.words())));
     return String.join(" and ", words);
+  }
+
+  /** Its own host would count the guest as being in its own way. */
+  @Override
+  public Way way() {
+    return Way.OUT;
   }
 
   @Override

@@ -34,6 +34,7 @@ final class Arrival implements WritableByteChannel {
 
   private final String vm;
   private final Libvirt libvirt;
+  private final DomainLog log;
   private final Keeper keeper;
   private final BootFiles.Keeper flashKeeper;
   private final SocketChannel socket = DestinationSocket.open();
@@ -54,6 +55,7 @@ final class Arrival implements WritableByteChannel {
       String vm,
       Libvirt libvirt,
       Path path,
+      DomainLog log,
       Keeper keeper,
       BootFiles bootFiles,
       BootFiles.Keeper flashKeeper)
@@ -61,6 +63,7 @@ final class Arrival implements WritableByteChannel {
     this.flashKeeper = flashKeeper;
     this.bootFiles = bootFiles;
     this.vm = vm;
+    this.log = log;
     this.libvirt = libvirt;
     this.keeper = keeper;
     try {
@@ -182,7 +185,7 @@ final class Arrival implements WritableByteChannel {
     } else if (failure == null) {
       failure =
           !loaded.join() && isOpen()
-              ? new Phases(libvirt).endFailedArrival(vm)
+              ? "%s (%s)".formatted(new Phases(libvirt).endFailedArrival(vm), log.cause())
               : "its stream was closed";
     }
     return new IOException(

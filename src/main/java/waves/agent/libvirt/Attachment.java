@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.Folders;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.Outgoing;
@@ -40,6 +41,7 @@ final class Attachment implements Closeable {
   final NvramFiles nvramFiles;
   final Ownership ownership = new Ownership(this);
   final Path folder;
+  final Folders diskFolders;
   final EmulatedGuests emulated;
   final Volumes volumes;
 
@@ -59,10 +61,17 @@ final class Attachment implements Closeable {
   private CompletableFuture<@Nullable Void> errands = CompletableFuture.allOf();
   private volatile Runnable onDaemonDeath = () -> {};
 
-  Attachment(Path socket, Path folder, Volumes volumes, EmulatedGuests emulated, Runnable onLost)
+  Attachment(
+      Path socket,
+      Path folder,
+      Volumes volumes,
+      Folders diskFolders,
+      EmulatedGuests emulated,
+      Runnable onLost)
       throws IOException {
     this.emulated = emulated;
     this.volumes = volumes;
+    this.diskFolders = diskFolders;
     this.socket = socket;
     this.folder = folder;
     this.onLost = onLost;
@@ -114,7 +123,12 @@ final class Attachment implements Closeable {
   /** This host as it is now, to be asked on that connection. */
   Need.Host host(Libvirt libvirt) throws IOException {
     return new Need.Host(
-        libvirt, new Allotments(libvirt, notes, arriving), new Places(folder, Mounts.OWN), volumes);
+        libvirt,
+        new Allotments(libvirt, notes, arriving),
+        new Places(folder, Mounts.OWN),
+        volumes,
+        diskFolders,
+        new Abilities(libvirt));
   }
 
   StreamKeeper keep(Outgoing copy, String vm) throws IOException {

@@ -36,25 +36,29 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
 
   static Cpu of(Libvirt libvirt, Domain domain) throws IOException {
     Element root = parse(libvirt.xml(domain, 0));
-    Element os = child(child(root, "os"), "type");
-    if (os == null) {
-      throw new IOException("libvirt names no machine for " + domain.name());
-    }
-    var platform =
-        new Cpu(root.getAttribute("type"), os.getAttribute("arch"), os.getAttribute("machine"), "");
+    Platform platform = Platform.of(root);
     Element cpu = child(root, "cpu");
     Map<String, String> features = new LinkedHashMap<>();
     Element model = cpu;
-    if (cpu != null && LIKE_HOST.contains(cpu.getAttribute("mode"))) {
-      model = platform.hostModel(libvirt);
+    if (isLikeHost(root)) {
+      model = new Abilities(libvirt).cpuModel(platform);
       addFeatures(model, features);
       features.remove(ONLY_IF_ASKED);
     }
     addFeatures(cpu, features);
     features.keySet().removeAll(OF_THE_TOPOLOGY);
-    return model == null || child(model, "model") == null
-        ? platform
-        : new Cpu(platform.type, platform.arch, platform.machine, print(model, features));
+    String xml = model == null || child(model, "model") == null ? "" : print(model, features);
+    return new Cpu(platform.type(), platform.arch(), platform.machine(), xml);
+  }
+
+  /** Whether the guest gets the CPU of whichever host it runs on. */
+  static boolean isLikeHost(Element domain) {
+    return LIKE_HOST.contains(Xml.attribute(domain, "cpu", "mode"));
+  }
+
+  /** Whether a guest that is like its host has this feature whenever the host has it. */
+  static boolean comesFromHost(String feature) {
+    return !feature.equals(ONLY_IF_ASKED) && !OF_THE_TOPOLOGY.contains(feature);
   }
 
   @Override
@@ -68,12 +72,15 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
   @Override
   public Optional<String> objection(Host host) throws IOException {
     String asked = "run a %s guest of machine %s".formatted(type, machine);
+    var platform = new Platform(type, arch, machine);
     try {
-      host.libvirt().call(Procedure.DOMAIN_CAPABILITIES, platform().integer(0));
+      var _ = host.abilities().of(platform);
       if (!xml.isEmpty()) {
         asked = "give the same CPU";
         host.libvirt()
-            .call(Procedure.COMPARE_CPU, platform().string(xml).integer(FAIL_IF_INCOMPATIBLE));
+            .call(
+                Procedure.COMPARE_CPU,
+                platform.arguments().string(xml).integer(FAIL_IF_INCOMPATIBLE));
       }
       return Optional.empty();
     } catch (Refused e) {
@@ -87,19 +94,15 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
         .forEach(each -> features.put(each.getAttribute("name"), each.getAttribute("policy")));
   }
 
-  private @Nullable Element hostModel(Libvirt libvirt) throws IOException {
-    String offered = libvirt.call(Procedure.DOMAIN_CAPABILITIES, platform().integer(0)).string();
-    return children(child(parse(offered), "cpu"), "mode").stream()
-        .filter(mode -> mode.getAttribute("name").equals("host-model"))
-        .findAny()
-        .orElse(null);
+  /** A host's model as a CPU of its own, which libvirt can compare and expand. */
+  static String print(@Nullable Element model) throws IOException {
+    Map<String, String> features = new LinkedHashMap<>();
+    addFeatures(model, features);
+    return print(model, features);
   }
 
-  private XdrWriter platform() {
-    return new XdrWriter().optional(null).optional(arch).optional(machine).optional(type);
-  }
-
-  private static String print(Element cpu, Map<String, String> features) throws IOException {
+  private static String print(@Nullable Element cpu, Map<String, String> features)
+      throws IOException {
     var text = new StringWriter();
     try {
       XMLStreamWriter out = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);

@@ -57,8 +57,13 @@ public final class LibvirtDriver implements HypervisorDriver {
       throw new IOException("there is no folder " + given.option());
     }
     return LibvirtHost.attach(
-        new Attachment(given.path(), given.option(), new Volumes(given.same()), emulated, onLost),
-        new Folders(given.diskFolders(), host),
+        new Attachment(
+            given.path(),
+            given.option(),
+            new Volumes(given.same()),
+            new Folders(given.diskFolders(), host),
+            emulated,
+            onLost),
         new UndrivenGuests(given.only(), "is not a domain of the libvirt at " + given.path()));
   }
 }

@@ -673,7 +673,13 @@ final class LibvirtGuest implements DrivenGuest {
       byte[] cookie = reception.prepare(socket);
       arrival =
           new Arrival(
-              vm, libvirt, socket, reception::keep, reception.bootFiles(), reception::keepFlash);
+              vm,
+              libvirt,
+              socket,
+              DomainLog.of(vm, attachment.folder),
+              reception::keep,
+              reception.bootFiles(),
+              reception::keepFlash);
       reception.requireSameVolumes(attachment.host(libvirt));
       return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {

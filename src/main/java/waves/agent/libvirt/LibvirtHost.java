@@ -23,7 +23,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
 import waves.agent.ceph.CephLogin;
-import waves.agent.disk.Folders;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
 import waves.agent.hypervisor.Autostarts;
@@ -51,6 +50,7 @@ import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
 import waves.agent.storage.Disk;
 import waves.control.proto.Booking;
+import waves.control.proto.CpuAnswer;
 import waves.control.proto.OfferState;
 import waves.site.Dedicated;
 import waves.site.Json;
@@ -79,18 +79,17 @@ final class LibvirtHost extends DrivenHost
   private final Thread atExit = new Thread(this::dropUnconfirmed);
   private volatile Set<Domain> started = Set.of();
 
-  private LibvirtHost(Attachment attachment, Folders diskFolders, UndrivenGuests undriven) {
+  private LibvirtHost(Attachment attachment, UndrivenGuests undriven) {
     this.attachment = attachment;
     this.undriven = undriven;
-    diskMoves = new QemuDiskMoves(diskFolders, this);
+    diskMoves = new QemuDiskMoves(attachment.diskFolders, this);
     references =
         new QemuReferences(
-            diskFolders, attachment.folder, vm -> of(vm).chains(), RecordedPages::new);
+            attachment.diskFolders, attachment.folder, vm -> of(vm).chains(), RecordedPages::new);
   }
 
-  static LibvirtHost attach(Attachment attachment, Folders diskFolders, UndrivenGuests undriven)
-      throws IOException {
-    var host = new LibvirtHost(attachment, diskFolders, undriven);
+  static LibvirtHost attach(Attachment attachment, UndrivenGuests undriven) throws IOException {
+    var host = new LibvirtHost(attachment, undriven);
     try {
       attachment.notes.inherit(attachment.daemon);
       attachment.daemon.subscribe(
@@ -188,8 +187,14 @@ final class LibvirtHost extends DrivenHost
               || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0) {
             continue; // libvirt would hold back its definition.
           }
-          for (Need need : new Needs(host, domain).forSurvey(diskMoves.folders)) {
-            var requirement = new Requirement(Json.MAPPER.writeValueAsString(need), need.words());
+          for (Need need : new Needs(host, domain).forSurvey()) {
+            var requirement =
+                new Requirement(
+                    Json.MAPPER.writeValueAsString(need),
+                    need.words(),
+                    need.format(),
+                    need.way(),
+                    need instanceof SameDiskFolder folder ? folder.store() : null);
             found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
           }
         } catch (Refused | GuestRefusedException e) {
@@ -211,6 +216,14 @@ final class LibvirtHost extends DrivenHost
       }
     }
     return objections;
+  }
+
+  @Override
+  public CpuAnswer claims() throws IOException {
+    try (Libvirt libvirt = attachment.connect()) {
+      return Claims.of(
+          attachment.host(libvirt), attachment.stateFiles.definitionsOfOthers("", libvirt, false));
+    }
   }
 
   @Override

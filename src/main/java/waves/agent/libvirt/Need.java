@@ -5,6 +5,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.io.IOException;
 import java.util.Optional;
+import waves.agent.disk.Folders;
+import waves.agent.hypervisor.Compatibility;
+import waves.agent.hypervisor.Compatibility.Way;
 import waves.agent.storage.Volumes;
 
 /**
@@ -18,14 +21,43 @@ import waves.agent.storage.Volumes;
   @Type(Reach.class),
   @Type(Resource.class),
   @Type(SameVolume.class),
-  @Type(ListenAddress.class)
+  @Type(ListenAddress.class),
+  @Type(Firmware.class),
+  @Type(KvmFeature.class),
+  @Type(NoNewerCpu.class),
+  @Type(SameDiskFolder.class)
 })
-sealed interface Need permits Allotment, Cpu, Reach, Resource, SameVolume, ListenAddress {
+sealed interface Need
+    permits Allotment,
+        Cpu,
+        Reach,
+        Resource,
+        SameVolume,
+        ListenAddress,
+        Firmware,
+        KvmFeature,
+        NoNewerCpu,
+        SameDiskFolder {
   /** The host that is asked. */
-  record Host(Libvirt libvirt, Allotments allotments, Places places, Volumes volumes) {}
+  record Host(
+      Libvirt libvirt,
+      Allotments allotments,
+      Places places,
+      Volumes volumes,
+      Folders diskFolders,
+      Abilities abilities) {}
 
   /** For people, as in "the bridge br7". */
   String words();
+
+  /** The first {@link Compatibility#FORMAT} in which agents can read it. */
+  default int format() {
+    return 0;
+  }
+
+  default Way way() {
+    return Way.OUT_AND_BACK;
+  }
 
   /** Why that host cannot meet it, if it cannot, as in "it has no bridge br7". */
   Optional<String> objection(Host host) throws IOException;

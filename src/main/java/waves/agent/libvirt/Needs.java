@@ -53,7 +53,8 @@ record Needs(Need.Host source, Domain domain) {
    * What a survey asks every destination. A file in a shared folder is asked about by that folder,
    * or there would be a question for every guest. A disk that can be copied is not asked about.
    */
-  Set<Need> forSurvey(Folders diskFolders) throws IOException {
+  Set<Need> forSurvey() throws IOException {
+    Folders diskFolders = source.diskFolders();
     List<Element> definitions = definitions();
     Set<Disk> movable =
         Relocation.onlyIn(
@@ -66,6 +67,7 @@ record Needs(Need.Host source, Domain domain) {
           .forEach(disk -> disk.getParentNode().removeChild(disk));
     }
     Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
+    needs.addAll(ofItsHardware());
     if (Offer.isNeededFor(definitions.getFirst())) {
       // Its control plane provides the rest once the move is booked, but for a local config drive.
       for (Relocation.Chain chain : Relocation.Chain.all(domain, source.libvirt())) {
@@ -74,6 +76,7 @@ record Needs(Need.Host source, Domain domain) {
             && diskFolders.isLocal(top.name())) {
           needs.add(SameVolume.of(top, source));
         }
+        SameDiskFolder.of(chain.path(), diskFolders).ifPresent(needs::add);
       }
       return needs;
     }
@@ -89,6 +92,19 @@ record Needs(Need.Host source, Domain domain) {
         .filter(Allotment::holdsAny)
         .ifPresent(needs::add);
     needs.addAll(known(definitions, true, movable));
+    return needs;
+  }
+
+  /** Beside its {@link Cpu}, what the guest's virtual hardware has taken from this host. */
+  private List<Need> ofItsHardware() throws IOException {
+    Libvirt libvirt = source.libvirt();
+    Element live = Xml.parse(libvirt.xml(domain, 0));
+    List<Need> needs = new ArrayList<>(KvmFeature.stated(live, source.abilities()));
+    NoNewerCpu.of(live, source.abilities()).ifPresent(needs::add);
+    if (!libvirt.hasJob(domain)) { // A question to QEMU could lengthen a migration's downtime.
+      needs.addAll(Firmware.of(live, libvirt.monitor(domain)));
+      KvmFeature.addressWidth(live, libvirt.monitor(domain)).ifPresent(needs::add);
+    }
     return needs;
   }
 

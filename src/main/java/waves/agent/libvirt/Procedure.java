@@ -4,6 +4,7 @@ package waves.agent.libvirt;
 public enum Procedure {
   OPEN(1),
   QEMU_VERSION(4),
+  CAPABILITIES(7),
   CREATE_FROM_XML(10),
   DEFINE(11),
   DESTROY(12),
@@ -48,6 +49,7 @@ public enum Procedure {
   SET_TIME(338),
   DOMAIN_CAPABILITIES(342),
   COMPARE_CPU(393),
+  BASELINE_CPU(394),
   CREATE_CHECKPOINT(411),
   CHECKPOINT_XML(412),
   LIST_CHECKPOINTS(413),

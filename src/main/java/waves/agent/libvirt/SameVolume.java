@@ -2,6 +2,7 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.util.Optional;
+import waves.agent.hypervisor.Compatibility.Way;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volume;
 
@@ -22,6 +23,12 @@ record SameVolume(Disk disk, Volume volume) implements Need {
   @Override
   public String words() {
     return "the same " + disk.words();
+  }
+
+  /** The volume was identified on its own host. */
+  @Override
+  public Way way() {
+    return Way.OUT;
   }
 
   @Override

@@ -131,7 +131,8 @@ final class StateFiles {
     return names(definitions).stream().map(RealPath::followed).collect(Collectors.toSet());
   }
 
-  private static List<String> names(List<Element> definitions) {
+  /** The paths of the NVRAM, TPM state and memory files that these definitions name. */
+  static List<String> names(List<Element> definitions) {
     List<String> names = new ArrayList<>();
     for (Element domain : definitions) {
       for (Element store : children(child(domain, "os"), "nvram|varstore|loader")) {

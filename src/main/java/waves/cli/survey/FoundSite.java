@@ -1,7 +1,5 @@
 package waves.cli.survey;
 
-import static waves.site.Dedicated.ORDINARY_MIB;
-
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
@@ -61,7 +59,8 @@ final class FoundSite {
         notes);
     Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
     List<Vm> vms = new ArrayList<>();
-    boolean hugePages = found.hosts().stream().anyMatch(FoundSite::hasHugePages);
+    boolean hugePages =
+        found.hosts().stream().anyMatch(host -> Dedicated.parse(host.dedicated()).hasHugePages());
     Map<String, String> hostByVm = new HashMap<>();
     for (FoundHost host : found.hosts()) {
       for (FoundGuest guest : host.guests()) {
@@ -76,24 +75,12 @@ final class FoundSite {
     Set<String> used = new TreeSet<>();
     vms.forEach(vm -> used.addAll(vm.rules().dedicated().amounts().keySet()));
     List<Host> hosts =
-        found.hosts().stream().map(host -> host(host).withDedicated(offered(host, used))).toList();
+        found.hosts().stream()
+            .map(host ->
+                host(host).withDedicated(Dedicated.parse(host.dedicated()).offered(used, RESERVE)))
+            .toList();
     return SiteCheck.require(
         new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
-  }
-
-  private static boolean hasHugePages(FoundHost host) {
-    return host.dedicated().contains("huge");
-  }
-
-  /** Ordinary memory needs a limit of its own only beside huge pages. The host lives on it too. */
-  private static Dedicated offered(FoundHost host, Set<String> used) {
-    Dedicated all = Dedicated.parse(host.dedicated());
-    Map<String, Long> amounts = new HashMap<>(all.stating(used).amounts());
-    amounts.remove(ORDINARY_MIB);
-    if (hasHugePages(host) && all.amounts().get(ORDINARY_MIB) instanceof Long mib) {
-      amounts.put(ORDINARY_MIB, (long) (mib * (1 - RESERVE)));
-    }
-    return Dedicated.of(amounts);
   }
 
   private static Host host(FoundHost host) {
@@ -109,10 +96,6 @@ final class FoundSite {
   }
 
   private static Vm vm(FoundGuest guest, FoundHost host, Limits limits, boolean hugePages) {
-    Map<String, Long> taken = new HashMap<>(Dedicated.parse(guest.dedicated()).amounts());
-    if (!hugePages) {
-      taken.remove(ORDINARY_MIB);
-    }
     return new Vm(
             guest.vm(),
             host.host(),
@@ -127,7 +110,7 @@ final class FoundSite {
             null,
             List.of())
         .withUuid(guest.uuid())
-        .withRules(VmRules.NONE.withDedicated(Dedicated.of(taken)))
+        .withRules(VmRules.NONE.withDedicated(Dedicated.parse(guest.dedicated()).taken(hugePages)))
         .withDisks(VmDisks.UNSTATED.withBytes(guest.localDiskBytes()));
   }
 

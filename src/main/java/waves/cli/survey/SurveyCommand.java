@@ -188,8 +188,7 @@ final class SurveyCommand extends SteeringCommand {
     var trying = new Ahead<>(client::paths);
     Cpus cpus = client.cpus();
     // The leader now knows what the destinations lack, and the plan must too.
-    Measurements latest =
-        cpus.misfits().isEmpty() && measured.refused().isEmpty() ? measured : client.measurements();
+    Measurements latest = client.measurements();
     var known =
         new Ahead<>(() ->
             new Known(
@@ -210,15 +209,7 @@ final class SurveyCommand extends SteeringCommand {
         .limit(MOST_PATHS_SHOWN)
         .map(SurveyCommand::words)
         .forEach(problems::add);
-    cpus.misfits().stream()
-        .limit(MOST_REASONS_SHOWN)
-        .map(SurveyCommand::words)
-        .forEach(problems::add);
-    if (cpus.misfits().size() > MOST_REASONS_SHOWN) {
-      problems.add(
-          "Destinations lack %,d more things: see --json."
-              .formatted(cpus.misfits().size() - MOST_REASONS_SHOWN));
-    }
+    problems.addAll(FitText.problems(cpus));
     if (writeLab) {
       add(
           problems,
@@ -425,17 +416,6 @@ final class SurveyCommand extends SteeringCommand {
         .formatted(path.source(), path.destination(), path.link(), path.address(), path.error());
   }
 
-  private static String words(Cpus.Misfit misfit) {
-    return "%s cannot take %s, as %s. %s"
-        .formatted(
-            StatusText.names(misfit.hosts()),
-            StatusText.names(misfit.vms()),
-            misfit.reason(),
-            misfit.otherHosts() == 0
-                ? "No destination can: mend that, or move them cold."
-                : "They will go to the other destinations.");
-  }
-
   private static void add(List<String> problems, String what, List<String> names) {
     if (!names.isEmpty()) {
       problems.add(what + ": " + StatusText.names(names));
@@ -496,6 +476,7 @@ final class SurveyCommand extends SteeringCommand {
       out.println("Every agent and hypervisor answers.");
     }
     survey.problems().forEach(problem -> out.println("PROBLEM  " + problem));
+    FitText.notes(survey.cpus()).forEach(out::println);
     survey.traffic().print(out);
     StatusText.printLinks(measured.links(), out);
     out.println();

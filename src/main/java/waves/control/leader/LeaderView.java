@@ -39,6 +39,7 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.planner.api.Dispatcher;
 import waves.planner.api.Move;
+import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments;
 import waves.site.Store;
 
@@ -258,6 +259,11 @@ public final class LeaderView {
       List<Misfit> misfits, Function<String, Set<String>> destinations, boolean whole, double atS) {
     registry.impediments.misfits.found(misfits, destinations, whole, atS);
     registry.impediments.followLedger();
+  }
+
+  /** Takes what guests must have to themselves. It too may be called after the read. */
+  public void foundExclusives(Exclusives exclusives) {
+    registry.impediments.found(exclusives);
   }
 
   /** Takes the round trips that probes found, by path. It too may be called after the read. */

@@ -34,10 +34,11 @@ final class Unchecked {
     List<String> all = new ArrayList<>();
     if (!unasked.isEmpty()) {
       all.add(
-          "processors, devices, networks and storage, on %,d of %,d hosts such as %s: only a cluster's libvirt hosts are asked"
+          "processors, devices, networks, storage, ports, domain names, saved images and NVRAM files, on %,d of %,d hosts such as %s: only a cluster's libvirt hosts are asked"
               .formatted(unasked.size(), hosts.size(), unasked.getFirst()));
     }
-    if (moving.stream().allMatch(vm -> vm.rules().dedicated().isEmpty())
+    if (!unasked.isEmpty()
+        && moving.stream().allMatch(vm -> vm.rules().dedicated().isEmpty())
         && hosts.stream().allMatch(host -> host.dedicated().isEmpty())) {
       all.add("room for pinned CPUs and huge pages, since the files state no `dedicated`");
     }
@@ -53,7 +54,9 @@ final class Unchecked {
             all.add(
                 "the round trip from %s to %s, which counts as 0 until a survey has timed it"
                     .formatted(halls.from(), halls.to())));
-    all.add("domains, saved images and NVRAM files that a destination has under a guest's name");
+    all.add(
+        "a network card's offloads, and a fixed console port that an earlier arrival may be given"
+            + " automatically");
     return List.copyOf(all);
   }
 }

@@ -52,7 +52,7 @@ public record Backlog(
   }
 
   public Backlog with(Impediments known) {
-    Site labelled = Impediments.labelled(site, known.refusals());
+    Site labelled = Impediments.labelled(known.exclusives().appliedTo(site), known.refusals());
     return new Backlog(
         labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripsS, disks);
   }
@@ -199,7 +199,8 @@ public record Backlog(
         guests.put(vm, new Impediments.Impediment(obstacle, false));
       }
     });
-    return new Impediments(guests, impediments.hosts(), impediments.refusals());
+    return new Impediments(
+        guests, impediments.hosts(), impediments.refusals(), impediments.exclusives());
   }
 
   public Backlog withHosts(List<Host> hosts) {

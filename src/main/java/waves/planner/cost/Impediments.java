@@ -29,13 +29,17 @@ import waves.site.VmRules;
  * @param guests by VM, why it cannot move live, whether or not it has been asked to
  * @param hosts by host, why guests are not sent there
  * @param refusals by VM, the hosts that have said that they cannot take it
+ * @param exclusives what keeps guests from sharing a host
  */
 public record Impediments(
-    Map<String, Impediment> guests, Map<String, Impediment> hosts, Map<String, Refusal> refusals) {
+    Map<String, Impediment> guests,
+    Map<String, Impediment> hosts,
+    Map<String, Refusal> refusals,
+    Exclusives exclusives) {
   public static final Impediments NONE = new Impediments(Map.of(), Map.of());
 
   public Impediments(Map<String, Impediment> guests, Map<String, Impediment> hosts) {
-    this(guests, hosts, Map.of());
+    this(guests, hosts, Map.of(), Exclusives.NONE);
   }
 
   /**

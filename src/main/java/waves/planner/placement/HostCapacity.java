@@ -46,6 +46,9 @@ public final class HostCapacity {
   private final Rack rack;
   private final Multiset<String> soft = HashMultiset.create();
 
+  /** Its VMs that have claims, which few do. */
+  private final List<Placed> claimants = new ArrayList<>();
+
   private long freeBytes;
   private double freeVcpus;
   private double freeDiskBytes;
@@ -129,12 +132,12 @@ public final class HostCapacity {
   }
 
   @Nullable Constraint broken(Vm vm) {
-    return Constraint.broken(vm, host, mates(vm.spreadGroup()));
+    return Constraint.broken(vm, host, mates(vm));
   }
 
   /** The VMs that keep this one off the host. */
   List<Vm> rivals(Vm vm) {
-    return mates(vm.spreadGroup()).stream()
+    return mates(vm).stream()
         .filter(mate -> Constraint.HARD.stream().anyMatch(rule -> rule.parts(vm, host, mate)))
         .map(Placed::vm)
         .toList();
@@ -155,8 +158,20 @@ public final class HostCapacity {
     return SOFT_STEP * mates / (mates + SOFT_STEP - 1);
   }
 
-  private List<Placed> mates(String group) {
-    return group.isEmpty() ? List.of() : rack.spread.get(group);
+  /**
+   * The VMs that a constraint might keep apart from this one: of its spread group, or with claims.
+   */
+  private List<Placed> mates(Vm vm) {
+    String group = vm.spreadGroup();
+    List<Placed> spread = group.isEmpty() ? List.of() : rack.spread.get(group);
+    if (claimants.isEmpty() || vm.rules().claims().isEmpty()) {
+      return spread;
+    }
+    List<Placed> all = new ArrayList<>(spread);
+    claimants.stream()
+        .filter(other -> group.isEmpty() || !group.equals(other.vm().spreadGroup()))
+        .forEach(all::add);
+    return all;
   }
 
   /** The share in use of whichever is fullest, memory, vCPUs or disks, if the VM came. */
@@ -201,7 +216,7 @@ public final class HostCapacity {
     int count = 0;
     for (Constraint rule : Constraint.HARD) {
       count +=
-          rule.breaches(vm, host, mates(vm.spreadGroup()))
+          rule.breaches(vm, host, mates(vm))
               - (leaving != null && rule.parts(vm, host, new Placed(leaving, host)) ? 1 : 0)
               + (coming != null && rule.parts(vm, host, new Placed(coming, host)) ? 1 : 0);
     }
@@ -214,6 +229,11 @@ public final class HostCapacity {
     freeDiskBytes -= (double) (sign * vm.disks().localBytes());
     freeDedicated = freeDedicated.less(vm.rules().dedicated(), sign);
     list(vm.spreadGroup(), vm, sign);
+    if (!vm.rules().claims().isEmpty() && sign > 0) {
+      claimants.add(new Placed(vm, host));
+    } else if (!vm.rules().claims().isEmpty()) {
+      claimants.remove(new Placed(vm, host));
+    }
     String group = vm.rules().softSpreadGroup();
     if (!group.isEmpty()) {
       soft.setCount(group, soft.count(group) + sign);

@@ -28,7 +28,11 @@ public final class NoRoom {
    * @param apart the hosts, or racks, among them that have none of its spread group
    * @param inTheWay the constraints that bar those with room, if all of those are barred
    */
-  private record Hosts(long suitable, long largeEnough, long apart, List<Constraint> inTheWay) {}
+  private record Hosts(long suitable, long largeEnough, long apart, List<Constraint> inTheWay) {
+    String rules(Vm vm) {
+      return inTheWay.stream().map(rule -> rule.words(vm)).collect(joining(" or "));
+    }
+  }
 
   private final Map<Map.Entry<String, Shape>, Hosts> byShape = new HashMap<>();
   private final Backlog backlog;
@@ -127,6 +131,10 @@ public final class NoRoom {
       return "%s needs %s, more than any host in %s has%s; add a larger host, or shrink the VM"
           .formatted(who, size, hall, among);
     }
+    if (hosts.inTheWay.contains(new Constraint.Claims())) {
+      return "%s is kept off every host with room in %s by %s; give one of them another, or add hosts"
+          .formatted(who, hall, hosts.rules(misfit));
+    }
     if (!misfit.spreadGroup().isEmpty() && spreadMembers(job, misfit) > hosts.apart) {
       return "%s has no %s left in %s apart from spread group %s%s; add a %2$s, or split that group"
           .formatted(
@@ -138,10 +146,7 @@ public final class NoRoom {
     }
     if (!hosts.inTheWay.isEmpty()) {
       return "%s is kept off every host with room in %s by %s; add hosts, or loosen that rule"
-          .formatted(
-              who,
-              hall,
-              hosts.inTheWay.stream().map(rule -> rule.words(misfit)).collect(joining(" or ")));
+          .formatted(who, hall, hosts.rules(misfit));
     }
     return job.declared
         ? "%s has no room left for all of group %s%s; add hosts there, or free some"

@@ -191,7 +191,10 @@ public final class Placement {
   private static boolean isPlain(Job job) {
     return job.halls.size() > 1
         && job.vms().stream()
-            .allMatch(vm -> vm.rules().needs().isEmpty() && vm.rules().dedicated().isEmpty());
+            .allMatch(vm ->
+                vm.rules().needs().isEmpty()
+                    && vm.rules().claims().isEmpty()
+                    && vm.rules().dedicated().isEmpty());
   }
 
   /** Takes away the hosts that the jobs have been given, and returns what gives them back. */
@@ -407,6 +410,7 @@ public final class Placement {
         boolean choosy =
             needsSpeed
                 || job.split
+                || !move.vm.rules().claims().isEmpty()
                 || 2L * spread.getOrDefault(move.vm.spreadGroup(), 0)
                     > (move.vm.rules().spreadByRack() ? racks : options);
         double size = Math.max(move.vm.memoryBytes() / bytes, move.vm.vcpus() / vcpus);

@@ -62,7 +62,8 @@ final class Repacker {
       }
       undo(0);
     }
-    for (HostCapacity target : vm.spreadGroup().isEmpty() ? List.<HostCapacity>of() : hall) {
+    boolean hasRivals = !vm.spreadGroup().isEmpty() || !vm.rules().claims().isEmpty();
+    for (HostCapacity target : hasRivals ? hall : List.<HostCapacity>of()) {
       if (clearRivals(vm, target, hall, new HashSet<>(Set.of(vm)))) {
         return target;
       }
@@ -71,8 +72,8 @@ final class Repacker {
   }
 
   /**
-   * Sends the VMs of its spread group away from the host, or its rack, if all can go elsewhere.
-   * They may send others away in their turn, but none twice.
+   * Sends the VMs that it must keep apart from away from the host, or its rack, if all can go
+   * elsewhere. They may send others away in their turn, but none twice.
    */
   private boolean clearRivals(Vm vm, HostCapacity target, List<HostCapacity> hall, Set<Vm> asked) {
     if (trialsLeft <= 0

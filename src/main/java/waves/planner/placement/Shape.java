@@ -11,6 +11,7 @@ record Shape(
     long diskBytes,
     Dedicated dedicated,
     String spreadGroup,
+    List<String> claims,
     List<String> needs,
     List<String> ownHosts,
     List<String> emptiedHosts) {
@@ -21,6 +22,7 @@ record Shape(
         vm.disks().localBytes(),
         vm.rules().dedicated(),
         vm.spreadGroup(),
+        vm.rules().claims(),
         vm.rules().needs(),
         vm.rules().ownHosts(),
         vm.rules().emptiedHosts());

@@ -3,6 +3,7 @@ package waves.scheduler.api;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments.Refusal;
 import waves.planner.links.LinkState;
 import waves.planner.model.Compression;
@@ -21,6 +22,7 @@ import waves.planner.model.Compression;
  * @param outdatedGuests how many of the guests have yet to be sampled again for it
  * @param countedLinks those whose counters have given a rate, with or without an inventory
  * @param servedAfterwards whose disks the hall will still serve once it is emptied
+ * @param exclusives what keeps guests from sharing a host, as the hypervisors last said
  */
 public record Measurements(
     int wanted,
@@ -34,12 +36,14 @@ public record Measurements(
     List<CountedLink> countedLinks,
     List<Excess> excess,
     List<Refused> refused,
-    List<String> servedAfterwards) {
-  /** An earlier scheduler reports none of the last three. */
+    List<String> servedAfterwards,
+    Exclusives exclusives) {
+  /** An earlier scheduler reports none of the last four. */
   public Measurements {
     excess = Objects.requireNonNullElse(excess, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
     servedAfterwards = Objects.requireNonNullElse(servedAfterwards, List.of());
+    exclusives = Objects.requireNonNullElse(exclusives, Exclusives.NONE);
   }
 
   /** VMs that the same destinations have said that they cannot take. */

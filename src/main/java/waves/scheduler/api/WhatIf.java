@@ -309,7 +309,7 @@ public record WhatIf(
 
       Site site = countedOnce(traffic == null ? all.site() : traffic.appliedTo(all.site()));
       return new Backlog(
-          Impediments.labelled(site, refusals),
+          Impediments.labelled(measurements.exclusives().appliedTo(site), refusals),
           goals,
           Maps.filterKeys(all.inFlight(), drained::containsKey),
           all.controls(),

@@ -36,6 +36,7 @@ import waves.control.proto.SplitState;
 import waves.planner.api.Dispatcher;
 import waves.planner.api.Move;
 import waves.planner.api.Outlook;
+import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments;
 import waves.planner.cost.Impediments.Impediment;
 import waves.planner.links.LinkState;
@@ -142,7 +143,19 @@ public final class StatusReader {
     if (dispatcher == null) {
       return () ->
           new Measurements(
-              0, List.of(), List.of(), 0, 0, 0, 0, 0, counted, List.of(), List.of(), List.of());
+              0,
+              List.of(),
+              List.of(),
+              0,
+              0,
+              0,
+              0,
+              0,
+              counted,
+              List.of(),
+              List.of(),
+              List.of(),
+              Exclusives.NONE);
     }
     VmTable vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
@@ -193,7 +206,8 @@ public final class StatusReader {
           counted,
           excess,
           refused(impediments),
-          served);
+          served,
+          impediments.exclusives());
     };
   }
 

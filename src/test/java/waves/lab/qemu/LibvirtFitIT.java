@@ -47,6 +47,8 @@ import waves.agent.libvirt.LibvirtDriver;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
+import waves.control.proto.Claim;
+import waves.control.proto.Held;
 import waves.world.GuestLoad;
 
 /** Which guests a real libvirt takes, what a survey foresees of that, and who is blamed. */
@@ -502,6 +504,100 @@ final class LibvirtFitIT {
     destination.destroy("pinned-1", attempt);
     destination.settle("pinned-1", attempt, Ending.TURNED_BACK);
     turnBack("pinned-2");
+  }
+
+  @Test
+  void aSurveyFindsTheNamesPortsAndFilesThatADestinationHasTaken() throws IOException {
+    Path nvram = root.resolve("twin_VARS.fd");
+    int port;
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    String console = "<graphics type='vnc' port='%d' autoport='no'/>".formatted(port);
+    String twin = LibvirtDriverIT.withNvram(xml("twin"), nvram);
+    assertThat(hosts.boot("a", twin.replace(DEVICES, console + DEVICES)).join()).isTrue();
+    // The hosts share one network, so the destination sees the guest's own console.
+    String listening = "another console or program listens at its TCP port " + port;
+    assertThat(heldAgainst("twin", destination)).containsExactly(listening);
+    assertThat(heldAgainst("twin", source)).anyMatch(why -> why.contains("set host_uuid"));
+
+    String uuid = source.guest("twin").orElseThrow().uuid();
+    String anyUuid = "<uuid>.*</uuid>";
+    try (Libvirt libvirt = hosts.daemon("b").connect()) {
+      var namesake = libvirt.define(xml("twin").replaceFirst(anyUuid, ""));
+      var renamed =
+          libvirt.define(
+              LibvirtDriverIT.withNvram(xml("twin-old"), nvram)
+                  .replaceFirst(anyUuid, "")
+                  .replace("</name>", "</name><uuid>" + uuid + "</uuid>"));
+      try {
+        assertThat(String.join("\n", heldAgainst("twin", destination)))
+            .contains("another domain named twin")
+            .contains("twin-old has the same UUID")
+            .contains("twin-old uses " + nvram);
+      } finally {
+        libvirt.undefine(namesake);
+        libvirt.undefine(renamed);
+      }
+    }
+  }
+
+  @Test
+  void aRomThatHasGrownSinceTheBootIsNamed() throws IOException {
+    Path rom = Files.write(root.resolve("card.rom"), new byte[200 << 10]);
+    String card = "<interface type='user'><model type='e1000'/>%s</interface>";
+    boot("netboot", DEVICES, card.formatted("<rom file='%s'/>".formatted(rom)) + DEVICES);
+    Files.write(rom, new byte[256 << 10]);
+    assertThat(objections(terms("netboot"))).isEmpty();
+    Files.write(rom, new byte[300 << 10]);
+    assertThat(objections(terms("netboot")))
+        .singleElement()
+        .asString()
+        .contains("the ROM " + rom + " takes 512 KiB and not 256");
+    List<String> byName =
+        terms("netboot").stream()
+            .filter(need -> need.contains("Firmware"))
+            .map(need -> need.replace(rom.toString(), "kvmvapic.bin"))
+            .toList();
+    assertThat(objections(byName)).singleElement().asString().contains("kvmvapic.bin takes");
+  }
+
+  /** The guest's host is made older by taking a feature out of what it tells. */
+  @Test
+  void aGuestLikeItsHostWouldGainTheFeaturesOfANewerOne() throws IOException {
+    boot("gaining", "<features>", "<cpu mode='maximum'/><features>");
+    assertThat(objections(terms("gaining"))).isEmpty();
+    assertThat(
+            objections(
+                terms("gaining").stream().map(need -> need.replace("\"sse2\",", "")).toList()))
+        .singleElement()
+        .asString()
+        .contains("would gain sse2 there");
+    assertThat(terms("plain")).noneMatch(need -> need.contains("NoNewerCpu"));
+  }
+
+  @Test
+  void aDiskFolderAtAnotherPathThanNovasIsRefused() throws IOException {
+    assertThat(
+            objections(
+                List.of(
+                    "{\"@type\":\"SameDiskFolder\",\"store\":\"\",\"path\":\"/var/lib/nova/instances\"}")))
+        .singleElement()
+        .asString()
+        .startsWith("Nova would look for the disks in /var/lib/nova/instances");
+  }
+
+  /** What a host says of the things that the guest claims. */
+  private List<String> heldAgainst(String vm, Hypervisor host) throws IOException {
+    List<String> keys =
+        source.capability(Compatibility.class).orElseThrow().claims().getClaimsList().stream()
+            .filter(claim -> claim.getVm().equals(vm))
+            .map(Claim::getKey)
+            .toList();
+    return host.capability(Compatibility.class).orElseThrow().claims().getHeldList().stream()
+        .filter(held -> keys.contains(held.getKey()))
+        .map(Held::getObjection)
+        .toList();
   }
 
   private void assertTaken(String vm) throws IOException {

@@ -1,5 +1,6 @@
 package waves.control.leader.agents;
 
+import com.google.common.base.Strings;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -149,7 +150,11 @@ public final class AgentRegistry {
     return find(host) instanceof Session session && session.listing instanceof Listing listing
         ? listing.getDiskFoldersList().stream()
             .filter(folder -> folder.getSizeBytes() > 0)
-            .map(folder -> new DiskFolders.Folder(folder.getStore(), folder.getFreeBytes()))
+            .map(folder ->
+                new DiskFolders.Folder(
+                    folder.getStore(),
+                    folder.getFreeBytes(),
+                    Strings.emptyToNull(folder.getUnwritable())))
             .toList()
         : List.of();
   }

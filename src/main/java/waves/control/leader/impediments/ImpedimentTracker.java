@@ -30,6 +30,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
+import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments;
 import waves.planner.cost.Impediments.Impediment;
 import waves.planner.work.Goal;
@@ -53,6 +54,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   public final UnprovedNetworks networks;
   private final Ledger ledger;
   private final CloudLimits cloud;
+  private final Rivals rivals;
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
   private final Map<String, Obstacle> listed = new HashMap<>();
@@ -68,6 +70,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     this.reachable = reachable;
     networks = new UnprovedNetworks(ledger, this::changed);
     cloud = new CloudLimits(ledger);
+    rivals = new Rivals(ledger);
   }
 
   public Impediments current() {
@@ -90,7 +93,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
       misfits.refusals().forEach((vm, own) -> refusals.merge(vm, own, Impediments.Refusal::and));
       bookings.addTo(byVm, refusals);
       byVm.replaceAll(this::keepingItsWay);
-      snapshot = new Impediments(byVm, byHost, refusals);
+      snapshot = new Impediments(byVm, byHost, refusals, rivals.known());
     }
     return snapshot;
   }
@@ -110,6 +113,13 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   /** Rises whenever {@link #current} changes. */
   public long revision() {
     return revision;
+  }
+
+  /** Takes what a check has found that guests must have to themselves. */
+  public void found(Exclusives exclusives) {
+    if (rivals.found(exclusives)) {
+      changed();
+    }
   }
 
   private void changed() {
@@ -138,6 +148,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
 
   public boolean mayGoTo(String vm, String host) {
     return !misfits.bars(vm, host)
+        && !rivals.bars(vm, host)
         && !bookings.bars(vm, host)
         && !hosts.isClosed(host)
         && !cloud.bars(vm, host)
@@ -172,7 +183,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     if (!Census.isCurrent(ledger, host, listing)) {
       return;
     }
-    if (listing.getTellsNeeds()) {
+    if (listing.getTellsNeeds() || listing.getTellsClaims()) {
       misfits.heard(host);
     }
     for (Guest guest : listing.getGuestsList()) {
@@ -290,7 +301,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
             .filter(host -> goal.halls().contains(host.hall()) && untried.test(host.name()))
             .filter(host -> reachable.test(host.name()) && !hosts.isClosed(host.name()))
             .filter(host -> !misfits.bars(vm, host.name()) && !bookings.bars(vm, host.name()))
-            .filter(host -> !cloud.bars(vm, host.name()))
+            .filter(host -> !cloud.bars(vm, host.name()) && !rivals.bars(vm, host.name()))
             .anyMatch(host -> Admissions.wouldFit(ledger, tracked, host));
   }
 
@@ -306,6 +317,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
             : command.getMove().getVmsList();
     if (entry.hasJoined()
         || asksAfresh
+        || command.getSetPreparing()
         || command.getMove().getBack()
         || named.stream().anyMatch(misfits::concerns)) {
       misfits.review();

@@ -94,7 +94,7 @@ public final class Misfits {
    * Takes what a check has found, in place of all that was known.
    *
    * @param destinations by VM, those of its way that answered
-   * @param whole every host that was asked has answered
+   * @param whole every host has answered, and nothing but the misfits calls for another check
    */
   public void found(
       List<Misfit> misfits,

@@ -3,11 +3,15 @@ package waves.control.leader.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.DiskRules;
@@ -33,8 +37,12 @@ public final class DiskFolders {
   /** The folders that one agent can read. */
   public record HostFolders(String host, List<Folder> folders) {}
 
-  /** A store's folder, or with no name that for local disks. */
-  public record Folder(String store, long freeBytes) {}
+  /**
+   * A store's folder, or with no name that for local disks.
+   *
+   * @param unwritable the path, at or below it, that a copy would write and the agent may not
+   */
+  public record Folder(String store, long freeBytes, @Nullable String unwritable) {}
 
   private record Wanted(String store, List<String> halls) {}
 
@@ -42,6 +50,10 @@ public final class DiskFolders {
   private final VmTable vms;
   private final List<Host> hosts;
   private final Map<String, List<String>> storesByHost = new HashMap<>();
+
+  /** By host and store, the folder that the agent may not write. */
+  private final Table<String, String, String> unwritable = TreeBasedTable.create();
+
   private final Map<String, Double> spaceBytes = new HashMap<>();
 
   /** What shared stores have left beside the seeds that are still filling them. */
@@ -62,6 +74,9 @@ public final class DiskFolders {
     for (HostFolders own : listed) {
       storesByHost.put(own.host, own.folders.stream().map(Folder::store).toList());
       for (Folder folder : own.folders) {
+        if (folder.unwritable != null) {
+          unwritable.put(own.host, folder.store, folder.unwritable);
+        }
         if (folder.store.isEmpty()) {
           spaceBytes.put(
               own.host,
@@ -103,7 +118,9 @@ public final class DiskFolders {
           refusals.merge(vm.name(), refusal, Refusal::and);
         }
       }
-      if (move.host().isEmpty()
+      if (move.obstacle() == null && unwritableSource(vm, copies) instanceof Obstacle closed) {
+        disks.put(vm.name(), new DiskMove(move.bytes(), move.fromStore(), move.toStore(), closed));
+      } else if (move.host().isEmpty()
           && move.obstacle() == null
           && all.impediments().holding(vm.name()) == null
           && reserve(stores, move.bytes() - vm.vm().disks().localBytes())
@@ -121,7 +138,39 @@ public final class DiskFolders {
         .refusing(refusals);
   }
 
+  /** A source sets the old image aside in its own folder, and so must write there too. */
+  private @Nullable Obstacle unwritableSource(VmState vm, List<DiskCopy> copies) {
+    for (DiskCopy copy : copies) {
+      if (unwritable.get(vm.host().name(), copy.getFromStore()) instanceof String path) {
+        return new Obstacle(
+            "the agent of %s may not write its disk folder %s; give the agent's user write access to it"
+                .formatted(vm.host().name(), path),
+            null);
+      }
+    }
+    return null;
+  }
+
+  /** The hosts of the wanted halls that cannot take a copy on the store. */
   private Refusal lacking(Wanted wanted) {
+    Refusal missing = missing(wanted);
+    Map<String, String> closed = new TreeMap<>();
+    for (Host host : hosts) {
+      if (wanted.halls.contains(host.hall())
+          && unwritable.get(host.name(), wanted.store) instanceof String path) {
+        closed.put(host.name(), path);
+      }
+    }
+    if (closed.isEmpty()) {
+      return missing;
+    }
+    String path = closed.values().iterator().next();
+    return new Refusal(
+            "an agent that may write its disk folder " + path, Set.copyOf(closed.keySet()))
+        .and(missing);
+  }
+
+  private Refusal missing(Wanted wanted) {
     return new Refusal(
         "an agent that was started with %s, and can read that folder"
             .formatted(DiskRules.folderOption(wanted.store)),
