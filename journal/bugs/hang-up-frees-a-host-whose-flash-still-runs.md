@@ -6,7 +6,7 @@
 
 **Cause.** A free lock was taken as proof, but Python, ssh and sudo close the descriptors that hold it.
 
-**Fix.** A run that was cut short also lasts while any process has it in its environment, or is a later orphan of its process group. A first fix watched only the program's own process. A child that both leaves the group and hides its environment is still missed.
+**Fix.** A run that was cut short also lasts while any process has it in its environment, or is a later orphan of its process group. A first fix watched only the program's own process. A daemon that both left the group and cleared its environment was still missed, until each run [marked its descendants by a resource limit](../program-runs.md#finding-what-a-run-left-behind).
 
 **Test.** `LocalRunTest.aChildThatLacksTheLocks…`.
 

@@ -24,10 +24,19 @@ record LocalRun(String id, Process process) {
       throws IOException {
     String id = UUID.randomUUID().toString();
     String script = Resources.toString(Resources.getResource(LocalRun.class, "program.sh"), UTF_8);
-    String lock = lock(Files.createDirectories(locks), id).toString();
+    Path lock = lock(Files.createDirectories(locks), id);
     Path ofHost = lockOfHost(locks, cluster, host);
     Process process =
-        new ProcessBuilder("sh", "-c", script, "waves", program, host, lock, ofHost.toString())
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                script,
+                "waves",
+                program,
+                host,
+                lock.toString(),
+                ofHost.toString(),
+                Survivors.mark(lock.getFileName().toString()))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     int word = process.getInputStream().read();

@@ -1,6 +1,6 @@
 # shellcheck shell=sh
 # Runs the operator's program on a host, under two locks (LocalRun.java).
-# Given the program, the host, the run's lock and the host's.
+# Its arguments are the program, the host, the run's lock file, the host's lock file and the run's mark.
 exec 9>"$3"
 flock 9 || exit
 # A restored cluster may have forgotten a run that is still at work.
@@ -17,7 +17,7 @@ trap 'signalled=1' HUP INT QUIT TERM
   read -r process 2>/dev/null </proc/self/stat
   printf '%s\n' "$boot" "WAVES_RUN=$WAVES_RUN" "$process" | tee "$3" >"$4" || exit
   # Standard output is kept for the command's own words or JSON.
-  exec "$1" "$2" >&2 </dev/null
+  exec prlimit --locks="$5:" -- "$1" "$2" >&2 </dev/null
 )
 status=$?
 # What the program started has the locks too. It keeps them only if the program may have been cut short.

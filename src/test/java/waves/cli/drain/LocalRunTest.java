@@ -19,7 +19,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 
 @EnabledOnOs(OS.LINUX)
 class LocalRunTest {
@@ -95,7 +94,12 @@ class LocalRunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"env -i", "setsid -w"})
+  @ValueSource(
+      strings = {
+        "env -i /usr/bin/setsid",
+        "prlimit --locks=unlimited env -i",
+        "prlimit --locks=unlimited setsid -w"
+      })
   void aChildThatLacksTheLocksKeepsItsHostThoughItsProgramIsKilled(String tool) throws Exception {
     LocalRun run = prepare(tool + " /bin/sh -c '" + WORK + "' 8>&- 9>&-; true");
     run.go();
@@ -111,14 +115,12 @@ class LocalRunTest {
   }
 
   @Test
-  @KnownBug(value = "hang-up-frees-a-host-whose-flash-still-runs", failsWith = "it has ended")
-  void soDoesOneThatLeavesItsGroupAndItsEnvironment() throws Exception {
-    aChildThatLacksTheLocksKeepsItsHostThoughItsProgramIsKilled("env -i /usr/bin/setsid");
-  }
-
-  @Test
   void aProcessGroupOfAnEarlierContainerIsNotThisOnes() throws Exception {
-    LocalRun run = prepare("env -i /bin/sh -c '" + WORK + "' >/dev/null 2>&1 8>&- 9>&- & exit 255");
+    LocalRun run =
+        prepare(
+            "prlimit --locks=unlimited env -i /bin/sh -c '"
+                + WORK
+                + "' >/dev/null 2>&1 8>&- 9>&- & exit 255");
     run.go();
     until(() -> Files.exists(folder.resolve("working")));
     run.process().waitFor();
