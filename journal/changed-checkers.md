@@ -118,3 +118,16 @@ Its reader wrote none of them.
 A further model-run reading accepted these. `LinkAccountTest` has lower limits, as more room is held back. `FoundSplitTest` has its limit of 100 s again: its old link needs 589 s, so that case now
 expects the breach to be named, and a faster link has the clean audit. The open bug of busy disks has larger disks, since its marginal case had come to pass.
 `RestartRuleTest` expects a cold start at each vouch, which stops more schedulers. Not read line by line: the changed set-ups of `LibvirtDriverIT`, `QemuHazardsIT` and `checks/nova stalled-rollback`.
+
+## Replaced after 7eb84657
+
+Each trial fails at 7eb84657. With only these changes laid over it, each passes, except for the last, which then shows a fault of the product.
+
+| check (trial) | what was wrong | now | test |
+| --- | --- | --- | --- |
+| a rack that is safe on the operator's word (night 9500774) | A host was declared off, regained power behind a network cut, and booted a guest. The answer said that it rested on the operator's word, which the manual assumes to stay true. | That answer stands only if a power cut or a network cut has hidden the host for all the time from the word to the read. Half a second within reach ends it. | `exceptBehindACut…` |
+| `return` from several halls (mixed 9500929, 9501082) | The manual has it fetch VMs from a former target too. The audit allowed that only for a return from one hall. | The same rule serves both. A VM that never left may still not move. | `soDoesAReturnFromSeveralHalls` |
+| a group lands in one hall (mixed 9500421) | A `move --back` came between two members' crossings, so the group's goal had changed. | The second crossing may differ only if such a command of a member came in between, and it leads to the hall that is being emptied. The limit on the split still applies. | `aGroupThatIsMovedBack…` |
+| the simulated stop (drains 9500468) | The real agent retracts a pause whose stop was refused. The simulated one did not. | It does. The audit is unchanged. | none: nothing is excused |
+| events against status (cloud 77002008) | A VM was blocked again 0.2 s before the last read, and the leader logs blocks once a second. | The event of each such block must follow within 1.5 s. | none: the event is still demanded |
+| the simulated operator's status (disks 9500700) | It was a copy of the product's code that had fallen behind. | The operator calls the code that answers the API, so the audit now judges what users see. | every simulation |

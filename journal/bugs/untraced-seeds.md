@@ -419,18 +419,12 @@ The fourteen that were traced pass on their old commits with these fixes and the
 
 ## The search at b2c4c446
 
-10 of 7,014 trials failed, from seed 9,500,001. **None is traced, and none has a test.** Replay one at that commit with `bench/faults --KIND SEED`.
-Several are in a later evacuation, whose rules had just changed, so they may be regressions. They may also be the audit's faults.
+10 of 7,014 trials failed, from seed 9,500,001, and 2 of 2,640 at 7eb84657, from seed 77,000,001. All twelve fail at 7eb84657.
 
-| trial | what the audit said |
-| --- | --- |
-| drains 9500164 | regrouped was split for 635 s from 77 s, over the limit of 150 s. |
-| mixed 9500421 | In evacuation 2, by 20.250 s regrouped had been sent to both hall-c and hall-a. |
-| drains 9500468 | A report gave a pause of 2.75 s for one of 0.04 s. |
-| mixed 9500596 | vm-00000 began to move at 68.938 s though it was cancelled or never asked for. |
-| mixed 9500770 | vm-00014 began to move at 82.632 s though it was cancelled or never asked for. |
-| disks 9500700 | The request for vm-00005 was dropped. |
-| night 9500774 | In evacuation 2, at 21.945 s rb-000 was called safe, while b-0000 held vm-00011. |
-| disks 9500887 | In evacuation 2, at 25.679 s rb-000 was called safe, while its store ceph-b served a disk of vm-00009. |
-| mixed 9500929 | In evacuation 4, vm-00004 began to move at -0.087 s though it was cancelled or never asked for. |
-| mixed 9501082 | In evacuation 4, new-00003 began to move at -1.086 s though it was cancelled or never asked for. |
+| trials | whose fault | cause |
+| --- | --- | --- |
+| disks 9500887 | the product's | [A guest was booted on a silent host](guest-booted-on-a-silent-host-leaves-its-store-safe.md), and its store's rack was called safe. |
+| mixed 9500596, 9500770; cached 77000072 | the product's | Files or a reboot made or ended a request, which only a command may do. |
+| drains 9500164 | the product's | A group turned back, counting on a host that closed a second later. |
+| disks 9500700 | the simulator's, hiding one of the product's | The simulated operator had its own copy of the status code, without the branch for drains. With the real code, the VM waits for good behind blocked mates, and is not called blocked. |
+| night 9500774; mixed 9500929, 9501082, 9500421; drains 9500468; cloud 77002008 | the checks' | [Replaced](../changed-checkers.md#replaced-after-7eb84657). |

@@ -93,7 +93,8 @@ final class AffinityCheck {
             && !other.to.equals(one.to)
             && night.hall(other.member.hostAt(one.atS)).equals(other.to)
             && !other.member.wasDead(other.atS, one.atS)
-            && night.unitOf(one.member, other.atS, one.atS).contains(other.member)) {
+            && night.unitOf(one.member, other.atS, one.atS).contains(other.member)
+            && !wasTurnedBack(night, members, one.to, other.atS, one.atS)) {
           findings.breach(
               "by %.3f s %s had been sent to both %s and %s",
               night.since(one.atS), group, other.to, one.to);
@@ -101,6 +102,21 @@ final class AffinityCheck {
         }
       }
     }
+  }
+
+  /**
+   * Whether a {@code move --back} of a member came between two crossings, and the later one led to
+   * the hall that is being emptied. The group then has one goal, which the first member follows.
+   */
+  private static boolean wasTurnedBack(
+      Night night, List<GuestHistory> members, String hall, double firstS, double secondS) {
+    return hall.equals(night.site.evacuation().from())
+        && night.requests.stream()
+            .filter(request -> request.action() == Event.Action.MOVE_BACK)
+            .filter(request -> request.outcome() != Event.Outcome.REFUSED)
+            .filter(request -> firstS <= request.atS() && request.sentS() <= secondS)
+            .anyMatch(request ->
+                members.stream().anyMatch(one -> request.names().contains(one.vm().name())));
   }
 
   private static double countedS(Night night, List<GuestHistory> members, Split split) {

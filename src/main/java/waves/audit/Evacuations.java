@@ -148,7 +148,9 @@ final class Evacuations {
         case Request request when request.action() == Action.RETURN -> {
           if (request.sentS() >= change.sentS()) {
             events.addAll(
-                targets(change).size() > 1 ? List.of(request) : forThoseThatLeft(request, earlier));
+                targets(change).size() > 1
+                    ? fromSeveralHalls(request, from, earlier)
+                    : forThoseThatLeft(request, earlier));
           }
         }
         case Request request -> {
@@ -191,6 +193,24 @@ final class Evacuations {
     var night = new Night(run.world.withSite(site), List.of(events), run, closed);
     night.changedS = cutS;
     return night;
+  }
+
+  /**
+   * A return from several halls, and its leave to fetch the guests that left the same hall before
+   * files changed only the targets. {@link #spelledOut} adds those that have left since.
+   */
+  private static List<Request> fromSeveralHalls(Request back, String hall, List<Night> earlier) {
+    Night before = earlier.getLast();
+    List<String> left =
+        before.guests().stream()
+            .map(guest -> guest.vm().name())
+            .filter(vm -> leftForOtherTargets(earlier, vm))
+            .toList();
+    return back.outcome() == Outcome.REFUSED
+            || left.isEmpty()
+            || !before.site.evacuation().from().equals(hall)
+        ? List.of(back)
+        : List.of(back, as(back, Action.MOVE_BACK, left, Outcome.UNANSWERED));
   }
 
   /** Its beginning, and its stop if it has had one. */

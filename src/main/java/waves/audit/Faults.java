@@ -18,6 +18,9 @@ final class Faults {
   /** From a fault's end until its node has started, reconnected or been replaced as leader. */
   static final double RECOVERY_S = 5;
 
+  /** The faults under which a host can neither be heard nor be dialled. */
+  private static final Set<String> SILENCING = Set.of("power-cut", "partition", "cut");
+
   private record Span(Event.FaultBegan began, double endS) {
     boolean overlaps(double fromS, double toS) {
       return began.atS() <= toS && fromS <= endS;
@@ -97,6 +100,17 @@ final class Faults {
   /** Whether a fault hit the agent or hypervisor of one of these hosts. */
   boolean onNodes(Collection<String> hosts, double fromS, double toS) {
     return spans.stream().anyMatch(span -> span.overlaps(fromS, toS) && span.onNodeOf(hosts));
+  }
+
+  /** Whether the host was without power or cut off from the network for all of this time. */
+  boolean keptSilent(String host, double fromS, double toS) {
+    RangeSet<Double> silent = TreeRangeSet.create();
+    for (Span span : spans) {
+      if (SILENCING.contains(span.began.action()) && span.names(List.of(host))) {
+        silent.add(Range.closed(span.began.atS(), span.endS));
+      }
+    }
+    return silent.encloses(Range.closed(fromS, Math.max(fromS, toS)));
   }
 
   /** The whole of each failure that the host had in this time, with its recovery. */

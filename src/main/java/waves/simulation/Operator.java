@@ -1,35 +1,28 @@
 package waves.simulation;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Standing;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Ledger;
-import waves.control.ledger.rows.VmState;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
 import waves.control.replica.SchedulerCore;
-import waves.planner.api.Dispatcher;
-import waves.planner.api.Waits;
-import waves.planner.work.Obstacle;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
@@ -138,7 +131,7 @@ final class Operator {
             core.read(
                 (Optional<LeaderView> view) -> {
                   if (view.isPresent() && view.get().dispatcher() != null) {
-                    List<Event.StatusRead> reads = status(view.get(), vms, sentS);
+                    List<Event.StatusRead> reads = status(reader(replica, view.get()), vms, sentS);
                     carry(
                         replica.node,
                         node,
@@ -203,42 +196,35 @@ final class Operator {
         replica.node.nowS());
   }
 
-  private List<Event.StatusRead> status(LeaderView view, Collection<String> vms, double sentS) {
-    Ledger ledger = view.ledger();
-    Dispatcher dispatcher = requireNonNull(view.dispatcher());
-    Map<String, Obstacle> blocked = new HashMap<>(dispatcher.outlook(view.nowS()).blocked());
-    blocked.putAll(ledger.fleet().blockedByMates());
-    Supplier<Waits> waits = Suppliers.memoize(() -> dispatcher.waits(view.nowS()));
+  /** Reads each VM with the code that answers the API, so that the audit judges what users see. */
+  private List<Event.StatusRead> status(StatusReader reader, Collection<String> vms, double sentS) {
     List<Event.StatusRead> reads = new ArrayList<>();
     for (String vm : vms) {
-      VmState tracked = ledger.fleet().find(vm);
-      if (tracked == null) {
+      try {
+        VmStatus status = reader.vm(vm);
+        String reason =
+            status.fix() == null ? status.reason() : status.reason() + " Run: " + status.fix();
+        reads.add(
+            new Event.StatusRead(sentS, scene.nowS(), vm, status.host(), standing(status), reason));
+      } catch (NoSuchElementException unknown) {
         reads.add(
             new Event.StatusRead(sentS, scene.nowS(), vm, "", Standing.UNREQUESTED, "not known"));
-        continue;
       }
-      Standing standing;
-      if (!tracked.due() && tracked.goal() == null && tracked.heldBy() == null) {
-        boolean across = scene.world.site().evacuation().targets().contains(tracked.host().hall());
-        standing = across ? Standing.MOVED : Standing.UNREQUESTED;
-      } else if (blocked.containsKey(vm)) {
-        standing = Standing.BLOCKED;
-      } else {
-        standing = ledger.attempts().ofVm(vm).isEmpty() ? Standing.WAITING : Standing.MOVING;
-      }
-      String reason =
-          switch (standing) {
-            case BLOCKED -> requireNonNull(blocked.get(vm)).words();
-            case WAITING ->
-                tracked.heldBy() instanceof VmState.Absentee mate
-                    ? mate.obstacle().words()
-                    : waits.get().of(vm);
-            default -> "";
-          };
-      reads.add(
-          new Event.StatusRead(sentS, scene.nowS(), vm, tracked.host().name(), standing, reason));
     }
     return reads;
+  }
+
+  /** The audit counts a VM at rest as moved if it is in a hall that the site evacuates to. */
+  private Standing standing(VmStatus vm) {
+    return switch (vm.state()) {
+      case WAITING -> Standing.WAITING;
+      case BLOCKED -> Standing.BLOCKED;
+      case MOVING, STOPPED, IN_DOUBT -> Standing.MOVING;
+      case STAYING, EXCLUDED, CANCELLED, MOVED, GONE, UNKNOWN ->
+          scene.world.site().evacuation().targets().contains(vm.hall())
+              ? Standing.MOVED
+              : Standing.UNREQUESTED;
+    };
   }
 
   private void persist(BooleanSupplier done, BiConsumer<Replica, SchedulerCore> call) {

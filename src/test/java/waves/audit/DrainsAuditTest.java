@@ -235,6 +235,18 @@ class DrainsAuditTest {
   }
 
   @Test
+  void soDoesAReturnFromSeveralHalls() {
+    History night =
+        retargeted(new History().threeHalls().move("solo", "a1", "b1", 10, 0.05))
+            .ask(35, Action.HALLS, 0, "a", "b", "c")
+            .ask(40, Action.RETURN, 0)
+            .add(new Event.Receiving(50, "solo", "a1"))
+            .add(new Event.Receiving(50, "one", "a2"));
+    breaks("durable", "one began to move", night);
+    assertThat(night.judge().findings().toString()).doesNotContain("solo began");
+  }
+
+  @Test
   void aGroupFollowsOnlyAMemberThatLeftADrainedHostColdForTheDrainsHall() {
     String words = "db began to move at 49";
     breaks("durable", words, leftCold(12, "b"));
@@ -752,6 +764,27 @@ class DrainsAuditTest {
             .threeHalls()
             .move("web", "a1", "b1", 20, 0.05)
             .move("db", "a2", "c1", 20, 0.05));
+  }
+
+  @Test
+  void aGroupThatIsMovedBackBetweenTwoCrossingsHasOneGoal() {
+    breaks("affinity", "sent to both", partedInTheTarget());
+    breaks("affinity", "sent to both", partedInTheTarget().ask(25, Action.MOVE_BACK, 0, "db"));
+    breaks("affinity", "sent to both", partedInTheTarget().ask(35, Action.MOVE_BACK, 0, "solo"));
+    assertThat(partedInTheTarget().ask(35, Action.MOVE_BACK, 0, "db").judge().findings().toString())
+        .doesNotContain("sent to both");
+  }
+
+  /**
+   * The group is in hall b, from where web goes to hall c at 30 s, and db back to hall a at 40 s.
+   */
+  private static History partedInTheTarget() {
+    return new History()
+        .threeHalls()
+        .move("web", "a1", "b1", 20, 0.05)
+        .move("db", "a2", "b2", 20, 0.05)
+        .move("web", "b1", "c1", 30, 0.05)
+        .move("db", "b2", "a2", 40, 0.05);
   }
 
   @Test

@@ -160,6 +160,21 @@ class SafeRacksCheckTest {
     assertThat(verdict(bootedUnderTheWord().racksOnWord(56, "a2"))).isEqualTo(BROKEN);
   }
 
+  @Test
+  void exceptBehindACutThatHasHiddenTheHostEverSince() {
+    assertThat(verdict(bootedBehind("cut", 49, 60).racksOnWord(56, "a2"))).isEqualTo(HELD);
+    assertThat(verdict(bootedBehind("cut", 49, 60).racks(56, "a2"))).isEqualTo(BROKEN);
+    assertThat(verdict(bootedBehind("cut", 49, 55).racksOnWord(56, "a2"))).isEqualTo(BROKEN);
+    assertThat(verdict(bootedBehind("cut", 50.5, 60).racksOnWord(56, "a2"))).isEqualTo(BROKEN);
+    assertThat(verdict(bootedBehind("storm", 49, 60).racksOnWord(56, "a2"))).isEqualTo(BROKEN);
+  }
+
+  private static History bootedBehind(String fault, double fromS, double toS) {
+    return bootedUnderTheWord()
+        .fault("power-cut", 30, 50, Event.Scope.HYPERVISORS, "a2")
+        .fault(fault, fromS, toS, Event.Scope.NETWORK, "a2");
+  }
+
   private static History bootedUnderTheWord() {
     return History.clean()
         .fault(30, 50, Event.Scope.HYPERVISORS, "a2")

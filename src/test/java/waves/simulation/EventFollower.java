@@ -27,6 +27,9 @@ final class EventFollower {
   /** A block's end is announced only after ten seconds. */
   private static final double ANNOUNCED_WITHIN_S = 12;
 
+  /** The leader looks for new blocks once a second, and must then commit its findings. */
+  private static final double BLOCK_ANNOUNCED_WITHIN_S = 1.5;
+
   /** Status may lag a guest's start or end by about so long. */
   private static final double KNOWN_WITHIN_S = 1;
 
@@ -116,11 +119,30 @@ final class EventFollower {
   private void compareStates(StatusSnapshot before, StatusSnapshot now) {
     Set<String> retried = Sets.difference(blocks(before), blocks(now));
     Set<String> freed = Sets.difference(safeRacks(now), safeRacks(before));
-    compare("blocks", Sets.difference(blocked, retried), blocks(now));
+    Set<String> fresh = Set.copyOf(Sets.difference(blocks(now), blocked));
+    compare("blocks", Sets.difference(blocked, retried), Sets.difference(blocks(now), fresh));
     compare("safe racks", Sets.difference(safe, freed), Sets.difference(safeRacks(now), freed));
-    if (!freed.isEmpty() || !Collections.disjoint(blocked, retried)) {
+    boolean again = !freed.isEmpty() || !Collections.disjoint(blocked, retried);
+    awaitBlocks(fresh);
+    if (again) {
       compareStates(now, statusOnceAnnounced());
     }
+  }
+
+  /** Status may show a block just before its event is logged, but that event must then follow. */
+  private void awaitBlocks(Set<String> vms) {
+    if (vms.isEmpty()) {
+      return;
+    }
+    int known = read.size();
+    simulation.pass(BLOCK_ANNOUNCED_WITHIN_S);
+    simulation.log.replicas.forEach(_ -> poll());
+    Set<String> announced = new TreeSet<>();
+    read.stream()
+        .skip(known)
+        .filter(event -> event.getKind() == EventRecord.Kind.BLOCKED)
+        .forEach(event -> announced.add(event.getVm()));
+    compare("new blocks", Sets.intersection(announced, vms), vms);
   }
 
   private static Set<String> blocks(StatusSnapshot snapshot) {

@@ -22,7 +22,7 @@ class MixedAgentsTest {
     Drill drill = hall(host -> host.startsWith(oldHall));
     Event.StatusRead read = drill.evacuate().pass(120).status().getFirst();
     assertThat(read.standing()).isEqualTo(Standing.WAITING);
-    assertThat(read.reason()).containsPattern("the agent of " + oldHall + "\\d is too old");
+    assertThat(read.reason()).containsPattern("The agent of " + oldHall + "\\d is too old");
     assertThat(drill.events(Event.Receiving.class)).isEmpty();
     Status status = drill.look(StatusReader::snapshot).status();
     assertThat(status.finishEpochMs()).isNull();
