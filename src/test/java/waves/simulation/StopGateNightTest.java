@@ -12,6 +12,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.report.Report.Tone;
+import waves.scheduler.api.Status;
+import waves.scheduler.view.StatusReader;
 import waves.site.Limits;
 import waves.site.Site;
 import waves.site.Units;
@@ -42,6 +45,22 @@ class StopGateNightTest {
     stallEveryFewSeconds(drill, 4);
     assertThat(drill.events(Event.Stopped.class)).hasSize(before);
     assertThat(drill.judge().moved()).isEqualTo(30);
+  }
+
+  @Test
+  void anEvacuationThatASlowLogHasStalledIsNotGreenAndHasNoForecast() {
+    var drill = new Drill(Drill.hall(30)).evacuate();
+    stallEveryFewSeconds(drill, 7);
+    Status stalled = drill.pass(1).look(StatusReader::snapshot).status();
+    assertThat(stalled.finishEpochMs()).isNull();
+    assertThat(stalled.verdict().tone()).isIn(Tone.WARNING, Tone.ALARM);
+    assertThat(stalled.warnings()).singleElement().asString().contains("the leader's commits take");
+
+    int left = drill.ledger().fleet().vmsLeft();
+    drill.until(() -> drill.ledger().fleet().vmsLeft() < left);
+    Status mended = drill.pass(1).look(StatusReader::snapshot).status();
+    assertThat(mended.warnings()).isEmpty();
+    assertThat(mended.verdict().caveats()).isEmpty();
   }
 
   private static void stallEveryFewSeconds(Drill drill, int times) {

@@ -220,6 +220,11 @@ final class LiveClusterView implements ClusterView {
   }
 
   @Override
+  public @Nullable String stall(double nowS) {
+    return flights.gate().stall(nowS);
+  }
+
+  @Override
   public boolean reachable(String host) {
     return registry.reachable(host);
   }

@@ -216,6 +216,11 @@ public interface ClusterView {
     return false;
   }
 
+  /** Why no guest at all can switch over, once that has lasted a while. Otherwise null. */
+  default @Nullable String stall(double nowS) {
+    return null;
+  }
+
   /** Runs slow, self-contained work elsewhere, and hands back its result between other events. */
   <T> void background(Supplier<T> work, Consumer<T> then);
 

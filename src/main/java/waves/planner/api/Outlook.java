@@ -79,4 +79,12 @@ public record Outlook(
       LinkState back,
       @Nullable LinkState countedOut,
       @Nullable LinkState countedIn) {}
+
+  /**
+   * Whether something that a warning names leaves the work with no forecast. A new leader also has
+   * none for a moment, but then has no warning either.
+   */
+  public boolean isStalled() {
+    return !Double.isFinite(remainingS) && !warnings.isEmpty();
+  }
 }

@@ -116,17 +116,15 @@ final class Explainer {
         break;
       }
     }
-    String upgrade = awaitedUpgrade();
-    if (upgrade != null) {
-      warnings.add("there is no forecast, as " + upgrade);
+    String stall = cluster.stall(nowS) instanceof String cause ? cause : awaitedUpgrade();
+    if (stall != null) {
+      warnings.add("there is no forecast, as " + stall);
     }
 
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
-        upgrade != null
-            ? Double.POSITIVE_INFINITY
-            : endsS.values().stream().reduce(leftS, Math::max),
-        upgrade != null ? Map.of() : endsS,
+        stall != null ? Double.POSITIVE_INFINITY : endsS.values().stream().reduce(leftS, Math::max),
+        stall != null ? Map.of() : endsS,
         Math.min(waves, Math.max(1, wave)),
         waves,
         rooms.outlooks(chatter.pairs(), loads, nowS),

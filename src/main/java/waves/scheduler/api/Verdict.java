@@ -64,6 +64,8 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
      * VMs whose seed is blocked, or whose index has failed, while only a preparation is under way.
      */
     UNPREPARED,
+    /** VMs whose moves are held up with no end in sight. The status's warnings give the cause. */
+    STALLED,
     /** Never sent. A client reads as this any value of a later release. */
     @JsonEnumDefaultValue
     UNRECOGNIZED;

@@ -57,6 +57,9 @@ final class Caveats {
   List<Caveat> list(
       Errand errand, List<Status.Split> splits, List<DrainStatus> drains, DiskStatus disks) {
     ofVms(errand, splits);
+    if (state == State.MOVING && facts.outlook().isStalled()) {
+      add(Kind.STALLED, vms.waiting() + vms.moving(), "VM", "stalled", false, List.of());
+    }
     if (disks.preparingSinceEpochMs() != null
         && (state == State.IDLE || state == State.SCHEDULED)) {
       int failed = disks.indexes() instanceof DiskStatus.Indexes indexes ? indexes.failed() : 0;

@@ -430,11 +430,9 @@ public final class StatusSnapshot {
     } else if (finishEpochMs != null && finishEpochMs > deadline) {
       return true;
     }
-    // A new leader has no forecast for a moment, and no warning either.
     Outlook outlook = facts.outlook();
-    boolean choked = !Double.isFinite(outlook.remainingS()) && !outlook.warnings().isEmpty();
     boolean unheard = errand.unheard() && outlook.wave() > 0;
-    boolean stuck = errand.blocked() || unheard || choked;
+    boolean stuck = errand.blocked() || unheard || outlook.isStalled();
     return stuck || facts.rows().epochMs() > deadline;
   }
 

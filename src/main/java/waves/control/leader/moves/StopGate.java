@@ -50,6 +50,9 @@ public final class StopGate {
   /** The final copy always keeps this share of a pause limit. */
   private static final double LEAST_COPY_SHARE = 0.5;
 
+  /** A slow log that has kept every guest from stopping for this long has stalled the work. */
+  private static final double STALLED_AFTER_S = 10;
+
   /** What a hold was taken for. It releases the hold once it is through. */
   public interface Work {
     void run(Hold hold, double nowS);
@@ -72,12 +75,16 @@ public final class StopGate {
 
   private record Turn(double atS, double limitS, double copyS, boolean filled) {}
 
+  /** Since when a slow log has kept guests from stopping, and the latest one's downtime limit. */
+  private record Deferral(double sinceS, double limitS) {}
+
   private final Collection<Flight> undecided;
   private final LogSpeed log;
   private final Peak slowestLanding = new Peak(LANDING_MEMORY_S);
   private final Map<Flight, Turn> turns = new LinkedHashMap<>();
   private final List<Hold> holds = new ArrayList<>();
   private int window = 1;
+  private @Nullable Deferral deferral;
 
   /** The mean of the last few. Unlike the slowest, it does not fade in a quiet spell. */
   private double usualLandingS;
@@ -93,9 +100,13 @@ public final class StopGate {
     if (turns.entrySet().removeIf(turn -> isOver(turn.getKey(), turn.getValue(), nowS))) {
       narrow();
     }
-    if (!holds.isEmpty() || turns.size() >= window || isLogSlow(limitS, nowS)) {
+    if (isLogSlow(limitS, nowS)) {
+      deferral = new Deferral(deferral == null ? nowS : deferral.sinceS, limitS);
+      return false;
+    } else if (!holds.isEmpty() || turns.size() >= window) {
       return false;
     }
+    deferral = null;
     var turn = new Turn(nowS, limitS, copyS, turns.size() + unit.size() >= window);
     unit.forEach(flight -> turns.put(flight, turn));
     return true;
@@ -130,6 +141,23 @@ public final class StopGate {
   /** More is asked of the log until some switchover has gone well. */
   public boolean isLogSlow(double limitS, double nowS) {
     return !log.isQuickEnoughFor(limitS, window == 1, nowS);
+  }
+
+  /** Says why no guest can switch over, if a slow log has prevented that for a while. */
+  public @Nullable String stall(double nowS) {
+    if (deferral == null
+        || nowS - deferral.sinceS < STALLED_AFTER_S
+        || !isLogSlow(deferral.limitS, nowS)) {
+      return null;
+    }
+    return ("no guest has switched over for %.0f s, because the leader's commits take up to %.0f"
+            + " ms, which is too long for a downtime limit of %.0f ms. Check the schedulers'"
+            + " disks and CPUs with `waves replicas`. If only the leader is slow, restart it,"
+            + " so that another scheduler leads")
+        .formatted(
+            nowS - deferral.sinceS,
+            1000 * log.fearedS(deferral.limitS, nowS),
+            1000 * deferral.limitS);
   }
 
   double commitS(double nowS) {
@@ -199,6 +227,9 @@ public final class StopGate {
   }
 
   public void review(double nowS) {
+    if (deferral != null && undecided.isEmpty() && !isLogSlow(deferral.limitS, nowS)) {
+      deferral = null;
+    }
     if (holds.isEmpty()) {
       return;
     }
