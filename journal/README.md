@@ -18,4 +18,5 @@ Each file tells of one decision: the problem, the options that were tried, their
 | How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [bookings](bookings.md), [Nova](nova-driver.md), [its late orders](nova-late-orders.md) |
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md), [importing](importing.md) |
 | How far does it scale? | [a region](region.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
+| How is the code laid out? | [packages](packages.md) |
 | How is it checked? | [the simulator](simulator.md), [the lab](lab.md), [the audit](audit.md), [its excuses](excuses.md), [the outside check](outside-check.md) |
