@@ -131,3 +131,14 @@ Each trial fails at 7eb84657. With only these changes laid over it, each passes,
 | the simulated stop (drains 9500468) | The real agent retracts a pause whose stop was refused. The simulated one did not. | It does. The audit is unchanged. | none: nothing is excused |
 | events against status (cloud 77002008) | A VM was blocked again 0.2 s before the last read, and the leader logs blocks once a second. | The event of each such block must follow within 1.5 s. | none: the event is still demanded |
 | the simulated operator's status (disks 9500700) | It was a copy of the product's code that had fallen behind. | The operator calls the code that answers the API, so the audit now judges what users see. | every simulation |
+
+## `checks/promises --scenario disks`
+
+Seed 207171 failed two items again, and both were the check's. The same record passes with these two changes, and each item still fails on its doctored records.
+
+| change | evidence | why it is as strict |
+| --- | --- | --- |
+| `kept-raw` and `compressed` also read the `hall-network-*` evidence | A drain moved `plain-7` within a hall. The links rightly saw none of its bytes, and the hall's relay saw them all. | Such a copy is now held to the same bound as one over a link, where it could only fail before. |
+| `report-costs` counts a row's throttle over the same moves as its bytes and its pause (`is_of`) | `writer` had 2.03 s for "8.24". Of those, 5.8 s were in three attempts of a later drain within the new hall, which are in that drain's record and not in the evacuation's row. | The tolerances are unchanged. A new doctored record, with a throttle that the row omits, must fail. |
+
+The flag "bytes and throttle are lower bounds" is still ignored. It was not the cause, and honouring it would loosen the check, which already excuses a source that was killed.

@@ -66,8 +66,8 @@ def load(out):
     lab = json.loads((out / "lab/cluster.json").read_text())
     others = [line for path in sorted(out.glob("record-*.jsonl")) for line in lines(path)]
     raw = {"record": lines(out / "record.jsonl") + others, "hypervisor": [], "link": [], "launcher": [],
-           "scale": lab["scale"], "spare": spare(lab)}
-    for witness in ("hypervisor", "link", "launcher"):
+           "hall-network": [], "scale": lab["scale"], "spare": spare(lab)}
+    for witness in ("hypervisor", "link", "hall-network", "launcher"):
         for path in sorted((out / "lab/evidence").glob(f"{witness}-*")):
             raw[witness] += lines(path)
     raw["program"] = [run for path in out.glob("on-resume.jsonl") for run in lines(path)]

@@ -25,8 +25,13 @@ class Copy(NamedTuple):
         return sum(each["bytes"] for each in self.connections)
 
 
+def connections(h):
+    """Those over the links, and those within a hall, which a lab relays only if a move can stay in one."""
+    return h.events("link", "Relayed") + (h.events("hall-network", "Relayed") if h.raw["hall-network"] else [])
+
+
 def landed(h):
-    events, relayed = h.events("hypervisor", "Sending", "Sent"), h.events("link", "Relayed")
+    events, relayed = h.events("hypervisor", "Sending", "Sent"), connections(h)
     for pause in h.switchovers:
         own = [event for event in events if (event["vm"], event["host"]) == (pause.vm, pause.source)]
         began = max(event["atS"] for event in own if event["event"] == "Sending" and event["atS"] <= pause.ended)
@@ -42,7 +47,7 @@ def forbidden(h, copy):
 
 
 def swell_connections(h):
-    for event in h.events("link", "Relayed"):
+    for event in connections(h):
         event["bytes"] *= 4
 
 

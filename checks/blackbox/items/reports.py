@@ -150,7 +150,7 @@ def costs(h, arrivals, night, vm):
              for each in pauses(h, night, vm)]
     spells = [(share * running_s(h, vm, began, ended),
                any(source_died(h, host, began, ended + LEASE_S) for host in h.hosts(vm, began, began)))
-              for name, share, began, ended in throttles(h) if name == vm and night.began <= began < night.ended]
+              for name, share, began, ended in throttles(h) if name == vm and is_of(h, night, vm, began)]
     return {"sent_gib": (sum(least for least, _ in sent) / GIB, sum(size for _, size in sent) / GIB, 0.1),
             "pause_ms": (max((size for size, lost in stops if not lost), default=0) * 1000,
                          max((size for size, _ in stops), default=0) * 1000, 250),
@@ -167,6 +167,11 @@ def forget_pause(h):
     records(h)[0][1]["search-1"].update(pause_ms="", unmeasured="a pause was not timed")
 
 
+def forget_throttle(h):
+    forge(h, "Throttled", "search-1", "a-1", h.zero - EARLY_S, throttle=0.5)
+    forge(h, "Throttled", "search-1", "a-1", h.zero - EARLY_S + 4, throttle=0)
+
+
 def figure(row, column):
     """Where a pause was not timed, the cell is empty and the row gives a lower bound."""
     bound = re.search(r"at least (\d+) ms", row["unmeasured"]) if column == "pause_ms" else None
@@ -174,7 +179,7 @@ def figure(row, column):
 
 
 @item("report-costs", spoil("sent_gib", "99"), spoil("pause_ms", "99000"), spoil("throttle_s", "99"), forget_bytes,
-      forget_pause)
+      forget_pause, forget_throttle)
 def report_costs(h):
     arrivals = [each for _, each in directions(h)]
     for night, vm, row in ((night, *entry) for night, told in records(h) for entry in told.items()):
