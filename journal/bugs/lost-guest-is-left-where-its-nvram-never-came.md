@@ -23,8 +23,11 @@ guessed that such a guest would go back to its source. But a rebooted destinatio
 
 The first rerun on real programs found the variable before last. The destination had stopped reading at the end of memory, and so missed a flash that was sent again.
 
-**Cost.** A few syncs in the pause, and either one more definition or a write of about 0.5 MB, by `qemu-img` for a qcow2 NVRAM. Until the move is settled,
-libvirt's read-only clients can read the variables. A guest that is booted by hand before its host's agent has started still finds the template.
+**Cost.** A few syncs in the pause, and either one more definition or a write of about 0.5 MB, by `qemu-img` for a qcow2 NVRAM. A guest that is booted by hand before its host's agent has started still finds the template.
 
-**Tests.** `GuestPartsIT.anNvramIsWholeAndSyncedBeforeItsDestinationConfirms` and the test after it, and
+**libvirt's read-only clients could read the variables** until the move was settled. They are now encrypted with a key of the host's (`FlashKey`), which is made before the copy.
+Keeping them in a file of the agent's was weighed: that adds two syncs to the pause, and a second thing to clear up for each way in which a move ends.
+An agent that cannot write `/var/lib/waves-agent` warns, and stores them in the clear, since a refusal or a lost NVRAM would be worse.
+
+**Tests.** `LibvirtDriverIT.aReaderOfALandingGuestsDefinitionLearnsNoVariables`, `GuestPartsIT.anNvramIsWholeAndSyncedBeforeItsDestinationConfirms` and the test after it, and
 `LibvirtDriverIT.aGuestThatIsLostAsItLandsFindsItsVariablesUnlessItHasNewerOnes`.

@@ -54,7 +54,7 @@ record Definitions(Libvirt libvirt) {
    * @param digest of the definition that was sent from here, or empty
    * @param resumed whether the guest has run here since it arrived
    * @param flash the {@linkplain waves.agent.disk.Nvram#pack UEFI variables} that have arrived,
-   *     while its NVRAM may lack them
+   *     {@linkplain FlashKey encrypted}, while its NVRAM may lack them
    */
   record Label(
       long attempt,

@@ -167,6 +167,23 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
   }
 
   /**
+   * Null if the agent cannot write its state folder. The variables are then stored in the clear,
+   * since losing them in a power cut would be worse.
+   */
+  @Nullable FlashKey key() {
+    try {
+      return FlashKey.in(lasting);
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn(
+          "libvirt's read-only clients can read a landing guest's UEFI variables; let the agent write"
+              + " folder={} cause=\"{}\"",
+          lasting,
+          e.toString());
+      return null;
+    }
+  }
+
+  /**
    * Gives a shut-off domain the variables in its {@link Label}, if its QEMU was lost before it had
    * written them.
    */
@@ -177,7 +194,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
       return;
     }
     Image image = DomainDisks.nvram(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE)));
-    Nvram nvram = Nvram.unpack(image, flash);
+    Nvram nvram = Nvram.unpack(image, FlashKey.decrypt(flash, lasting));
     if (Files.isRegularFile(Path.of(image.name())) && nvram.isUnfinished()) {
       Path file = RealPath.followed(image.name());
       Path whole = Files.write(notes.file(domain.name(), "flash"), Files.readAllBytes(file));

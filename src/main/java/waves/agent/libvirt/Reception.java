@@ -46,6 +46,8 @@ final class Reception {
   private final boolean found;
   private Definition described;
   private boolean stored;
+  private final NvramFiles nvramFiles;
+  private @Nullable FlashKey flashKey;
   private @Nullable String flash;
 
   /** Throws if this host will not take the guest. It changes nothing. */
@@ -62,6 +64,7 @@ final class Reception {
     this.description = description;
     this.libvirt = libvirt;
     notes = attachment.notes;
+    nvramFiles = attachment.nvramFiles;
     storedIn = Places.root(attachment.folder).resolve("etc/libvirt/qemu");
     Need.Host host = attachment.host(libvirt);
     check = new DefinitionCheck(vm, host.places(), libvirt::pool);
@@ -136,6 +139,9 @@ final class Reception {
       } else {
         states.addAll(path.isEmpty() ? QemuProcess.tpmStates(expected.uuid()) : List.of(path));
       }
+    }
+    if (!DomainDisks.nvram(live).name().isEmpty()) {
+      flashKey = nvramFiles.key();
     }
     return new BootFiles(Map.of("flash1", DomainDisks.nvram(live)), states);
   }
@@ -226,7 +232,7 @@ final class Reception {
 
   /** The agent may not write the NVRAM, and libvirt would replace it under its QEMU. */
   synchronized void keepFlash(Nvram nvram) throws IOException {
-    flash = nvram.pack();
+    flash = flashKey == null ? nvram.pack() : flashKey.encrypt(nvram.pack());
     if (stored) {
       store(described);
     }

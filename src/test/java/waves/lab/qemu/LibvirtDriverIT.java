@@ -1,5 +1,9 @@
 package waves.lab.qemu;
 
+import waves.agent.reference.ImageChain.Image;
+import waves.agent.disk.Nvram;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -341,6 +345,23 @@ final class LibvirtDriverIT extends HypervisorContract {
     destination.awaitFullState(VM);
     destination = reboot(DESTINATION);
     assertThat(nvram).hasBinaryContent(variables(7));
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aReaderOfALandingGuestsDefinitionLearnsNoVariables(@TempDir Path local) throws IOException {
+    Path nvram = copyWithLocalNvram(local);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+
+    String flash =
+        xml(DESTINATION, Libvirt.XML_INACTIVE).replaceFirst("(?s).*\"flash\":\"([^\"]+).*", "$1");
+    String bare = flash.substring(flash.indexOf(':') + 1);
+    assertThat(Base64.getDecoder().decode(bare)).isNotEmpty();
+    assertThatIOException().isThrownBy(() -> Nvram.unpack(new Image(nvram.toString(), "raw"), bare));
+    Path key = hosts.daemon(DESTINATION).home.resolve("var/lib/waves-agent/uefi-variables.key");
+    assertThat(Files.getPosixFilePermissions(key))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   /** A link to itself fails the agent's sync, and not QEMU, which has the file open. */
