@@ -1,9 +1,12 @@
 package waves.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +24,9 @@ final class Bridges {
    * Where a guest's card will be heard once it is on another host.
    *
    * @param vlan 0 for any
+   * @param formerPort the port behind which the guest is now, if that is not its own tap
    */
-  record Listener(String mac, String bridge, int vlan) {}
+  record Listener(String mac, String bridge, int vlan, String formerPort) {}
 
   private record Link(String kind, String master, boolean isUp) {}
 
@@ -70,34 +74,42 @@ final class Bridges {
 
   /**
    * Empty unless the card is on a Linux bridge with a live uplink. It is also empty if the bridge
-   * already hears that address from outside, since hearing it later would then prove nothing.
+   * already hears that address from outside, since hearing it later would then prove nothing. An
+   * agent whose network namespace lacks the card's tap uses the bridge that has learnt its address.
    */
   Optional<Listener> listenerFor(NetworkCard card) {
-    List<Learnt> seen = learnt.stream().filter(entry -> entry.mac.equals(card.mac())).toList();
-    Optional<Learnt> onTap = seen.stream().filter(entry -> !isUplink(entry.port)).findFirst();
-    String bridge =
-        links.get(card.device()) instanceof Link link
-            ? isBridge(card.device()) ? card.device() : link.master
-            : onTap.map(Learnt::bridge).orElse("");
-    var listener = new Listener(card.mac(), bridge, onTap.map(Learnt::vlan).orElse(0));
-    return isBridge(bridge) && hasUplink(bridge) && !hasHeard(listener)
-        ? Optional.of(listener)
-        : Optional.empty();
+    Optional<Learnt> seen =
+        learnt.stream()
+            .filter(entry -> entry.mac.equals(card.mac()))
+            .min(Comparator.comparing(entry -> isUplink(entry.port)));
+    Optional<Listener> listener;
+    if (links.get(card.device()) instanceof Link link) {
+      String bridge = isBridge(card.device()) ? card.device() : link.master;
+      int vlan = seen.filter(entry -> entry.bridge.equals(bridge)).map(Learnt::vlan).orElse(0);
+      listener = Optional.of(new Listener(card.mac(), bridge, vlan, ""));
+    } else {
+      listener = seen.map(entry -> new Listener(entry.mac, entry.bridge, entry.vlan, entry.port));
+    }
+    return listener.filter(one -> isBridge(one.bridge) && canHear(one) && !hasHeard(one));
   }
 
-  /** Whether a frame from that card has come into its bridge from outside this host. */
+  /** Whether a frame from that card has come into its bridge from another host. */
   boolean hasHeard(Listener listener) {
     return learnt.stream()
         .anyMatch(entry ->
             entry.mac.equals(listener.mac)
-                && entry.bridge.equals(listener.bridge)
                 && (listener.vlan == 0 || entry.vlan == listener.vlan)
-                && isUplink(entry.port));
+                && leadsElsewhere(entry.port, listener));
   }
 
-  boolean hasUplink(String bridge) {
-    return links.entrySet().stream()
-        .anyMatch(port -> port.getValue().master.equals(bridge) && isUplink(port.getKey()));
+  boolean canHear(Listener listener) {
+    return links.keySet().stream().anyMatch(port -> leadsElsewhere(port, listener));
+  }
+
+  private boolean leadsElsewhere(String port, Listener listener) {
+    return isUplink(port)
+        && !port.equals(listener.formerPort)
+        && requireNonNull(links.get(port)).master.equals(listener.bridge);
   }
 
   private boolean isBridge(String name) {

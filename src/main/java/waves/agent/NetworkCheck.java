@@ -40,13 +40,13 @@ final class NetworkCheck {
    */
   NetworkCheck(List<NetworkCard> plugged, boolean demandsAnnouncement) throws IOException {
     this.demandsAnnouncement = demandsAnnouncement;
-    Bridges bridges = Bridges.read();
     for (NetworkCard card : plugged) {
       List<String> answering = new ArrayList<>(Neighbours.OWN.addressesOf(List.of(card.mac())));
       answering.removeIf(address -> !answers(address));
       // The ping can show that an address has passed to another machine.
       answering.retainAll(Neighbours.OWN.addressesOf(List.of(card.mac())));
-      cards.add(new Card(card.mac(), bridges.listenerFor(card).orElse(null), answering));
+      // The bridges are read after the ping, whose answer they have learnt from.
+      cards.add(new Card(card.mac(), Bridges.read().listenerFor(card).orElse(null), answering));
     }
   }
 
@@ -85,7 +85,7 @@ final class NetworkCheck {
   private Result verdict(List<Card> missing, Bridges bridges, String source) {
     for (Card card : missing) {
       // A source that has lost its own uplink hears nothing, however well the guest is.
-      if (card.listener != null && canFail(card) && bridges.hasUplink(card.listener.bridge())) {
+      if (card.listener != null && canFail(card) && bridges.canHear(card.listener)) {
         return Result.failed(
             "nothing from its card %s has reached %s on %s%s, so its new host may lack its VLAN"
                 .formatted(

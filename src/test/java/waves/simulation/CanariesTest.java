@@ -160,6 +160,20 @@ class CanariesTest implements Parts {
     assertThat(drill.ledger().fleet().evacuationPaused()).contains("waves move --back");
   }
 
+  @Test
+  void withNoSetUpGuestsThatCannotBeCheckedAllMoveAndAreNamed() {
+    verifies = false;
+    silent = CanariesTest::isOdd;
+    evacuateTwoNetworks();
+
+    assertThat(landed).hasSize(VMS);
+    assertThat(status().verdict().outcome()).isEqualTo(Verdict.Outcome.DONE);
+    assertThat(status().verdict().caveatWords()).contains("12 VMs unchecked after moving");
+    assertThat(drill.look(reader -> reader.snapshot().report()).vms())
+        .hasSize(VMS)
+        .allMatch(row -> row.reason().contains("unchecked") == isOdd(row.vm()));
+  }
+
   /** Half of the guests are on each of two networks. */
   private void evacuateTwoNetworks() {
     evacuate(vm -> List.of("10.0.%d.%s".formatted(isOdd(vm) ? 1 : 0, vm.substring(2))));

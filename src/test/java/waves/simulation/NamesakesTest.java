@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.proto.Command;
 import waves.control.proto.SetVmLimits;
 import waves.site.Site;
@@ -17,12 +16,18 @@ class NamesakesTest {
 
   private String uuid = SECOND.replace('2', '1');
 
+  /** It changes when the guest is replaced. A move gives the guest another process too. */
+  private long process = 1;
+
   private Drill surveyed(World world) {
     var drill =
         new Drill(
             world,
-            Spoilt.listings((_, listing) ->
-                listing.getGuestsBuilderList().forEach(guest -> guest.setUuid(uuid))));
+            Spoilt.listings((host, listing) ->
+                listing
+                    .getGuestsBuilderList()
+                    .forEach(
+                        guest -> guest.setUuid(uuid).setProcessHash(process + host.hashCode()))));
     drill.survey(world.site());
     return drill;
   }
@@ -33,6 +38,7 @@ class NamesakesTest {
 
   private Drill replace(Drill drill, String otherUuid) {
     uuid = otherUuid;
+    process++;
     return drill
         .fault(Fault.Action.KILL, "a0", 5)
         .fault(Fault.Action.KILL, Fault.Kind.LEADER, 5)
@@ -69,7 +75,6 @@ class NamesakesTest {
   }
 
   @Test
-  @KnownBug(value = "uuid-is-not-read", failsWith = "its pause limit")
   void aGuestWithNoUuidDoesNotTakeItsNamesakesLimits() {
     uuid = "";
     Drill drill = surveyed(Drill.hall(1));
@@ -80,5 +85,19 @@ class NamesakesTest {
     assertThat(replace(drill, "").ledger().fleet().get("vm0").vm().maxDowntimeS())
         .as("its pause limit")
         .isEqualTo(0.3);
+  }
+
+  @Test
+  void aGuestWithNoUuidKeepsItsLimitsThroughItsAgentsRestartAndAMove() {
+    uuid = "";
+    Drill drill = surveyed(Drill.hall(1));
+    drill.ask(
+        Command.newBuilder()
+            .setSetVmLimits(SetVmLimits.newBuilder().setVm("vm0").setMaxDowntimeS(9)));
+
+    drill.fault(Fault.Action.KILL, "a0", 5).pass(20).evacuate().pass(60);
+
+    assertThat(drill.runs("vm0")).hasSize(2);
+    assertThat(drill.ledger().fleet().get("vm0").vm().maxDowntimeS()).isEqualTo(9);
   }
 }

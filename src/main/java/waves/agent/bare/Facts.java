@@ -1,6 +1,7 @@
 package waves.agent.bare;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.TpmStates;
+import waves.agent.storage.Machine;
 
 /** What a QEMU says of its guest. */
 final class Facts {
@@ -60,6 +62,12 @@ final class Facts {
       reasons.add("QEMU says \"%s\"".formatted(reason.asText()));
     }
     return reasons.stream().limit(MOST_REASONS).collect(Collectors.joining("; "));
+  }
+
+  /** The first vCPU's thread lasts as long as its QEMU, and no other has that id in this boot. */
+  static long processHash(Qmp qmp) throws IOException {
+    long thread = qmp.call("query-cpus-fast").path(0).path("thread-id").asLong();
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(Machine.bootId() + thread).asLong();
   }
 
   /** QMP lists the addresses of virtio cards alone, and changes their state as it does. */

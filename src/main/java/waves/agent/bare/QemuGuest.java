@@ -309,6 +309,7 @@ final class QemuGuest implements DrivenGuest {
     return waves.control.proto.Guest.newBuilder()
         .putAllDedicated(room.count(vm, qmp).amounts())
         .setHasLocalState(BootFiles.mayHaveAny(qmp))
+        .setProcessHash(Facts.processHash(qmp))
         .build();
   }
 

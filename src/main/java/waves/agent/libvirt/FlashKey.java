@@ -31,7 +31,9 @@ final class FlashKey {
   private final SecretKeySpec key;
 
   private FlashKey(Path folder) throws IOException {
-    key = new SecretKeySpec(Base64.getDecoder().decode(Files.readString(folder.resolve(FILE))), "AES");
+    key =
+        new SecretKeySpec(
+            Base64.getDecoder().decode(Files.readString(folder.resolve(FILE))), "AES");
   }
 
   /** Reads the folder's key, after making and syncing it if there is none. */

@@ -175,8 +175,8 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
       return FlashKey.in(lasting);
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn(
-          "libvirt's read-only clients can read a landing guest's UEFI variables; let the agent write"
-              + " folder={} cause=\"{}\"",
+          "libvirt's read-only clients can read a landing guest's UEFI variables; let the agent"
+              + " write folder={} cause=\"{}\"",
           lasting,
           e.toString());
       return null;

@@ -79,10 +79,13 @@ public final class FailedChecks {
       Check result =
           word.getCheckPassed()
               ? Check.PASSED
-              : attempt.hasCheck() ? Check.UNCHECKED : Check.NO_CHECK;
+              : attempt.hasCheck() || word.getUnchecked() ? Check.UNCHECKED : Check.NO_CHECK;
       fleet.observe(attempt.getVm(), row -> row.clearFailedCheck().setCheck(result));
-      new Vlans(fleet, fleet.host(attempt.getDestination()).hall())
-          .checked(fleet.get(attempt.getVm()));
+      // Only --verify bounds the guests that go unchecked.
+      if (attempt.hasCheck() || result == Check.PASSED) {
+        new Vlans(fleet, fleet.host(attempt.getDestination()).hall())
+            .checked(fleet.get(attempt.getVm()));
+      }
       return;
     }
     String reason = Ascii.truncate(failure, MOST_REASON_CHARS, "...");

@@ -466,6 +466,7 @@ record MoveRecords(
                       row.setProgramOwed(agent.getHasResumeProgram())
                           .clearProgramFailure()
                           .clearUnproved()
+                          .clearProcessHash()
                           .setCheck(attempt.hasCheck() ? Check.AWAITED : Check.NO_CHECK));
         }
       }

@@ -7,13 +7,15 @@ import waves.control.ledger.rows.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.control.proto.ObservedVm;
 import waves.control.proto.Reconcile;
 import waves.site.Limits;
 import waves.site.Vm;
 
 /**
  * Tells a VM from an earlier one of its name where the files give no UUID, by the UUID that its
- * hypervisor listed before.
+ * hypervisor listed before. A guest with no UUID at all is known only by its process, so a new boot
+ * counts as a new VM.
  */
 public final class Namesakes {
   private Namesakes() {}
@@ -41,13 +43,17 @@ public final class Namesakes {
     return Hashing.farmHashFingerprint64().hashString(guest.getUuid(), UTF_8).asLong();
   }
 
-  /** Adds the host's VMs whose UUID the log should take. */
+  /** Adds the host's VMs whose UUID or process the log should take. */
   static void compare(Fleet fleet, String host, Listing listing, Reconcile.Builder record) {
     for (Guest guest : listing.getGuestsList()) {
       if (guest.getState() == GuestState.RUNNING && fleet.residents(host).contains(guest.getVm())) {
         VmState vm = fleet.get(guest.getVm());
         if (isNews(vm, guest) && !mayNotHaveRow(vm, guest, fleet.site().limits())) {
           record.addIdentitiesBuilder().setVm(vm.name()).setUuidHash(hash(guest));
+        } else if (guest.getUuid().isEmpty()
+            && guest.getProcessHash() != 0
+            && guest.getProcessHash() != vm.observed().getProcessHash()) {
+          record.addIdentitiesBuilder().setVm(vm.name()).setProcessHash(guest.getProcessHash());
         }
       }
     }
@@ -59,13 +65,20 @@ public final class Namesakes {
     for (Reconcile.Identity seen : record.getIdentitiesList()) {
       if (fleet.residents(record.getHost()).contains(seen.getVm())) {
         VmState vm = fleet.get(seen.getVm());
-        long before = vm.observed().getUuidHash();
-        fleet.observe(vm.name(), row -> row.setUuidHash(seen.getUuidHash()));
-        if (before != 0 && before != seen.getUuidHash()) {
+        ObservedVm before = vm.observed();
+        fleet.observe(
+            vm.name(),
+            row -> row.setUuidHash(seen.getUuidHash()).setProcessHash(seen.getProcessHash()));
+        if (differs(before.getUuidHash(), seen.getUuidHash())
+            || differs(before.getProcessHash(), seen.getProcessHash())) {
           endLooserLimits(ledger, vm);
         }
       }
     }
+  }
+
+  private static boolean differs(long known, long seen) {
+    return known != 0 && known != seen;
   }
 
   private static void endLooserLimits(Ledger ledger, VmState vm) {

@@ -1,9 +1,5 @@
 package waves.lab.qemu;
 
-import waves.agent.reference.ImageChain.Image;
-import waves.agent.disk.Nvram;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -37,8 +33,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +56,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.DeadAgent;
+import waves.agent.disk.Nvram;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
@@ -75,6 +74,7 @@ import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.LibvirtDriver;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.Watchdog;
+import waves.agent.reference.ImageChain.Image;
 import waves.audit.evidence.Event;
 import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
@@ -358,7 +358,8 @@ final class LibvirtDriverIT extends HypervisorContract {
         xml(DESTINATION, Libvirt.XML_INACTIVE).replaceFirst("(?s).*\"flash\":\"([^\"]+).*", "$1");
     String bare = flash.substring(flash.indexOf(':') + 1);
     assertThat(Base64.getDecoder().decode(bare)).isNotEmpty();
-    assertThatIOException().isThrownBy(() -> Nvram.unpack(new Image(nvram.toString(), "raw"), bare));
+    assertThatIOException()
+        .isThrownBy(() -> Nvram.unpack(new Image(nvram.toString(), "raw"), bare));
     Path key = hosts.daemon(DESTINATION).home.resolve("var/lib/waves-agent/uefi-variables.key");
     assertThat(Files.getPosixFilePermissions(key))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));

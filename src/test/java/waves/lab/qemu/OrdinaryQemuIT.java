@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.bare.QemuDriver;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.qemu.EmulatedGuests;
 
 /** Guests and hosts of the kinds that a site has. */
@@ -71,6 +72,24 @@ final class OrdinaryQemuIT extends OrdinaryQemus {
     source.close();
     source = careful.allowingEmulation().attach(uri("a"), "a", () -> {});
     assertThat(source.guests().getFirst().obstacle()).isEmpty();
+  }
+
+  @Test
+  void aGuestIsKnownByItsProcessWhicheverAgentAsks() throws Exception {
+    Process qemu = boot(PLAIN, 64 * MIB);
+    long first = processHash();
+    source.close();
+    source = reattach("a");
+    assertThat(processHash()).isEqualTo(first);
+
+    qemu.destroyForcibly().waitFor();
+    await().until(() -> states(source).isEmpty());
+    boot(PLAIN, 64 * MIB);
+    assertThat(processHash()).isNotEqualTo(first);
+  }
+
+  private long processHash() throws IOException {
+    return source.capability(HostParts.class).orElseThrow().usedBy(VM).getProcessHash();
   }
 
   @Test

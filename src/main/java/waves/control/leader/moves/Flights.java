@@ -312,6 +312,7 @@ public final class Flights {
           flight.cost().toBuilder()
               .setCheckFailure(part.getCheckFailure())
               .setCheckPassed(part.getCheckPassed())
+              .setUnchecked(part.getUnchecked())
               .setPauseS(resumed && !died ? pauseS : 0)
               .setPauseUnknown(
                   resumed
