@@ -15,7 +15,7 @@ for itself, and a start program that swaps two drives.
 | Probe QEMU's lock on the file | The packaged agent may not open guests' disks. |
 | **Compare what each kernel knows of the storage** | Chosen. It reads only `/sys` and `/proc`, and it needs no privilege. |
 
-None of the rejected ones was built.
+None of the rejected ones was built. A nonce *beside* a shared file [came later](bugs/replica-at-the-same-address-passes-for-the-volume.md).
 
 Each host gives a volume **ids**, any one of which is enough, and **marks**, which must not differ. A WWID is both. An inode is only a mark, since
 a replica that was sent by snapshots keeps its inodes. With no id in common the answer is "cannot prove", not "differs", and only then does the operator's

@@ -9,5 +9,5 @@ The listed space leaves out that 2%.
 
 **Test.** `SeedHazardsIT.aCompressedImageCountsByItsData`.
 
-**Cost.** One read of each sparse image's tables every half hour. An image that the agent may not read still counts by its file, and the agent's log says so.
+**Cost.** One read of each sparse image's tables every half hour. An image that the agent may not read counts at its full size, and the agent's log says so (`PackedDataTest`).
 So does one whose first map takes over a second, until that map is done.

@@ -23,11 +23,22 @@ guessed that such a guest would go back to its source. But a rebooted destinatio
 
 The first rerun on real programs found the variable before last. The destination had stopped reading at the end of memory, and so missed a flash that was sent again.
 
-**Cost.** A few syncs in the pause, and either one more definition or a write of about 0.5 MB, by `qemu-img` for a qcow2 NVRAM. A guest that is booted by hand before its host's agent has started still finds the template.
+**Cost.** A few syncs in the pause, and either one more definition or a write of about 0.5 MB, by `qemu-img` for a qcow2 NVRAM.
 
 **libvirt's read-only clients could read the variables** until the move was settled. They are now encrypted with a key of the host's (`FlashKey`), which is made before the copy.
 Keeping them in a file of the agent's was weighed: that adds two syncs to the pause, and a second thing to clear up for each way in which a move ends.
 An agent that cannot write `/var/lib/waves-agent` warns, and stores them in the clear, since a refusal or a lost NVRAM would be worse.
 
+**A boot before the agent.** A guest that was booted by hand before its host's agent had started still found the template. A definition whose label has variables now
+has a `Fence`: a firmware file that cannot exist, whose path gives the reason. The agent removes both in one step once the NVRAM is written, at the cost of one more definition after the resume.
+
+| fence | outcome |
+| --- | --- |
+| a libvirt hook that reads the label | Not built. Root must install it and reload libvirt, and a host without it is silently unguarded. |
+| one more disk at a missing path | Not built. libvirt gives it an address and perhaps a controller, which would stay, and every reader of disks would see it. |
+| **a `fwcfg` entry at a missing path** | Chosen. It touches no device. A managed save, or an owner that defines the domain again, passes any of the last two. |
+
+An agent that could not read a TPM's state or store an NVRAM only logged that. It now refuses the guest, unless it has `&allow=unsynced-boot-files` (`BootFilesTest`).
+
 **Tests.** `LibvirtDriverIT.aReaderOfALandingGuestsDefinitionLearnsNoVariables`, `GuestPartsIT.anNvramIsWholeAndSyncedBeforeItsDestinationConfirms` and the test after it, and
-`LibvirtDriverIT.aGuestThatIsLostAsItLandsFindsItsVariablesUnlessItHasNewerOnes`.
+`LibvirtDriverIT.aGuestThatIsLostAsItLandsFindsItsVariablesUnlessItHasNewerOnes` and `aLostGuestCannotBeBootedUntilItsAgentHasWrittenItsVariables`.

@@ -1,6 +1,6 @@
 # A replica at its original's address passes for the same volume
 
-**Open. Found by** a model-run reading of [the proof](../same-volume.md).
+**Partly open. Found by** a model-run reading of [the proof](../same-volume.md).
 
 **Cause.** An exact replica answers every read as its original does, so only something that the source changes can tell them apart.
 
@@ -9,4 +9,11 @@ prove a replica, and sound guests would be refused. Block devices have no lock t
 
 **Weighed.** The agent has nowhere to write in a raw disk. An idle guest writes nothing itself, and a replica that is kept up to date has a busy one's writes too.
 
-**Test.** `VolumesTest.aReplicaAtTheSameAddressIsAnotherVolume`, which is expected to fail.
+**Fix for files.** There is room beside a file. The destination writes a token with a new name in the image's folder, and the source must find it (`Tokens`). It goes that way round
+because a replica that is kept up to date passes the source's writes on, but none back. A token also proves storage that names could not, so such sites need no `&same=`.
+A survey has no second round, so there the source leaves a token, and the destination looks for it. That only foresees the proof: a replica at the same address passes the survey, and is refused at the move.
+
+**Left.** Block devices, network disks, and folders that the destination's agent may not write are still known by WWID or address alone. Requiring `&same=` for all of those would
+refuse every guest on Ceph or iSCSI by default, and an operator would answer with one prefix that also turns off the checks that do work.
+
+**Tests.** `VolumesTest.aReplicaAtTheSameAddressIsAnotherVolume` and those after it. `andSoIsAReplicaOfANetworkDisk` is expected to fail.

@@ -7,7 +7,10 @@
 **Cause.** QEMU reverts disks one by one, and refuses one with a bitmap. The seed's stayed until its transfer ended, though an image with snapshots is never copied.
 
 **Fix.** They are removed from such an image as soon as QEMU tells of the resume that ends `savevm`, and whenever the disk is refused.
-A `loadvm` within milliseconds of the `savevm`, or while the agent is down, still meets them. An unused writable node would make QEMU refuse both
-commands at once, but would take snapshots from the owner for all the days of a seed. The cost is that the seed is later checked by hashes.
+The cost is that the seed is later checked by hashes.
 
-**Test.** `OwnersActsIT.aSnapshotOfASeededGuestCanBeLoaded`.
+A `loadvm` within milliseconds of the `savevm`, or while the agent was down, still met them. So a tracked guest now has an unused writable node that can hold no snapshot, for which
+QEMU refuses both commands before it touches a disk (`SnapshotGuard`). That takes `savevm` from the owner for all the days of a seed, but an image with snapshots could not have moved anyway.
+`snapshot-save` and `snapshot-load` with a list of nodes pass the guard, and have only the first fix.
+
+**Tests.** `OwnersActsIT.aSnapshotOfASeededGuestCanBeLoaded` and `qemuRefusesToSaveOrLoadASnapshotUntilTheSeedHasEnded`.

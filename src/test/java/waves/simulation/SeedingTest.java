@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -455,13 +456,7 @@ final class SeedingTest {
   /** Wiped schedulers have given the number of an earlier VM's attempt out again. */
   @Test
   void aDeletionSparesAnotherVmsImageOfTheSameNumber() {
-    Parts withTwin =
-        Spoilt.agents(_ ->
-            (_, args, passOn) -> {
-              args.replaceAll(arg -> arg instanceof ToScheduler message ? withTwin(message) : arg);
-              return passOn.get();
-            });
-    Drill drill = new Drill(hall(1), withTwin).evacuate().pass(60);
+    Drill drill = new Drill(hall(1), sending(SeedingTest::withTwin)).evacuate().pass(60);
     drill.fault(Fault.Action.CUT, "a0", 60);
     drill.ask(Command.newBuilder().setDeleteSetAside(DeleteSetAside.newBuilder().addVms("vm0")));
     assertThat(disks(drill).setAside())
@@ -469,6 +464,36 @@ final class SeedingTest {
         .filteredOn(DiskStatus.SetAsideImage::deleting)
         .extracting(DiskStatus.SetAsideImage::vm)
         .containsExactly("vm0");
+  }
+
+  @Test
+  void anImageThatItsAgentKeepsIsDeletedOnlyByName() {
+    Drill drill = new Drill(hall(1), sending(SeedingTest::allKept)).evacuate().pass(60);
+    var everything = DeleteSetAside.newBuilder().setEverything(true);
+    assertThat(drill.ask(Command.newBuilder().setDeleteSetAside(everything)).getMessage())
+        .contains("waves disks --delete vm0");
+    assertThat(disks(drill.pass(30)).setAside())
+        .singleElement()
+        .matches(image -> image.kept() && !image.deleting());
+    drill.ask(Command.newBuilder().setDeleteSetAside(DeleteSetAside.newBuilder().addVms("vm0")));
+    assertThat(disks(drill.pass(30)).setAside()).isEmpty();
+  }
+
+  /** Agents whose messages to the schedulers are changed on the way. */
+  private static Parts sending(UnaryOperator<ToScheduler> change) {
+    return Spoilt.agents(_ ->
+        (_, args, passOn) -> {
+          args.replaceAll(arg -> arg instanceof ToScheduler message ? change.apply(message) : arg);
+          return passOn.get();
+        });
+  }
+
+  private static ToScheduler allKept(ToScheduler message) {
+    ToScheduler.Builder changed = message.toBuilder();
+    if (message.hasListing()) {
+      changed.getListingBuilder().getSetAsideBuilderList().forEach(image -> image.setKept(true));
+    }
+    return changed.build();
   }
 
   private static ToScheduler withTwin(ToScheduler message) {

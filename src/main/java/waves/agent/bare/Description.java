@@ -10,14 +10,16 @@ import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.storage.RealPath;
+import waves.agent.storage.Tokens;
 import waves.site.Json;
 
 /**
  * What a source tells a destination of a guest, since the start program may give it other files.
  *
- * @param memoryFiles identifies each file that it writes its memory to
+ * @param postscript identifies each file that it writes its memory to, and may have {@link
+ *     Tokens#OFFER}
  */
-record Description(OpenDisks disks, List<String> memoryFiles) {
+record Description(OpenDisks disks, List<String> postscript) {
   static Description read(byte[] message) throws IOException {
     ObjectNode first = Json.MAPPER.readValue(message, ObjectNode.class);
     List<String> files = new ArrayList<>(Postscript.of(message));
@@ -29,11 +31,11 @@ record Description(OpenDisks disks, List<String> memoryFiles) {
   }
 
   byte[] write() throws IOException {
-    return Postscript.after(disks, memoryFiles);
+    return Postscript.after(disks, postscript);
   }
 
   static Description of(OpenDisks disks, QemuCommands source) throws IOException {
-    List<String> files = new ArrayList<>();
+    List<String> files = new ArrayList<>(List.of(Tokens.OFFER));
     for (MemoryBackend backend : MemoryBackend.withFiles(source)) {
       files.add(RealPath.of(backend.file()).identity());
     }
@@ -46,7 +48,7 @@ record Description(OpenDisks disks, List<String> memoryFiles) {
     String why =
         MemoryRisks.obstacle(destination, _ -> false).map("as started here, "::concat).orElse("");
     for (MemoryBackend backend : backends) {
-      if (why.isEmpty() && memoryFiles.contains(RealPath.of(backend.file()).identity())) {
+      if (why.isEmpty() && postscript.contains(RealPath.of(backend.file()).identity())) {
         why =
             "its memory would be copied into %s, in which it still runs: have the start program give each host a file of its own"
                 .formatted(backend.file());

@@ -24,6 +24,7 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
+import waves.agent.storage.Tokens;
 import waves.agent.storage.Volume;
 import waves.agent.storage.Volumes;
 
@@ -78,7 +79,7 @@ record OpenDisks(List<Drive> drives) {
   }
 
   /** Drives are paired by their names, or in order if the start program has given them others. */
-  void requireSameAs(OpenDisks source, List<MovedDisk> copies, String vm, Volumes volumes)
+  void requireSameAs(OpenDisks source, List<MovedDisk> copies, String vm, Tokens tokens)
       throws IOException {
     if (drives.size() != source.drives.size()) {
       throw refusal(
@@ -103,7 +104,7 @@ record OpenDisks(List<Drive> drives) {
         throw refusal(vm, "its disk %s has another chain of images".formatted(ours.name));
       }
       for (int j = 0; j < ours.images.size(); j++) {
-        Optional<String> objection = volumes.objection(theirs.images.get(j), ours.images.get(j));
+        Optional<String> objection = tokens.objection(theirs.images.get(j), ours.images.get(j));
         if (objection.isPresent()) {
           throw refusal(vm, objection.get());
         }

@@ -69,6 +69,7 @@ public final class QemuDriver implements HypervisorDriver {
         given.option(),
         new Volumes(given.same()),
         new Folders(given.diskFolders(), host),
+        given.waivers(),
         undriven,
         emulated,
         onLost);

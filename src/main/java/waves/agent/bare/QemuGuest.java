@@ -51,6 +51,7 @@ import waves.agent.qemu.StorageProbe;
 import waves.agent.qemu.SyncTimer;
 import waves.agent.qemu.Watchdog;
 import waves.agent.storage.Disk;
+import waves.agent.storage.Tokens;
 import waves.agent.storage.Volumes;
 
 /** One VM on this host, across the QEMU processes that hold it in turn. */
@@ -106,6 +107,8 @@ final class QemuGuest implements DrivenGuest {
   /** What the source of the next arrival has said of its guest. */
   private volatile Description described = new Description(new OpenDisks(List.of()), List.of());
 
+  private volatile Tokens tokens;
+
   QemuGuest(
       String vm,
       QemuFolder folder,
@@ -118,6 +121,7 @@ final class QemuGuest implements DrivenGuest {
     this.emulated = emulated;
     this.diskMoves = diskMoves;
     this.volumes = volumes;
+    tokens = new Tokens(volumes, List.of());
     openImages = new OpenImages(volumes::isVouched);
     this.vm = vm;
     this.folder = folder;
@@ -334,8 +338,13 @@ final class QemuGuest implements DrivenGuest {
     }
   }
 
-  void expect(Description source) {
+  /** Returns the tokens that the source is to look for. */
+  List<String> expect(Description source) throws IOException {
+    var written = new Tokens(volumes, source.postscript());
+    source.disks().drives().forEach(drive -> drive.images().forEach(written::expectSamePath));
     described = source;
+    tokens = written;
+    return written.inHandshake();
   }
 
   void expectThrottle() {
@@ -476,8 +485,9 @@ final class QemuGuest implements DrivenGuest {
       room.admit(vm, qmp);
       diskMoves.requireOpened(attempt, qmp);
       OpenDisks.read(qmp, volumes, _ -> false)
-          .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, volumes);
+          .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, tokens);
       var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp));
+      begun.bootFiles.requireStorable(vm, diskMoves.waivers);
       incoming = begun;
       begun.open(streamSocket());
       return begun;

@@ -33,12 +33,15 @@ import waves.agent.qemu.Claim;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.HostMemory;
 import waves.agent.qemu.ImageDescriptions;
+import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.qemu.Waiver;
 import waves.agent.reference.QemuPages;
 import waves.agent.storage.Disk;
+import waves.agent.storage.Tokens;
 import waves.agent.storage.Volumes;
 import waves.site.Dedicated;
 
@@ -70,6 +73,7 @@ final class QemuHost extends DrivenHost
       Path start,
       Volumes volumes,
       Folders diskFolders,
+      Set<Waiver> waivers,
       UndrivenGuests undriven,
       EmulatedGuests emulated,
       Claim claim) {
@@ -79,7 +83,7 @@ final class QemuHost extends DrivenHost
     this.folder = folder;
     this.start = start;
     this.claim = claim;
-    diskMoves = new QemuDiskMoves(diskFolders, this);
+    diskMoves = new QemuDiskMoves(diskFolders, waivers, this);
     references =
         new QemuReferences(
             diskFolders,
@@ -95,6 +99,7 @@ final class QemuHost extends DrivenHost
       Path start,
       Volumes volumes,
       Folders diskFolders,
+      Set<Waiver> waivers,
       UndrivenGuests undriven,
       EmulatedGuests emulated,
       Runnable onLost)
@@ -105,6 +110,7 @@ final class QemuHost extends DrivenHost
             start,
             volumes,
             diskFolders,
+            waivers,
             undriven,
             emulated,
             new Claim(folder.path(), onLost));
@@ -251,15 +257,15 @@ final class QemuHost extends DrivenHost
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     try {
-      of(vm).expect(Description.read(description));
+      return Postscript.after(Map.of(), of(vm).expect(Description.read(description)));
     } catch (JsonProcessingException e) {
       throw new IOException("the source of " + vm + " has another kind of hypervisor", e);
     }
-    return new byte[0];
   }
 
   @Override
   public void accept(String vm, byte[] answer) throws IOException {
+    Tokens.requireFound(vm, Postscript.of(answer), volumes);
     of(vm).requireMendableDisks();
   }
 

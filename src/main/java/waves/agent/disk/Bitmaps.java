@@ -53,6 +53,7 @@ final class Bitmaps {
   /** Drops whatever tracking the guest has, and begins anew. */
   static Bitmaps begin(Exports exports, List<Drive> drives) throws IOException {
     removeAllBut(exports.qmp(), Set.of());
+    SnapshotGuard.raise(exports.qmp());
     var bitmaps = new Bitmaps(exports.qmp(), drives);
     for (Drive drive : drives) {
       markLastBlock(exports, drive, mark(drives, drive));
@@ -111,6 +112,7 @@ final class Bitmaps {
   /** Goes on from a checkpoint. The next round has all that was written since. */
   static Bitmaps resume(QemuCommands qmp, List<Drive> drives, Checkpoint from) throws IOException {
     var bitmaps = new Bitmaps(qmp, drives);
+    SnapshotGuard.raise(qmp); // An agent of an earlier release may have begun the seed.
     bitmaps.names.addAll(namesOf(from));
     removeAllBut(
         qmp,
@@ -163,6 +165,7 @@ final class Bitmaps {
         .flatMap(name -> Checkpoint.parse(name).stream())
         .noneMatch(point -> point.transfer() > transfer)) {
       removeAllBut(qmp, Set.of());
+      SnapshotGuard.lower(qmp);
     }
   }
 
@@ -173,13 +176,19 @@ final class Bitmaps {
 
   /**
    * An image with snapshots is not copied. QEMU would refuse to revert it while it has a bitmap,
-   * but only once it had reverted the disks before it.
+   * but only once it had reverted the disks before it. The {@link SnapshotGuard} does not stop a
+   * snapshot of named nodes, as libvirt takes.
    */
   static void removeFromSnapshotted(QemuCommands qmp) throws IOException {
     removeAllBut(
         qmp,
         Set.of(),
         Maps.filterValues(Drive.nodes(qmp), node -> node.path("image").has("snapshots")));
+    if (Drive.nodes(qmp).values().stream()
+        .flatMap(node -> node.path("dirty-bitmaps").findValuesAsText("name").stream())
+        .noneMatch(name -> name.matches(OWN))) {
+      SnapshotGuard.lower(qmp);
+    }
   }
 
   private static void removeAllBut(QemuCommands qmp, Set<String> kept, Map<String, JsonNode> nodes)

@@ -5,9 +5,11 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,8 +17,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.Flash;
@@ -25,8 +29,10 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.RamBlock;
 import waves.agent.qemu.TpmStates;
+import waves.agent.qemu.Waiver;
 import waves.agent.reference.ImageChain.Image;
 import waves.agent.reference.QemuPages;
+import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 
 /**
@@ -38,6 +44,9 @@ public final class BootFiles {
   private static final Duration SLOW = Duration.ofMillis(50);
   private static final String PERSISTENT = "nvdimm|virtio-pmem";
 
+  /** A name that is neither a full path nor a URL. */
+  private static final String RELATIVE = "[^/:][^:]*";
+
   private final Map<String, Nvram> nvrams = new HashMap<>();
   private final List<String> others;
   private final QemuPages stream =
@@ -48,6 +57,9 @@ public final class BootFiles {
 
   /** By the folder of a TPM's state, its {@link #savedState} before the copy. */
   private final Map<Path, List<Object>> tpms = new HashMap<>();
+
+  /** The files that the agent cannot store, in words. */
+  private final List<String> unsynced = new ArrayList<>();
 
   private final List<QemuProcess> swtpms;
   private boolean memoryEnded;
@@ -64,28 +76,70 @@ public final class BootFiles {
     this.others = others;
     swtpms = others.isEmpty() ? List.of() : QemuProcess.swtpmsOf(others);
     for (Map.Entry<String, Image> flash : flashes.entrySet()) {
-      Nvram.of(flash.getValue()).ifPresent(nvram -> nvrams.put(chip(flash.getKey()), nvram));
-      sync(flash.getValue().name());
+      String name = flash.getValue().name();
+      try {
+        if (Mounts.OWN.isLocal(name)) {
+          nvrams.put(chip(flash.getKey()), Nvram.of(flash.getValue()));
+        } else if (name.matches(RELATIVE)) {
+          unsynced.add("the NVRAM %s, whose path is relative".formatted(name));
+        }
+      } catch (IOException | InvalidPathException e) {
+        unsynced.add("the NVRAM %s (%s)".formatted(name, e));
+      }
+      sync(name);
     }
     for (String name : others) {
-      sync(name);
-      if (name.startsWith("/") && Files.isDirectory(RealPath.parse(name))) {
-        try {
-          tpms.put(RealPath.parse(name), savedState(RealPath.parse(name)));
-        } catch (AccessDeniedException hidden) {
-          // The sync has logged that.
-        }
+      if (name.matches(RELATIVE)) {
+        unsynced.add("the state in %s, whose path is relative".formatted(name));
+      } else if (name.startsWith("/") && !name.startsWith("/dev/")) {
+        watch(RealPath.parse(name));
       }
+      sync(name);
     }
   }
 
-  /** As the constructor, for a QEMU that can be asked. */
+  /** Notes a TPM's state or a memory file as it is before the copy. */
+  private void watch(Path state) throws IOException {
+    try {
+      Folders.sync(state);
+      if (Files.isDirectory(state)) {
+        tpms.put(state, savedState(state));
+      }
+      for (Path part : partsOf(state.toUri().getPath(), false)) {
+        FileChannel.open(part).close();
+      }
+    } catch (AccessDeniedException | NoSuchFileException hidden) {
+      unsynced.add("the state in %s, which it cannot read".formatted(state));
+    }
+  }
+
+  /**
+   * Refuses a guest whose boot files the agent cannot store before it confirms the copy. A power
+   * cut after the commit would leave that guest with a template's variables, or with no TPM state.
+   */
+  public void requireStorable(String vm, Set<Waiver> waivers) throws GuestRefusedException {
+    if (!unsynced.isEmpty() && !waivers.contains(Waiver.UNSYNCED_BOOT_FILES)) {
+      throw GuestRefusedException.because(
+          vm,
+          ("its agent cannot store %s, so a power cut just after the move could lose that. Give the"
+                  + " agent access to it, or accept that risk with \"%s\" in its --hypervisor")
+              .formatted(unsynced.getFirst(), Waiver.UNSYNCED_BOOT_FILES.option()));
+    }
+  }
+
+  /** As the constructor, for a QEMU that can be asked, and whose NVRAM the agent writes itself. */
   public static BootFiles of(QemuCommands qmp) throws IOException {
     Map<String, Image> flashes = new HashMap<>();
     for (Flash flash : Flash.all(qmp)) {
       flashes.put(flash.device(), new Image(flash.file(), flash.format().replace("file", "raw")));
     }
-    return new BootFiles(flashes, otherFiles(qmp));
+    var files = new BootFiles(flashes, otherFiles(qmp));
+    flashes.forEach((device, image) -> {
+      if (files.nvrams.get(chip(device)) instanceof Nvram nvram && !nvram.isWritable()) {
+        files.unsynced.add("the NVRAM %s, which it may not write".formatted(image.name()));
+      }
+    });
+    return files;
   }
 
   /** It touches no storage. */

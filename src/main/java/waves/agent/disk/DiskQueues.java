@@ -2,8 +2,10 @@ package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 
 /**
@@ -18,7 +20,13 @@ final class DiskQueues {
    */
   private static final Set<String> TYPES = Set.of("virtio-blk-device", "virtio-scsi-device");
 
+  private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+
   private DiskQueues() {}
+
+  static void awaitFlow(QemuCommands qmp) throws IOException {
+    awaitFlow(qmp, () -> Polling.sleep(LOOK_EVERY));
+  }
 
   /**
    * Returns once each has been seen empty, or to finish a request, or the guest is stopped anyway.

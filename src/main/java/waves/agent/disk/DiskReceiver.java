@@ -224,7 +224,11 @@ final class DiskReceiver implements Inflow {
     }
     List<FileTime> writtenAt = seed.writtenAt();
     // A store may have hung in the close for long enough to let somebody else write.
-    closedAt.complete(ours && own.claim() ? writtenAt : List.of());
+    ours = ours && own.claim();
+    if (ours && seed.lentTo() != 0) {
+      seed.noteLastOwnWrites(writtenAt);
+    }
+    closedAt.complete(ours ? writtenAt : List.of());
   }
 
   /** A write that failed may have damaged more than its own blocks, so no checkpoint holds then. */

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
-import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
 import waves.control.proto.CopyState;
@@ -46,7 +45,6 @@ final class DiskSender implements Outflow {
   private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
   private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
-  private static final Duration STALL_LOOK_EVERY = Duration.ofMillis(20);
 
   /** The destination is not left to gather more than this unflushed. */
   private static final long MOST_UNFLUSHED_BYTES = 512 << 20;
@@ -64,7 +62,11 @@ final class DiskSender implements Outflow {
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
-  /** The guest's disks, once no earlier stream uses them. */
+  /**
+   * The guest's disks, once no earlier stream uses them.
+   *
+   * @param afterLastRound runs once QEMU has given the disks up, and all their data has been sent
+   */
   record Opened(
       QemuCommands qmp,
       Path socket,
@@ -72,6 +74,7 @@ final class DiskSender implements Outflow {
       List<OfferedDisk> offered,
       SeedIndexer index,
       Pulse pulse,
+      Runnable afterLastRound,
       Closeable release) {}
 
   final long transfer;
@@ -139,7 +142,7 @@ final class DiskSender implements Outflow {
    */
   private void awaitGuestsRequests(QemuCommands qmp) throws IOException {
     if (!moves) {
-      DiskQueues.awaitFlow(qmp, () -> Polling.sleep(STALL_LOOK_EVERY));
+      DiskQueues.awaitFlow(qmp);
     }
   }
 
@@ -169,6 +172,7 @@ final class DiskSender implements Outflow {
     private final Bitmaps bitmaps;
     private final SeedIndexer index;
     private final Pulse pulse;
+    private final Runnable afterLastRound;
     private final long filledTo;
     private final Stopwatch sinceCheckpoint = Stopwatch.createStarted();
     private Checkpoint flushed;
@@ -181,6 +185,7 @@ final class DiskSender implements Outflow {
       drives = disks.drives;
       index = disks.index;
       pulse = disks.pulse;
+      afterLastRound = disks.afterLastRound;
       awaitGuestsRequests(disks.qmp);
       exports = Exports.open(disks.qmp, disks.socket);
       filledTo = held.getFilledTo();
@@ -222,6 +227,7 @@ final class DiskSender implements Outflow {
       pulse.close(); // If the guest lands, any later write is somebody else's.
       stream.put(DiskRecord.END);
       meter.finished();
+      afterLastRound.run();
       // Clearing up would keep the monitor from the last checks of the pause.
       while (stream.isOpen()) {
         news.acquireUninterruptibly();

@@ -1,5 +1,8 @@
 package waves.agent.disk;
 
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -9,8 +12,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
+import waves.site.Json;
 
 /**
  * A seed's image that was given its guest's own name. Anybody may since have booted from it, or
@@ -22,6 +29,29 @@ record LentCopy(Path image) {
   /** The file of its {@link Pulse}. Earlier releases made none. */
   Path pulse() {
     return Path.of(image + ".pulse");
+  }
+
+  /**
+   * Notes in the pulse that the agent's own writes have all landed, and when the last one did. It
+   * needs no sync, since a note that is lost or stale only puts the copy in doubt.
+   */
+  void noteLastOwnWrite(FileTime time) throws IOException {
+    try {
+      Files.write(pulse(), noteOf(time), WRITE, TRUNCATE_EXISTING);
+    } catch (NoSuchFileException inDoubtAlready) {
+      // See OwnWrites.
+    }
+  }
+
+  /** Whether its time is exactly the noted one, which proves that nobody has written it since. */
+  boolean isAsNoted() throws IOException {
+    return Folders.exists(image)
+        && Folders.exists(pulse())
+        && Arrays.equals(Files.readAllBytes(pulse()), noteOf(Files.getLastModifiedTime(image)));
+  }
+
+  private static byte[] noteOf(FileTime time) throws IOException {
+    return Json.MAPPER.writeValueAsBytes(Map.of("written_epoch_ns", time.to(TimeUnit.NANOSECONDS)));
   }
 
   boolean wasWrittenByOthers() throws IOException {

@@ -8,31 +8,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.References.Blocks;
 import waves.agent.reference.ImageChain;
 import waves.agent.reference.ImageChain.Image;
-import waves.agent.storage.Mounts;
 
 /**
  * The local image of an arriving guest's flash. QEMU writes it only at the resume, so until then
  * the guest's next boot would find a template.
  */
 public final class Nvram {
-  private static final Logger LOG = LoggerFactory.getLogger(Nvram.class);
-
   /** It is read and written in the pause. */
   private static final long MOST_BYTES = 2 << 20;
 
@@ -55,17 +47,10 @@ public final class Nvram {
     this.arrived = arrived;
   }
 
-  /** It must be made before the copy begins. */
-  static Optional<Nvram> of(Image image) {
-    try {
-      if (Mounts.OWN.isLocal(image.name())) {
-        byte[] before = read(image);
-        return Optional.of(new Nvram(image, before, before.clone()));
-      }
-    } catch (IOException | InvalidPathException e) {
-      warn(image, e);
-    }
-    return Optional.empty();
+  /** For a local file, before the copy begins. */
+  static Nvram of(Image image) throws IOException {
+    byte[] before = read(image);
+    return new Nvram(image, before, before.clone());
   }
 
   /** All that a later agent needs to write it, as short text. */
@@ -114,13 +99,15 @@ public final class Nvram {
             .allMatch(i -> now[i] == before[i] || now[i] == arrived[i]);
   }
 
-  /** Writes what has arrived to the file, if the agent may. */
+  /** Writes what has arrived to the file, unless the operator has waived that it cannot be. */
   public void write() throws IOException {
-    try {
+    if (isWritable()) {
       writeTo(Path.of(image.name()));
-    } catch (FileSystemException closed) {
-      warn(image, closed);
     }
+  }
+
+  boolean isWritable() {
+    return Files.isWritable(Path.of(image.name()));
   }
 
   /** Writes what has arrived to the file or a copy of it, and syncs that. */
@@ -140,18 +127,11 @@ public final class Nvram {
   private static byte[] read(Image image) throws IOException {
     try (Blocks blocks = new ImageChain(List.of(image)).open()) {
       if (blocks.sizeBytes() > MOST_BYTES) {
-        throw new IOException("it is too large for a pause");
+        throw new IOException("it is over 2 MiB, which is too much to write in a pause");
       }
       var bytes = ByteBuffer.allocate((int) blocks.sizeBytes());
       var _ = blocks.read(0, bytes);
       return bytes.array();
     }
-  }
-
-  private static void warn(Image image, Exception cause) {
-    LOG.warn(
-        "an NVRAM is written only at the resume file={} cause=\"{}\"",
-        image.name(),
-        cause.toString());
   }
 }

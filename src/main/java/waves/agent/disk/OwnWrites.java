@@ -122,6 +122,7 @@ final class OwnWrites implements Closeable {
     synchronized (this) {
       if (mayRest(flushed) && areOwn()) {
         restedAt = times;
+        seed.noteLastOwnWrites(times);
       }
     }
   }

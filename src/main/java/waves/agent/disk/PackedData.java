@@ -12,12 +12,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How much more an image holds than its file takes, as one that is compressed does. Its copy takes
- * all of that. Finding out reads the image's tables, so the answer is kept for a while.
+ * all of that. Finding out reads the image's tables, so the answer is kept for a while. An image
+ * whose tables have not been read counts as full.
  */
 final class PackedData {
   private static final Logger LOG = LoggerFactory.getLogger(PackedData.class);
   private static final Duration FRESH = Duration.ofMinutes(30);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** The formats that can compress, and raw, which its file system can. A filter has no data. */
+  private static final String MAY_BE_PACKED = "raw|qcow2?|vmdk|dmg|cloop";
 
   private record Image(String file, String format, long sizeBytes) {}
 
@@ -34,8 +38,11 @@ final class PackedData {
   private PackedData() {}
 
   static long extraBytes(String file, String format, long sizeBytes, long fileBytes) {
-    if (!file.startsWith("/") || !Drive.FORMATS.contains(format) || fileBytes >= sizeBytes) {
+    long mostBytes = Math.max(0, sizeBytes - fileBytes);
+    if (mostBytes == 0 || !format.matches(MAY_BE_PACKED)) {
       return 0;
+    } else if (!file.startsWith("/") || !Drive.FORMATS.contains(format)) {
+      return mostBytes;
     }
     return MEASURES
         .asMap()
@@ -44,7 +51,7 @@ final class PackedData {
             (image, old) ->
                 old != null && old.at.plus(FRESH).isAfter(Instant.now())
                     ? old
-                    : measure(image, fileBytes, old == null ? 0 : old.latest()))
+                    : measure(image, fileBytes, old == null ? mostBytes : old.latest()))
         .latest();
   }
 
@@ -53,7 +60,8 @@ final class PackedData {
         Workers.begin(() -> unpacked(image, fileBytes))
             .exceptionally(failure -> {
               LOG.warn(
-                  "an image counts by its file's size path=\"{}\" cause=\"{}\"",
+                  "cannot read how much an image holds, so it counts as full, or as last read"
+                      + " path=\"{}\" cause=\"{}\"",
                   image.file,
                   Workers.words(failure));
               return before;

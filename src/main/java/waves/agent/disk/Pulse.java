@@ -20,7 +20,7 @@ final class Pulse implements Closeable {
   private static final Duration BEAT = Duration.ofSeconds(1);
 
   /** A write that was under way may land this long after the last beat. */
-  private static final Duration SLACK = Duration.ofSeconds(5);
+  static final Duration SLACK = Duration.ofSeconds(5);
 
   /** It is asked before each beat. */
   interface Voucher {

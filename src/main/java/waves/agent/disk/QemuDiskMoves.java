@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.Shelf.Watch;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Inflow;
@@ -40,6 +41,7 @@ import waves.agent.hypervisor.References;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.Waiver;
 import waves.agent.reference.Indexes;
 import waves.agent.reference.SeedIndexer;
 import waves.agent.storage.Disk;
@@ -52,6 +54,7 @@ import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Qcow2Options;
+import waves.control.proto.SetAside;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
 
@@ -94,6 +97,14 @@ public final class QemuDiskMoves implements DiskMoves {
       return Map.of();
     }
 
+    /** The definitions that were undefined after a gap in the agent's watch, and kept as files. */
+    default List<SetAside> keptDefinitions() throws IOException {
+      return List.of();
+    }
+
+    /** It does nothing unless the order names one of {@link #keptDefinitions}. */
+    default void deleteKeptDefinition(DeleteDisks order) throws IOException {}
+
     /**
      * These block nodes have no device, and a stream may have kept their owner from closing them.
      */
@@ -101,10 +112,15 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   public final Folders folders;
+  public final Set<Waiver> waivers;
   private final Qemus qemus;
   private final Shelf shelf;
   private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
   private final Map<String, DiskSender> senders = new ConcurrentHashMap<>();
+
+  /** By VM, the latest attempt that this agent has itself sent, until that is settled. */
+  private final Map<String, Long> sentAttempts = new ConcurrentHashMap<>();
+
   private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
@@ -112,7 +128,8 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Set<String> lookedAt = ConcurrentHashMap.newKeySet();
   private volatile Known known = (_, _) -> true;
 
-  public QemuDiskMoves(Folders folders, Qemus qemus) {
+  public QemuDiskMoves(Folders folders, Set<Waiver> waivers, Qemus qemus) {
+    this.waivers = waivers;
     this.folders = folders;
     this.qemus = qemus;
     shelf = new Shelf(folders);
@@ -190,6 +207,11 @@ public final class QemuDiskMoves implements DiskMoves {
               .completeOnTimeout(silent, LISTING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
               .join());
     }
+    try {
+      all.addAllSetAside(qemus.keptDefinitions());
+    } catch (IOException e) {
+      LOG.warn("cannot list the kept definitions cause=\"{}\"", e.toString());
+    }
     return all.build();
   }
 
@@ -226,6 +248,7 @@ public final class QemuDiskMoves implements DiskMoves {
               return openDisks(transfer, attempt);
             });
     senders.put(transfer.getVm(), sender);
+    sentAttempts.put(transfer.getVm(), attempt);
     return sender;
   }
 
@@ -262,7 +285,23 @@ public final class QemuDiskMoves implements DiskMoves {
       pulse.start(shelf.notes(vm, attempt, storesOf(transfer)).keySet(), _ -> true);
     }
     return new DiskSender.Opened(
-        qmp, socket, drives, offered, indexer, pulse, () -> release(vm, qmp));
+        qmp,
+        socket,
+        drives,
+        offered,
+        indexer,
+        pulse,
+        () -> noteLastWrites(transfer, attempt),
+        () -> release(vm, qmp));
+  }
+
+  /** If this fails, the images are only kept more carefully, so the move goes on. */
+  private void noteLastWrites(Transfer transfer, long attempt) {
+    try {
+      shelf.noteLastWrites(transfer.getVm(), attempt, storesOf(transfer));
+    } catch (IOException e) {
+      LOG.debug("cannot note the last writes of vm={}", transfer.getVm(), e);
+    }
   }
 
   private void release(String vm, QemuCommands qmp) throws IOException {
@@ -450,8 +489,9 @@ public final class QemuDiskMoves implements DiskMoves {
           && !arriving.containsKey(seed.lentTo())
           && !isOpenIn(vm, seed)
           && !seed.hasAny(copy -> ImageLocks.isOpen(copy.image()))) {
+        boolean own = !seed.hasAny(copy -> !copy.isAsNoted());
         seed.unlink();
-        setAside(vm, seed.lentTo(), seed, file);
+        setAside(vm, seed.lentTo(), seed, file, own);
       }
     }
   }
@@ -495,12 +535,14 @@ public final class QemuDiskMoves implements DiskMoves {
             return;
           }
           endSending(attempt.getDisks());
+          boolean watched = sentAttempts.remove(vm, attempt.getId());
           if (ending == Ending.LEFT && qemus.monitor(vm).isEmpty()) {
             shelf.take(
                 vm,
                 attempt.getId(),
                 storesOf(attempt.getDisks()),
-                new OtherGuests(qemus.disksOfOthers(vm)));
+                new OtherGuests(qemus.disksOfOthers(vm)),
+                watched ? Watch.UNBROKEN : Watch.RESTARTED);
           } else { // A guest of that name is here, and may have the images open.
             shelf.forgetExpected(vm, attempt.getId(), storesOf(attempt.getDisks()));
           }
@@ -508,9 +550,10 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   /**
-   * Somebody may have booted a guest from the copies while they had its names. Their times show
-   * that. An agent that has been restarted since goes by their {@link Pulse}, and has them checked
-   * by hashes. The late writes of a guest that ran on here cannot be told from such a one's.
+   * While the copies had the guest's names, somebody may have booted it from them, or have copied
+   * its disks over them. So they become a seed again only if their times are exactly those of the
+   * agent's own last writes. Copies that somebody else has surely written keep the guest's names.
+   * All others are set aside and kept.
    */
   private void takeBack(Attempt attempt, boolean mayHaveRun) throws IOException {
     String vm = attempt.getVm();
@@ -539,16 +582,15 @@ public final class QemuDiskMoves implements DiskMoves {
       }
       leaveToOthers(vm, seed, file);
     } else {
-      boolean spare =
-          !mayHaveRun
-              && !missing
+      boolean own =
+          !missing
               && !written
-              && (writtenAt.isPresent() || !seed.hasAny(copy -> !copy.isUntouched()));
+              && (writtenAt.isPresent() || !seed.hasAny(copy -> !copy.isAsNoted()));
       seed.unlink();
-      if (spare) {
+      if (own && !mayHaveRun) {
         seed.returned(writtenAt.isPresent()).saved(file);
       } else {
-        setAside(vm, seed.lentTo(), seed, file);
+        setAside(vm, seed.lentTo(), seed, file, own);
       }
     }
     receivers.remove(vm);
@@ -562,10 +604,12 @@ public final class QemuDiskMoves implements DiskMoves {
         Files.delete(image.path());
       }
     }
-    setAside(vm, seed.lentTo(), seed, file);
+    setAside(vm, seed.lentTo(), seed, file, false);
   }
 
-  private void setAside(String vm, long attempt, Seed seed, Path file) throws IOException {
+  /** {@code own} says that only the agent has written the copies. Any others are kept. */
+  private void setAside(String vm, long attempt, Seed seed, Path file, boolean own)
+      throws IOException {
     for (Seed.Image image : seed.images()) {
       if (Folders.exists(image.path())) {
         shelf.expect(
@@ -581,7 +625,8 @@ public final class QemuDiskMoves implements DiskMoves {
         vm,
         attempt,
         seed.images().stream().map(Seed.Image::store).collect(toSet()),
-        OtherGuests.NONE);
+        OtherGuests.NONE,
+        own ? Watch.UNBROKEN : Watch.BROKEN);
     for (Path pulse : seed.pulses()) {
       Files.deleteIfExists(pulse);
     }
@@ -631,7 +676,7 @@ public final class QemuDiskMoves implements DiskMoves {
       if (Seed.read(file).orElse(null) instanceof Seed seed
           && seed.lentTo() == 0
           && seed.checkpoint().isEmpty()) {
-        setAside(transfer.getVm(), transfer.getId(), seed, file);
+        setAside(transfer.getVm(), transfer.getId(), seed, file, true);
       }
     }
   }
@@ -655,6 +700,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public void deleteSetAside(DeleteDisks order) throws IOException {
+    qemus.deleteKeptDefinition(order);
     deletions.obey(
         order,
         (store, isNamed) ->

@@ -209,6 +209,13 @@ record Seed(
     return images.stream().map(image -> image.lent().pulse()).toList();
   }
 
+  /** See {@link LentCopy#noteLastOwnWrite}. The times are in the order of the images. */
+  void noteLastOwnWrites(List<FileTime> times) throws IOException {
+    for (int i = 0; i < times.size(); i++) {
+      images.get(i).lent().noteLastOwnWrite(times.get(i));
+    }
+  }
+
   /** A question about one copy. */
   interface Test {
     boolean holdsFor(LentCopy copy) throws IOException;
@@ -228,6 +235,7 @@ record Seed(
     for (Path pulse : pulses()) {
       Folders.save(pulse, Map.of());
     }
+    noteLastOwnWrites(writtenAt());
     Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {
       Path place = Path.of(places.get(i));

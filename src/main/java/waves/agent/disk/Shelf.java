@@ -4,6 +4,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.AtomicMoveNotSupportedException;
@@ -46,6 +48,7 @@ record Shelf(Folders folders) {
    * @param inode tells it from a later file of the same name
    * @param mostBytes that it can take, which for a sparse image is far less than its length
    * @param writtenEpochNs when it was last written before it was set aside, or 0 if that is unknown
+   * @param kept see {@link SetAside#getKept}
    */
   record Entry(
       String vm,
@@ -55,14 +58,21 @@ record Shelf(Folders folders) {
       long inode,
       String to,
       long mostBytes,
-      long writtenEpochNs) {
+      long writtenEpochNs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kept) {
     private Entry writtenAt(long epochNs) {
-      return new Entry(vm, attempt, store, from, inode, to, mostBytes, epochNs);
+      return new Entry(vm, attempt, store, from, inode, to, mostBytes, epochNs, kept);
+    }
+
+    private Entry keptIf(boolean doubtful) {
+      return new Entry(
+          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept || doubtful);
     }
 
     private boolean isMeantBy(DeleteDisks order) throws IOException {
       return vm.equals(order.getVm())
           && attempt == order.getAttempt()
+          && (!kept || order.getEvenIfKept())
           && List.of("", to).contains(order.getPath())
           && List.of(0L, lastWrite(Path.of(to))).contains(order.getWrittenEpochNs());
     }
@@ -133,7 +143,8 @@ record Shelf(Folders folders) {
             inode(image),
             to.toString(),
             mostBytes,
-            Files.getLastModifiedTime(image).to(TimeUnit.NANOSECONDS)));
+            Files.getLastModifiedTime(image).to(TimeUnit.NANOSECONDS),
+            false));
     if (Files.isSymbolicLink(image)) {
       Path folder = folders.of(store);
       Path target = folder.resolve(folder.toRealPath().relativize(image.toRealPath()));
@@ -153,10 +164,36 @@ record Shelf(Folders folders) {
   }
 
   /**
-   * Sets aside what was expected of an attempt in these stores, unless another guest names or uses
-   * it.
+   * For a source whose QEMU has just given its disks up: notes their times, by which any later
+   * agent knows that nobody has written them since.
    */
-  void take(String vm, long attempt, Collection<String> stores, OtherGuests others)
+  void noteLastWrites(String vm, long attempt, Collection<String> stores) throws IOException {
+    Stopwatch sinceLastRound = Stopwatch.createStarted();
+    for (var note : notes(vm, attempt, stores).entrySet()) {
+      Entry entry = note.getValue();
+      long epochNs = Files.getLastModifiedTime(Path.of(entry.from)).to(TimeUnit.NANOSECONDS);
+      // A store that hung meanwhile may have given somebody else time to write.
+      if (epochNs != entry.writtenEpochNs && sinceLastRound.elapsed().compareTo(Pulse.SLACK) < 0) {
+        Folders.save(note.getKey(), entry.writtenAt(epochNs));
+      }
+    }
+  }
+
+  /** What the agent knows of the writes to the images that it sets aside. */
+  enum Watch {
+    /** It has lived through the attempt. */
+    UNBROKEN,
+    /** It has started since, so only an image whose time is exactly the noted one is spare. */
+    RESTARTED,
+    /** It has found that somebody else may have written them. */
+    BROKEN
+  }
+
+  /**
+   * Sets aside what was expected of an attempt in these stores, unless another guest names or uses
+   * it. An image that somebody may have written is marked as kept.
+   */
+  void take(String vm, long attempt, Collection<String> stores, OtherGuests others, Watch watch)
       throws IOException {
     List<Map.Entry<Path, Entry>> notes = new ArrayList<>(notes(vm, attempt, stores).entrySet());
     // A link is known by its target, so it goes first.
@@ -177,9 +214,11 @@ record Shelf(Folders folders) {
           LOG.warn("left an image that is open or has been written since vm={} image={}", vm, from);
           continue;
         }
+        entry = entry.keptIf(isDoubtful(entry, note.getKey(), watch));
         Folders.save(note.getKey(), entry.writtenAt(lastWrite(from)));
         Files.move(from, to, ATOMIC_MOVE);
-        LOG.info("set aside vm={} attempt={} from={} to={}", vm, attempt, from, to);
+        LOG.info(
+            "set aside vm={} attempt={} from={} to={} kept={}", vm, attempt, from, to, entry.kept);
       }
       // The new name comes first, so that a power cut leaves one name or both.
       Folders.syncParent(to);
@@ -189,6 +228,15 @@ record Shelf(Folders folders) {
       Folders.syncParent(from);
     }
     forgetExpected(vm, attempt, stores);
+  }
+
+  /** {@code cp -p} sets the time of a write back, but not that of the change. */
+  private static boolean isDoubtful(Entry entry, Path note, Watch watch) throws IOException {
+    Path image = Path.of(entry.from);
+    return watch == Watch.BROKEN
+        || (Files.getLastModifiedTime(image).to(TimeUnit.NANOSECONDS) != entry.writtenEpochNs
+            && (watch == Watch.RESTARTED
+                || Pulse.hadEndedBy((FileTime) Files.getAttribute(image, "unix:ctime"), note)));
   }
 
   /** The move may be days old. Its {@link Pulse} has touched the note. */
@@ -262,6 +310,7 @@ record Shelf(Folders folders) {
                 .setPath(entry.to)
                 .setBytes(Math.min(entry.mostBytes, lengthBytes))
                 .setStore(store)
+                .setKept(entry.kept)
                 .setWrittenEpochNs(lastWrite(Path.of(entry.to)))
                 .build());
       }
@@ -281,7 +330,7 @@ record Shelf(Folders folders) {
 
   private static Entry entryOf(Seed.Image copy) {
     return new Entry(
-        copy.vm(), copy.transfer(), copy.store(), "", 0, copy.file(), copy.sizeBytes(), 0);
+        copy.vm(), copy.transfer(), copy.store(), "", 0, copy.file(), copy.sizeBytes(), 0, false);
   }
 
   /** It reads no other store, since any may hang. */

@@ -39,6 +39,7 @@ final class Attachment implements Closeable {
   final Offers offers;
   final StateFiles stateFiles;
   final NvramFiles nvramFiles;
+  final KeptDefinitions keptDefinitions;
   final Ownership ownership = new Ownership(this);
   final Path folder;
   final Folders diskFolders;
@@ -80,8 +81,9 @@ final class Attachment implements Closeable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
-    nvramFiles =
-        new NvramFiles(notes, stateFiles, Places.root(folder).resolve("var/lib/waves-agent"));
+    Path lasting = Places.root(folder).resolve("var/lib/waves-agent");
+    nvramFiles = new NvramFiles(notes, stateFiles, lasting);
+    keptDefinitions = new KeptDefinitions(lasting, folder);
     offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);

@@ -217,11 +217,11 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
     };
   }
 
-  void settle(long attempt, Ending ending) throws IOException {
+  void settle(long attempt, Ending ending, Definitions.Keeper keeper) throws IOException {
     Domain domain = libvirt.find(vm).orElse(null);
     Note note = notes.read(vm, attempt).orElse(null);
     if (domain != null && (ending == Ending.LEFT || ending == Ending.TURNED_BACK)) {
-      new Definitions(libvirt).drop(domain, attempt, ending);
+      new Definitions(libvirt).drop(domain, attempt, ending, keeper);
     } else if (domain != null) {
       boolean own = note != null && domain.isActive() && owns(domain, attempt);
       if (own && ending == Ending.ARRIVED) {
@@ -252,7 +252,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
   }
 
   /** See {@link waves.agent.hypervisor.Leftovers#dropUnused}. */
-  boolean dropUnused(String runsElsewhereAs) throws IOException {
+  boolean dropUnused(String runsElsewhereAs, Definitions.Keeper keeper) throws IOException {
     Domain domain = libvirt.find(vm).orElse(null);
     Label label = domain == null ? null : new Definitions(libvirt).label(domain).orElse(null);
     if (domain == null || label == null || !label.isUnused()) {
@@ -264,14 +264,15 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
       if (neverRan && libvirt.state(domain) != State.RUNNING && owns(domain, label.attempt())) {
         throw new IOException("the stopped copy of " + vm + " is still here");
       }
-      Mark.MOVE.write(libvirt, domain, null); // Somebody has started it, so it stays for good.
+      new Definitions(libvirt)
+          .relabel(domain, null); // Somebody has started it, so it stays for good.
     } else if (!neverRan
         && (domain.isActive()
             || !domain.uuid().toString().equals(runsElsewhereAs)
             || libvirt.hasSavedImage(domain))) {
       return false;
     }
-    settle(label.attempt(), Ending.TURNED_BACK);
+    settle(label.attempt(), Ending.TURNED_BACK, keeper);
     return true;
   }
 

@@ -54,7 +54,8 @@ record Definitions(Libvirt libvirt) {
    * @param digest of the definition that was sent from here, or empty
    * @param resumed whether the guest has run here since it arrived
    * @param flash the {@linkplain waves.agent.disk.Nvram#pack UEFI variables} that have arrived,
-   *     {@linkplain FlashKey encrypted}, while its NVRAM may lack them
+   *     {@linkplain FlashKey encrypted}, while its NVRAM may lack them. The definition has a {@link
+   *     Fence} meanwhile
    */
   record Label(
       long attempt,
@@ -128,7 +129,7 @@ record Definitions(Libvirt libvirt) {
   /** At the source, before the copy. It spares most guests a write to disk in their pause. */
   void announce(Domain domain, long attempt) throws IOException {
     if (libvirt.isStored(domain)) {
-      write(domain, sent(attempt, xml(domain), Autostart.OFF));
+      relabel(domain, sent(attempt, xml(domain), Autostart.OFF));
     }
   }
 
@@ -139,12 +140,12 @@ record Definitions(Libvirt libvirt) {
     }
     Label label = sent(attempt, definition.xml(), definition.autostart());
     if (!label(domain).equals(Optional.of(label))) {
-      write(domain, label);
+      relabel(domain, label);
     }
     if (label.owed().starts()) {
       label.owed().turn(libvirt, domain, false);
       // libvirt syncs a definition, but not the removal of its link, which a power cut could undo.
-      write(domain, label);
+      relabel(domain, label);
     }
   }
 
@@ -159,6 +160,9 @@ record Definitions(Libvirt libvirt) {
   /** At the destination, before the commit. */
   void store(Element xml, Label wanted) throws IOException {
     String label = Json.MAPPER.writeValueAsString(wanted);
+    if (wanted.flash() != null) {
+      Fence.UNWRITTEN_NVRAM.addTo(xml);
+    }
     try {
       var _ = libvirt.define(Mark.MOVE.printWith(xml, label));
     } catch (Refused e) {
@@ -180,7 +184,17 @@ record Definitions(Libvirt libvirt) {
   void noteResumed(Domain domain, long attempt) throws IOException {
     Label label = label(domain).filter(found -> found.isOf(attempt)).orElse(null);
     if (label != null && !label.resumed()) {
-      write(domain, new Label(attempt, label.origin(), label.owed(), "", true, label.flash()));
+      relabel(domain, new Label(attempt, label.origin(), label.owed(), "", true, label.flash()));
+    }
+  }
+
+  /** The NVRAM has the variables that arrived, or later ones, so the guest may be started. */
+  void noteNvramWritten(Domain domain) throws IOException {
+    if (label(domain).orElse(null) instanceof Label label && label.flash() != null) {
+      relabel(
+          domain,
+          new Label(
+              label.attempt(), label.origin(), label.owed(), label.digest(), label.resumed()));
     }
   }
 
@@ -188,12 +202,12 @@ record Definitions(Libvirt libvirt) {
   void noteStarted(Domain domain) throws IOException {
     Label label = label(domain).orElse(null);
     if (label != null) {
-      write(domain, label.started());
+      relabel(domain, label.started());
     }
   }
 
   void withhold(Domain domain, long attempt, Autostart owed) throws IOException {
-    write(domain, new Label(attempt, Origin.WITHHELD, owed, "", false));
+    relabel(domain, new Label(attempt, Origin.WITHHELD, owed, "", false));
   }
 
   Optional<Autostart> withheld(Domain domain) throws IOException {
@@ -209,7 +223,7 @@ record Definitions(Libvirt libvirt) {
 
     owed.turn(libvirt, domain, true);
     if (label != null) {
-      Mark.MOVE.write(libvirt, domain, null);
+      relabel(domain, null);
     }
   }
 
@@ -229,7 +243,7 @@ record Definitions(Libvirt libvirt) {
     }
     now.autostart().turn(libvirt, domain, false);
     courier.deliver(Json.MAPPER.writeValueAsBytes(now));
-    write(domain, sent(attempt, now.xml(), Autostart.OFF));
+    relabel(domain, sent(attempt, now.xml(), Autostart.OFF));
   }
 
   /** At the destination. Autostart can only have been turned on, since the source's was off. */
@@ -245,11 +259,16 @@ record Definitions(Libvirt libvirt) {
     return libvirt.isStored(domain) ? Description.digest(xml(domain)) : "";
   }
 
+  /** Takes a definition that is about to be undefined. */
+  interface Keeper {
+    void keep(String vm, long attempt, String xml) throws IOException;
+  }
+
   /** The guest is another host's. What is in use, or holds an edit that has not moved, stays. */
-  void drop(Domain domain, long attempt, Ending ending) throws IOException {
+  void drop(Domain domain, long attempt, Ending ending, Keeper keeper) throws IOException {
     Label label = label(domain).filter(found -> found.isOf(attempt)).orElse(null);
     if (label != null && label.isOtherHosts(ending)) {
-      Mark.MOVE.write(libvirt, domain, null);
+      relabel(domain, null);
     } else if (label != null && !domain.isActive()) {
       boolean edited =
           !label.digest().isEmpty() && !label.digest().equals(Description.digest(xml(domain)));
@@ -257,12 +276,13 @@ record Definitions(Libvirt libvirt) {
         LOG.warn("autostart was turned on after the stop, and has not moved vm={}", domain.name());
       }
       if (label.origin() != Origin.FOUND && !edited) {
+        keeper.keep(domain.name(), attempt, xml(domain));
         libvirt.undefine(domain);
         return;
       } else if (label.origin() != Origin.FOUND) { // It may have been turned on since the stop.
         Autostart.of(libvirt, domain).turn(libvirt, domain, false);
       }
-      Mark.MOVE.write(libvirt, domain, null);
+      relabel(domain, null);
     }
     if (libvirt.isStored(domain)) {
       LOG.warn(
@@ -276,8 +296,17 @@ record Definitions(Libvirt libvirt) {
     return new Label(attempt, Origin.SENT, owed, Description.digest(xml), false);
   }
 
-  private void write(Domain domain, Label label) throws IOException {
-    Mark.MOVE.write(libvirt, domain, Json.MAPPER.writeValueAsString(label));
+  /** Null removes the label. The fence goes in the same step as the variables that it guards. */
+  void relabel(Domain domain, @Nullable Label label) throws IOException {
+    String text = label == null ? null : Json.MAPPER.writeValueAsString(label);
+    if ((label == null || (label.flash() == null && label.origin() != Origin.SENT))
+        && label(domain).map(Label::flash).isPresent()) {
+      String stored = libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_INACTIVE);
+      Element open = Xml.parse(Mark.strip(stored));
+      var _ = libvirt.define(text == null ? Xml.print(open) : Mark.MOVE.printWith(open, text));
+    } else {
+      Mark.MOVE.write(libvirt, domain, text);
+    }
   }
 
   private String xml(Domain domain) throws IOException {

@@ -64,6 +64,7 @@ public final class LibvirtDriver implements HypervisorDriver {
             new Folders(given.diskFolders(), host),
             emulated,
             onLost),
+        given.waivers(),
         new UndrivenGuests(given.only(), "is not a domain of the libvirt at " + given.path()));
   }
 }

@@ -55,6 +55,7 @@ import waves.agent.qemu.RunState;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
+import waves.agent.storage.Tokens;
 
 /**
  * One VM on this host. It has a connection of its own, since libvirt ties a migration to one, and
@@ -114,6 +115,9 @@ final class LibvirtGuest implements DrivenGuest {
   /** The latest attempt whose copy this agent has dropped, and which so did not die by itself. */
   private long dropped;
 
+  /** The attempt that this agent has prepared, if it has heard of no start or resume since. */
+  private volatile long neverResumedIn;
+
   private volatile Map<Domain, List<String>> memoryPaths = Map.of();
   private volatile @Nullable Instant turnedAt;
 
@@ -132,6 +136,7 @@ final class LibvirtGuest implements DrivenGuest {
       under.heard(event);
     }
     if (event.equals("RESUME")) {
+      neverResumedIn = 0;
       Thread.startVirtualThread(this::noteForeignStart);
     }
     try {
@@ -193,7 +198,8 @@ final class LibvirtGuest implements DrivenGuest {
           && notes.read(vm).filter(Note::neverRan).orElse(null) instanceof Note note) {
         destroy(note.attempt());
         if (client().find(vm).orElse(null) instanceof Domain domain) {
-          new Definitions(client()).drop(domain, note.attempt(), Ending.TURNED_BACK);
+          new Definitions(client())
+              .drop(domain, note.attempt(), Ending.TURNED_BACK, keeper(note.attempt()));
         }
       }
     } catch (IOException e) {
@@ -645,16 +651,17 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  Description.Answer prepare(long attempt, Description description) throws IOException {
+  Description.Answer prepare(long attempt, Description description, Tokens tokens)
+      throws IOException {
     jobs.lock();
     try {
-      return beginArrival(attempt, description);
+      return beginArrival(attempt, description, tokens);
     } finally {
       jobs.unlock();
     }
   }
 
-  private Description.Answer beginArrival(long attempt, Description description)
+  private Description.Answer beginArrival(long attempt, Description description, Tokens tokens)
       throws IOException {
     Libvirt libvirt = client();
     if (active() != null) {
@@ -663,8 +670,10 @@ final class LibvirtGuest implements DrivenGuest {
     requireFit(libvirt.objection());
     arrival = null;
     var reception =
-        new Reception(vm, attempt, description, diskMoves.arriving(attempt), libvirt, attachment);
+        new Reception(
+            vm, attempt, description, tokens, diskMoves.arriving(attempt), libvirt, attachment);
     latestReception = reception;
+    neverResumedIn = attempt;
     relocation = reception.relocation;
     fitting = reception.fitting;
     Path socket = attachment.streamSocket();
@@ -680,6 +689,7 @@ final class LibvirtGuest implements DrivenGuest {
               reception::keep,
               reception.bootFiles(),
               reception::keepFlash);
+      arrival().bootFiles.requireStorable(vm, diskMoves.waivers);
       reception.requireSameVolumes(attachment.host(libvirt));
       return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
     } finally {
@@ -766,6 +776,16 @@ final class LibvirtGuest implements DrivenGuest {
     if (arrives) {
       noteLanding(attempt, domain);
       BootFiles.sync(client().monitor(domain));
+      noteNvramWritten(domain);
+    }
+  }
+
+  /** If this fails, the settling of the attempt does the same. */
+  private void noteNvramWritten(Domain domain) {
+    try {
+      new Definitions(client()).noteNvramWritten(domain);
+    } catch (IOException e) {
+      LOG.debug("the definition of {} stays fenced for now", vm, e);
     }
   }
 
@@ -897,18 +917,29 @@ final class LibvirtGuest implements DrivenGuest {
       if (notes.read(vm).isEmpty()) {
         attachment.nvramFiles.recallDeparture(vm, attempt, attachment, client());
       }
-      custody().settle(attempt, ending);
+      custody().settle(attempt, ending, keeper(attempt));
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());
     } finally {
       jobs.unlock();
     }
   }
 
+  /**
+   * Nobody can have started the guest from the attempt's definition if its copy lived until this
+   * agent dropped it, or if this agent has heard all its events. Any other definition is kept.
+   */
+  private Definitions.Keeper keeper(long attempt) {
+    return dropped == attempt || neverResumedIn == attempt
+        ? (_, _, _) -> {}
+        : attachment.keptDefinitions::keep;
+  }
+
   boolean dropUnused(String runsElsewhereAs) throws IOException {
     jobs.lock();
     try {
       // A new move takes the definition over.
-      return latestReception != null || custody().dropUnused(runsElsewhereAs);
+      return latestReception != null
+          || custody().dropUnused(runsElsewhereAs, attachment.keptDefinitions::keep);
     } finally {
       jobs.unlock();
     }

@@ -48,10 +48,14 @@ import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.UndrivenGuests;
+import waves.agent.qemu.Waiver;
 import waves.agent.storage.Disk;
+import waves.agent.storage.Tokens;
 import waves.control.proto.Booking;
 import waves.control.proto.CpuAnswer;
+import waves.control.proto.DeleteDisks;
 import waves.control.proto.OfferState;
+import waves.control.proto.SetAside;
 import waves.site.Dedicated;
 import waves.site.Json;
 
@@ -79,17 +83,18 @@ final class LibvirtHost extends DrivenHost
   private final Thread atExit = new Thread(this::dropUnconfirmed);
   private volatile Set<Domain> started = Set.of();
 
-  private LibvirtHost(Attachment attachment, UndrivenGuests undriven) {
+  private LibvirtHost(Attachment attachment, Set<Waiver> waivers, UndrivenGuests undriven) {
     this.attachment = attachment;
     this.undriven = undriven;
-    diskMoves = new QemuDiskMoves(attachment.diskFolders, this);
+    diskMoves = new QemuDiskMoves(attachment.diskFolders, waivers, this);
     references =
         new QemuReferences(
             attachment.diskFolders, attachment.folder, vm -> of(vm).chains(), RecordedPages::new);
   }
 
-  static LibvirtHost attach(Attachment attachment, UndrivenGuests undriven) throws IOException {
-    var host = new LibvirtHost(attachment, undriven);
+  static LibvirtHost attach(Attachment attachment, Set<Waiver> waivers, UndrivenGuests undriven)
+      throws IOException {
+    var host = new LibvirtHost(attachment, waivers, undriven);
     try {
       attachment.notes.inherit(attachment.daemon);
       attachment.daemon.subscribe(
@@ -195,6 +200,9 @@ final class LibvirtHost extends DrivenHost
                     need.format(),
                     need.way(),
                     need instanceof SameDiskFolder folder ? folder.store() : null);
+            if (need instanceof SameVolume same && !found.containsKey(requirement)) {
+              Tokens.announce(same.volume(), host.volumes());
+            }
             found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
           }
         } catch (Refused | GuestRefusedException e) {
@@ -289,18 +297,27 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    return Json.MAPPER.writeValueAsBytes(of(vm).describe());
+    return Postscript.after(of(vm).describe(), List.of(Tokens.OFFER));
   }
 
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     Description read = Json.MAPPER.readValue(description, Description.class);
-    return Postscript.after(of(vm).prepare(attempt, read), of(vm).arrivingNvram());
+    var tokens = new Tokens(attachment.volumes, Postscript.of(description));
+    Description.Answer answer = of(vm).prepare(attempt, read, tokens);
+    List<String> postscript = new ArrayList<>(of(vm).arrivingNvram());
+    postscript.addAll(tokens.inHandshake());
+    return Postscript.after(answer, postscript);
   }
 
   @Override
   public void accept(String vm, byte[] answer) throws IOException {
-    of(vm).accept(Json.MAPPER.readValue(answer, Description.Answer.class), Postscript.of(answer));
+    List<String> postscript = Postscript.of(answer);
+    Tokens.requireFound(vm, postscript, attachment.volumes);
+    of(vm)
+        .accept(
+            Json.MAPPER.readValue(answer, Description.Answer.class),
+            postscript.stream().filter(text -> !Tokens.isToken(text)).toList());
   }
 
   /** The {@link Handshake} notes the guest as its destination gets it. */
@@ -466,6 +483,16 @@ final class LibvirtHost extends DrivenHost
                       .toList()));
     }
     return disks;
+  }
+
+  @Override
+  public List<SetAside> keptDefinitions() throws IOException {
+    return attachment.keptDefinitions.list();
+  }
+
+  @Override
+  public void deleteKeptDefinition(DeleteDisks order) throws IOException {
+    attachment.keptDefinitions.delete(order);
   }
 
   @Override

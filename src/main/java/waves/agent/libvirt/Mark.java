@@ -37,9 +37,9 @@ enum Mark {
     this.scope = scope;
   }
 
-  /** A domain's XML as it would be with no mark. */
+  /** A domain's XML as it would be with no mark and no {@link Fence}. */
   static String strip(String xml) {
-    return EMPTY.matcher(ANY.matcher(xml).replaceAll("")).replaceAll("");
+    return EMPTY.matcher(ANY.matcher(Fence.strip(xml)).replaceAll("")).replaceAll("");
   }
 
   /** Its text, if the domain has it. */

@@ -185,7 +185,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
 
   /**
    * Gives a shut-off domain the variables in its {@link Label}, if its QEMU was lost before it had
-   * written them.
+   * written them, and then lets it be started.
    */
   void finishArrival(Domain domain, Libvirt libvirt) throws IOException {
     if (domain.isActive()
@@ -195,7 +195,9 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
     }
     Image image = DomainDisks.nvram(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE)));
     Nvram nvram = Nvram.unpack(image, FlashKey.decrypt(flash, lasting));
-    if (Files.isRegularFile(Path.of(image.name())) && nvram.isUnfinished()) {
+    if (!Files.isRegularFile(Path.of(image.name()))) {
+      return; // Its storage may not be mounted yet, so the label keeps the variables.
+    } else if (nvram.isUnfinished()) {
       Path file = RealPath.followed(image.name());
       Path whole = Files.write(notes.file(domain.name(), "flash"), Files.readAllBytes(file));
       try {
@@ -206,6 +208,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
       }
       LOG.info("wrote the NVRAM of a guest that was lost as it landed vm={}", domain.name());
     }
+    new Definitions(libvirt).noteNvramWritten(domain);
   }
 
   /** libvirt copies a domain's template before it looks for its firmware, which this one lacks. */

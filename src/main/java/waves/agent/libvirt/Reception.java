@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
@@ -19,6 +20,7 @@ import waves.agent.hypervisor.References;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
+import waves.agent.storage.Tokens;
 
 /**
  * Gives libvirt what a source says of a guest. The definition is stored before the commit, so one
@@ -40,6 +42,7 @@ final class Reception {
   private final DefinitionCheck check;
   private final Definitions definitions;
   private final Description description;
+  private final Tokens tokens;
   final Element live;
   private final Path storedIn;
   private final Domain expected;
@@ -50,11 +53,12 @@ final class Reception {
   private @Nullable FlashKey flashKey;
   private @Nullable String flash;
 
-  /** Throws if this host will not take the guest. It changes nothing. */
+  /** Throws if this host will not take the guest. It changes nothing but for its tokens. */
   Reception(
       String vm,
       long attempt,
       Description description,
+      Tokens tokens,
       List<MovedDisk> copies,
       Libvirt libvirt,
       Attachment attachment)
@@ -62,6 +66,7 @@ final class Reception {
     this.vm = vm;
     this.attempt = attempt;
     this.description = description;
+    this.tokens = tokens;
     this.libvirt = libvirt;
     notes = attachment.notes;
     nvramFiles = attachment.nvramFiles;
@@ -183,8 +188,10 @@ final class Reception {
 
   private void requireMet(List<Need> wanted, Need.Host host) throws IOException {
     for (Need need : wanted) {
-      if (need.objection(host).orElse(null) instanceof String objection) {
-        throw GuestRefusedException.because(vm, objection);
+      Optional<String> objection =
+          need instanceof SameVolume same ? same.objection(host, tokens) : need.objection(host);
+      if (objection.isPresent()) {
+        throw GuestRefusedException.because(vm, objection.get());
       }
     }
   }

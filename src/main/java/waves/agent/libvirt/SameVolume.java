@@ -2,8 +2,10 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 import waves.agent.hypervisor.Compatibility.Way;
 import waves.agent.storage.Disk;
+import waves.agent.storage.Tokens;
 import waves.agent.storage.Volume;
 
 /**
@@ -33,8 +35,18 @@ record SameVolume(Disk disk, Volume volume) implements Need {
 
   @Override
   public Optional<String> objection(Host host) throws IOException {
+    return objection(host, here -> Tokens.foresee(host.volumes(), volume, here));
+  }
+
+  /** For an arrival, which writes a token where it can. */
+  Optional<String> objection(Host host, Tokens tokens) throws IOException {
+    return objection(host, here -> tokens.objection(volume, here));
+  }
+
+  private Optional<String> objection(Host host, Function<Volume, Optional<String>> judge)
+      throws IOException {
     try {
-      return host.volumes().objection(volume, identify(disk, host));
+      return judge.apply(identify(disk, host));
     } catch (Refused e) {
       return Optional.of(
           "it has no %s (%s). A pool there must be started, and refreshed once it has a new volume"

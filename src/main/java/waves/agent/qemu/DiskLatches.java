@@ -24,6 +24,9 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
   /** How the names begin of the empty nodes that hold the bitmaps of a last round of disks. */
   public static final String BITMAP_HOLDER = "waves-marks-";
 
+  /** An empty node with which the agent makes QEMU refuse snapshots of the whole guest. */
+  public static final String SNAPSHOT_GUARD = "waves-is-copying-its-disks";
+
   static final String PREFIX = "waves-latch-";
   private static final int CLUSTER_BITS = 9;
 
@@ -162,7 +165,7 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
     var graph = new BlockGraph(qmp);
     Set<String> others = new HashSet<>(graph.nodes);
     for (String node : graph.nodes) {
-      if (isLatch(node) || node.startsWith(BITMAP_HOLDER)) {
+      if (isLatch(node) || node.startsWith(BITMAP_HOLDER) || node.equals(SNAPSHOT_GUARD)) {
         others.remove(node);
         others.removeAll(graph.filesOf(node).values());
       }

@@ -6,8 +6,10 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,7 +17,7 @@ import waves.site.BadInput;
 
 /**
  * The parts of {@code
- * SCHEME:PATH?NAME=OPTION[&same=NAME]...[&disks=FOLDER][&store=NAME:FOLDER]...[&only=TEXT]}.
+ * SCHEME:PATH?NAME=OPTION[&same=NAME]...[&disks=FOLDER][&store=NAME:FOLDER]...[&allow=NAME]...[&only=TEXT]}.
  *
  * @param same the beginnings of disks' names that the operator says lead to the same volumes here
  *     as on other hosts
@@ -23,15 +25,20 @@ import waves.site.BadInput;
  * @param only see {@link UndrivenGuests}
  */
 public record HostUri(
-    Path path, Path option, List<String> same, Map<String, Path> diskFolders, String only) {
+    Path path,
+    Path option,
+    List<String> same,
+    Map<String, Path> diskFolders,
+    Set<Waiver> waivers,
+    String only) {
   private static final String SAME = "&same=";
   private static final String ONLY = "&only=";
 
-  private static final Pattern BETWEEN_OPTIONS = Pattern.compile("(?=&(same|disks|store)=)");
+  private static final Pattern BETWEEN_OPTIONS = Pattern.compile("(?=&(same|disks|store|allow)=)");
   private static final Pattern FOLDER = Pattern.compile("&(?:disks=|store=([^:]+):)(/.*)");
 
   public HostUri(Path path, Path option, String only) {
-    this(path, option, List.of(), Map.of(), only);
+    this(path, option, List.of(), Map.of(), Set.of(), only);
   }
 
   /** One driver's words for the parts. */
@@ -65,12 +72,15 @@ public record HostUri(
       List<String> options = Splitter.on(BETWEEN_OPTIONS).splitToList(values[0]);
       List<String> same = new ArrayList<>();
       Map<String, Path> folders = new TreeMap<>();
+      Set<Waiver> waivers = EnumSet.noneOf(Waiver.class);
       for (String given : options.subList(1, options.size())) {
         Matcher folder = FOLDER.matcher(given);
         if (given.equals(SAME)) {
           throw new BadInput(uri + " should have the beginning of a disk's name after " + SAME);
         } else if (given.startsWith(SAME)) {
           same.add(given.substring(SAME.length()));
+        } else if (given.startsWith(Waiver.OPTION)) {
+          waivers.add(Waiver.parse(given));
         } else if (!folder.matches()) {
           throw new BadInput(
               given + " should be &disks=FOLDER or &store=NAME:FOLDER, with an absolute path");
@@ -86,6 +96,7 @@ public record HostUri(
           Path.of(options.getFirst()),
           same,
           folders,
+          waivers,
           values.length > 1 ? values[1] : "");
     }
   }

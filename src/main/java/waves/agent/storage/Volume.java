@@ -27,6 +27,11 @@ public record Volume(
     SortedSet<String> exports,
     SortedMap<String, String> marks) {
   static final String WWID = "WWID";
+  static final String INODE = "inode";
+  static final String CONTENT = "content";
+
+  /** How the description begins of a file on no kind of storage that is known to be shared. */
+  static final String LOCAL = "on that host's own storage";
 
   Volume(
       Disk disk,

@@ -30,8 +30,6 @@ import waves.site.Store;
  */
 public final class Volumes {
   private static final String ABSENT = "absent";
-  private static final String LOCAL = "on that host's own storage";
-  private static final String CONTENT = "content";
   private static final String RBD = "rbd";
 
   /** The protocols whose server only says which other machines have the data. */
@@ -108,7 +106,7 @@ public final class Volumes {
     } else if ((mark.isEmpty() && source.sharesAnIdWith(here))
         || (!mark.equals(Volume.WWID) && isVouched(name))) {
       return Optional.empty();
-    } else if (mark.equals(CONTENT)) {
+    } else if (mark.equals(Volume.CONTENT)) {
       return Optional.of(
           name + " has other content there than the source's " + source.disk().words());
     } else if (!mark.isEmpty()) {
@@ -131,6 +129,29 @@ public final class Volumes {
   /** Whether the operator has said, with {@code &same=}, that this name leads to one volume. */
   public boolean isVouched(String name) {
     return vouched.stream().anyMatch(name::startsWith);
+  }
+
+  /** Whether a file is on a kind of file system that one host has alone. */
+  boolean isOnOwnStorage(String path) {
+    return mounts.isLocal(path);
+  }
+
+  /**
+   * The folder in which a {@link Tokens token} speaks for a file, or for that folder itself. A
+   * device has none, and nor has a file that is mounted by itself.
+   */
+  Optional<Path> folderOf(String path) {
+    try {
+      RealPath file = RealPath.of(path);
+      if (Files.isDirectory(file.path())) {
+        return Optional.of(file.path());
+      }
+      return Files.isRegularFile(file.path()) && !mounts.of(file).point().equals(file.path())
+          ? Optional.ofNullable(file.path().getParent())
+          : Optional.empty();
+    } catch (IOException | IllegalArgumentException notAPath) {
+      return Optional.empty();
+    }
   }
 
   /** Whether a file is in a folder of a shared file system, and no link or mount comes between. */
@@ -309,11 +330,12 @@ public final class Volumes {
       // A copy does as well as the file itself, since nobody writes to it.
       String digest = digests.of(real.path());
       names.ids.add(digest);
-      marks.put(CONTENT, digest);
+      marks.put(Volume.CONTENT, digest);
     } else if (real.isVisible() && !kind.equals("cifs")) { // That may make up its numbers.
-      marks.put("inode", Files.getAttribute(real.path(), "unix:ino").toString());
+      marks.put(Volume.INODE, Files.getAttribute(real.path(), "unix:ino").toString());
     }
-    String where = mount.isShared() ? "on %s %s".formatted(mount.type(), mount.source()) : LOCAL;
+    String where =
+        mount.isShared() ? "on %s %s".formatted(mount.type(), mount.source()) : Volume.LOCAL;
     if (mount.isShared() && !mount.servers().isEmpty()) {
       where += " at " + String.join(", ", mount.servers());
     } else if (disk.readOnly() && !Files.isReadable(real.path())) {

@@ -25,7 +25,9 @@ public final class DisksCommand extends SteeringCommand {
       description = "Delete this VM's set-aside disks, for good.")
   List<String> vms = new ArrayList<>();
 
-  @Option(names = "--delete-all", description = "Delete all that are set aside now, for good.")
+  @Option(
+      names = "--delete-all",
+      description = "Delete all that are set aside now, for good, but for those listed as kept.")
   boolean everything;
 
   @Override
@@ -52,12 +54,22 @@ public final class DisksCommand extends SteeringCommand {
                       image.bytes() / Units.GIB,
                       image.host(),
                       image.path(),
-                      image.deleting() ? " (being deleted)" : ""));
+                      remark(image)));
           if (disks.vms() + disks.setAsideCount() == 0) {
             out.println("No disk has to move, and none is set aside.");
           }
         });
     return Exit.OK;
+  }
+
+  private static String remark(DiskStatus.SetAsideImage image) {
+    if (image.deleting()) {
+      return " (being deleted)";
+    }
+    return image.kept()
+        ? " (kept, as somebody may have used it while the agent was away; if no guest needs it, run: waves disks --delete %s)"
+            .formatted(image.vm())
+        : "";
   }
 
   public static void describe(DiskStatus disks, int mostSeeds, PrintWriter out) {

@@ -59,7 +59,9 @@ final class DiskCensus {
     List<SetAside> images =
         Stream.concat(
                 listing.getSetAsideList().stream(),
-                known.stream().filter(image -> !folders.contains(image.getStore())))
+                known.stream()
+                    .filter(
+                        image -> !image.getIsDefinition() && !folders.contains(image.getStore())))
             .distinct()
             .sorted(Comparator.comparing(SetAside::getPath))
             .toList();

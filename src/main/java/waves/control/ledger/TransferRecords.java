@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import waves.control.ledger.rows.Transfers;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
@@ -172,11 +174,14 @@ record TransferRecords(Ledger ledger, long epochMs) {
     }
     Set<String> named = Set.copyOf(asked.getVmsList());
     Set<String> found = new HashSet<>();
+    SortedSet<String> kept = new TreeSet<>();
     List<HostSetAside> marked = new ArrayList<>();
     for (HostSetAside host : ledger.transfers().setAside()) {
       Set<SetAside> images = new LinkedHashSet<>(host.getToDeleteList());
       for (SetAside image : host.getImagesList()) {
-        if (asked.getEverything() || named.contains(image.getVm())) {
+        if (asked.getEverything() && image.getKept()) {
+          kept.add(image.getVm());
+        } else if (asked.getEverything() || named.contains(image.getVm())) {
           requireSpare(image, asked);
           found.add(image.getVm());
           images.add(image);
@@ -190,7 +195,13 @@ record TransferRecords(Ledger ledger, long epochMs) {
               .formatted(Collections.min(Sets.difference(named, found))));
     }
     marked.forEach(ledger.transfers()::put);
-    return Reply.newBuilder().setVms(found.size());
+    Reply.Builder reply = Reply.newBuilder().setVms(found.size());
+    return kept.isEmpty()
+        ? reply
+        : reply.setMessage(
+            "the files of %s stay, since somebody may have used them while an agent was away; check them in `waves disks`, then run `waves disks --delete %s`"
+                .formatted(
+                    kept.size() == 1 ? kept.getFirst() : kept.size() + " VMs", kept.getFirst()));
   }
 
   private void requireSpare(SetAside image, DeleteSetAside asked) throws Refusal {

@@ -88,8 +88,11 @@ public record DiskStatus(
    * An image that a move has left behind.
    *
    * @param deleting a command has said to delete it, and its host has yet to
+   * @param kept it is an image or a definition that somebody may have used while its agent was
+   *     away, so only a command that names its VM deletes it
    */
-  public record SetAsideImage(String vm, String host, String path, long bytes, boolean deleting) {}
+  public record SetAsideImage(
+      String vm, String host, String path, long bytes, boolean deleting, boolean kept) {}
 
   /**
    * The indexes by which memory is sent as references.

@@ -146,7 +146,8 @@ final class SeedRows {
                             host.getHost(),
                             image.getPath(),
                             image.getBytes(),
-                            host.getToDeleteList().contains(image))))
+                            host.getToDeleteList().contains(image),
+                            image.getKept())))
             .toList();
     return new DiskStatus(
         VmRows.orNull(facts.preparingSinceEpochMs()),

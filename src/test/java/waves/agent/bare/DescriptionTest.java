@@ -28,7 +28,7 @@ final class DescriptionTest {
         .isEqualTo(new Description(disks, List.of()));
     assertThat(
             Description.read("{\"drives\":[],\"memory_files\":[\"f\"]}".getBytes(UTF_8))
-                .memoryFiles())
+                .postscript())
         .containsExactly("f");
   }
 }

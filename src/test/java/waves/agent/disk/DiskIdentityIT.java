@@ -30,11 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.KnownBug;
 import waves.agent.hypervisor.Ending;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.SetAside;
 
 /** No copy of a disk is reused or deleted on the strength of its name, nor left out of reach. */
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
@@ -202,18 +202,59 @@ final class DiskIdentityIT {
     assertThat(pair.image("b", 0)).hasSameBinaryContentAs(pair.image("a", 0));
   }
 
-  @Test
-  @KnownBug("write-just-after-a-move-passes-for-its-own")
-  void aRestartedDestinationLeavesCopiesThatSomebodyWroteJustAfterItsStream() throws IOException {
+  /** A missing pulse is what a stream leaves whose store hung for long in mid-write. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "60,false", "0,true"})
+  void aDestinationKeepsCopiesThatSomebodyMayHaveWrittenInAGap(int setBackS, boolean storeHung)
+      throws IOException {
     pair.copy(2);
     pair.restartAgents();
-    for (Path pulse : pair.destination.folders.hiddenFiles("", "*.pulse")) {
-      Files.setLastModifiedTime(pulse, FileTime.from(Instant.now()));
+    copyByHand(pair.image("b", 0), setBackS);
+    for (Path pulse :
+        storeHung ? pair.destination.folders.hiddenFiles("", "*.pulse") : List.<Path>of()) {
+      Files.delete(pulse);
     }
-    Files.write(pair.image("b", 0), Files.readAllBytes(pair.image("a", 0)));
-    Files.setLastModifiedTime(pair.image("b", 0), FileTime.from(Instant.now().minusSeconds(60)));
     pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
-    assertThat(pair.image("b", 0)).exists();
+    pair.destination.end(pair.transfer);
+    assertThat(pair.image("b", 0)).doesNotExist();
+    assertKeptUntilNamed(pair.destination);
+  }
+
+  @Test
+  void aRestartedDestinationReusesCopiesThatNobodyHasWritten() throws IOException {
+    pair.copy(2);
+    pair.restartAgents();
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    assertThat(setAside(pair.destination)).isEmpty();
+    assertThat(pair.destination.lacksCopies(pair.transfer)).isFalse();
+  }
+
+  @Test
+  void aRestartedSourceKeepsOnlyTheImageThatSomebodyMayHaveWritten() throws IOException {
+    pair.stream(2, pair::write);
+    pair.kill();
+    pair.restartAgents();
+    copyByHand(pair.image("a", 0), 60);
+    pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
+    assertThat(pair.source.folders().getSetAsideList())
+        .extracting(SetAside::getKept)
+        .containsExactly(true, false);
+    assertKeptUntilNamed(pair.source);
+  }
+
+  /** With {@code setBackS} it is as by {@code cp -p}. */
+  private static void copyByHand(Path image, int setBackS) throws IOException {
+    Files.writeString(image, "by hand");
+    Files.setLastModifiedTime(image, FileTime.from(Instant.now().minusSeconds(setBackS)));
+  }
+
+  private static void assertKeptUntilNamed(QemuDiskMoves host) throws IOException {
+    host.deleteSetAside(DELETION);
+    SetAside kept = host.folders().getSetAside(0);
+    assertThat(kept.getKept()).isTrue();
+    assertThat(Path.of(kept.getPath())).hasContent("by hand");
+    host.deleteSetAside(DELETION.toBuilder().setEvenIfKept(true).build());
+    assertThat(host.folders.hidden("")).isEmptyDirectory();
   }
 
   @Test

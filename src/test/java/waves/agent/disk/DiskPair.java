@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.DiskMoves;
@@ -107,6 +108,7 @@ final class DiskPair implements Closeable {
         new Folders(Map.of("", storage.resolve(host), "other", home.resolve("other")), host);
     return new QemuDiskMoves(
         folders,
+        Set.of(),
         new QemuDiskMoves.Qemus() {
           @Override
           public Optional<QemuCommands> monitor(String vm) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import waves.KnownBug;
 
 final class OwnWritesTest {
   private final AtomicLong nanos = new AtomicLong();
@@ -72,10 +71,12 @@ final class OwnWritesTest {
   }
 
   @Test
-  @KnownBug("destination-that-lost-its-network-deletes-a-disk-that-was-copied-cold")
-  void andIsLeftToWhoeverWroteIt() throws IOException {
+  void aLaterAgentTrustsACopyOnlyIfItsTimeIsThatOfTheLastRest() throws IOException {
+    assertThat(copy.isAsNoted()).isFalse();
+    own.rest(own.claims());
+    assertThat(copy.isAsNoted()).isTrue();
     var _ = claimsAfterAWriteInAGapOf(Duration.ofSeconds(40));
-    assertThat(copy.wasWrittenByOthers()).isTrue();
+    assertThat(copy.isAsNoted()).isFalse();
   }
 
   @Test

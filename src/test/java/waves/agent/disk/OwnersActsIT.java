@@ -103,7 +103,21 @@ final class OwnersActsIT {
   @Test
   void aSnapshotOfASeededGuestCanBeLoaded() throws IOException {
     pair.seed();
-    assertThat(pair.qmp().human("savevm good")).isBlank();
+    pair.qmp()
+        .call(
+            "snapshot-save",
+            Map.of(
+                "job-id",
+                "save",
+                "tag",
+                "good",
+                "vmstate",
+                "node0",
+                "devices",
+                List.of("node0", "node1")));
+    await()
+        .until(
+            () -> pair.qmp().call("query-jobs").findValuesAsText("status").contains("concluded"));
     assertThatIOException()
         .isThrownBy(() -> pair.source.backlog(pair.transfer))
         .withMessageContaining("snapshots");
@@ -129,11 +143,15 @@ final class OwnersActsIT {
   }
 
   @Test
-  @KnownBug(value = "seed-makes-loadvm-revert-only-some-disks", failsWith = "the answer to loadvm")
-  void aSnapshotCanBeLoadedBeforeTheAgentHasSeenIt() throws IOException {
+  void qemuRefusesToSaveOrLoadASnapshotUntilTheSeedHasEnded() throws IOException {
     pair.seed();
+    pair.restartAgents();
+    for (String command : List.of("savevm good", "loadvm good")) {
+      assertThat(pair.qmp().human(command)).contains("waves-is-copying-its-disks");
+    }
+    pair.source.end(pair.transfer);
     assertThat(pair.qmp().human("savevm good")).isBlank();
-    assertThat(pair.qmp().human("loadvm good")).as("the answer to loadvm").isBlank();
+    assertThat(pair.qmp().human("loadvm good")).isBlank();
   }
 
   @Test

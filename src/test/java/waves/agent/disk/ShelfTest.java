@@ -48,7 +48,7 @@ final class ShelfTest {
     Path image = folder.resolve("image");
     for (String content : List.of("first", "second")) {
       shelf.expect("vm", 2, 0, "", Files.writeString(image, content), Long.MAX_VALUE);
-      shelf.take("vm", 2, List.of(""), OtherGuests.NONE);
+      shelf.take("vm", 2, List.of(""), OtherGuests.NONE, Shelf.Watch.UNBROKEN);
       assertThat(image).doesNotExist();
     }
     assertThat(shelf.list("", (_, _) -> true))
@@ -64,7 +64,7 @@ final class ShelfTest {
     Files.createDirectories(shelf.folders().hiddenIn(closed, "trial-" + Folders.key("vm")));
     Path target = Files.createFile(closed.resolve("target"));
     shelf.expect("vm", 2, 0, "", Files.createSymbolicLink(folder.resolve("image"), target), 1);
-    shelf.take("vm", 2, List.of(""), OtherGuests.NONE);
+    shelf.take("vm", 2, List.of(""), OtherGuests.NONE, Shelf.Watch.UNBROKEN);
     assertThat(folder.resolve("image")).doesNotExist();
     assertThat(target).exists();
   }

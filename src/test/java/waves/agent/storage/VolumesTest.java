@@ -1,6 +1,7 @@
 package waves.agent.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -77,14 +78,68 @@ final class VolumesTest {
 
   /** Each hall has a filer at that address, and the replica has kept the image's inode. */
   @Test
-  @KnownBug("replica-at-the-same-address-passes-for-the-volume")
   void aReplicaAtTheSameAddressIsAnotherVolume() throws IOException {
-    assertThat(
-            objection(
-                host(1, "nfs4 filer-a:/vms rw,addr=10.0.0.100"),
-                host(2, "nfs4 filer-b:/vms rw,addr=10.0.0.100"),
-                image))
+    Volumes source = host(1, "nfs4 filer-a:/vms rw,addr=10.0.0.100");
+    Volumes destination = host(2, "nfs4 filer-b:/vms rw,addr=10.0.0.100");
+    Tokens.requireFound("web", answer(source, destination, Tokens.OFFER), source);
+    assertThat(root.resolve("vms")).isDirectoryNotContaining("glob:**/.waves*");
+
+    List<String> answer = answer(source, destination, Tokens.OFFER);
+    switchToTheOtherFiler();
+    assertThatIOException()
+        .isThrownBy(() -> Tokens.requireFound("web", answer, source))
+        .withMessageContaining("such as a replica");
+  }
+
+  /** No token can be written to a LUN or a network disk. */
+  @Test
+  @KnownBug("replica-at-the-same-address-passes-for-the-volume")
+  void andSoIsAReplicaOfANetworkDisk() throws IOException {
+    assertThat(objection(host(1, LOCAL), host(2, LOCAL), nbd("10.0.0.100:10809", "replicated")))
         .isPresent();
+  }
+
+  @Test
+  void aTokenProvesAFileThatTwoHostsReachByDifferentNames() throws IOException {
+    Volumes source = host(1, "nfs4 filer:/vms rw,addr=10.0.0.100");
+    Volumes destination = host(2, "nfs4 filer:/vms rw,addr=10.9.0.100");
+    Tokens.requireFound("web", answer(source, destination, Tokens.OFFER), source);
+
+    Volume theirs = source.identify(image);
+    Volume ours = destination.identify(image);
+    assertThat(new Tokens(destination, List.of()).objection(theirs, ours))
+        .as("for a source of an earlier release, which looks for no token")
+        .isPresent();
+    assertThat(Tokens.foresee(destination, theirs, ours)).isPresent();
+    Tokens.announce(theirs, source);
+    assertThat(Tokens.foresee(destination, theirs, ours)).isEmpty();
+    switchToTheOtherFiler();
+    assertThat(Tokens.foresee(destination, theirs, ours)).isPresent();
+  }
+
+  @Test
+  void noTokenIsWrittenBesideAVouchedFileOrOneOnEachHostsOwnStorage() throws IOException {
+    String filer = "nfs4 filer:/vms rw,addr=10.0.0.100";
+    assertThat(answer(host(1, filer), host(2, filer, root.toString()), Tokens.OFFER)).isEmpty();
+    var tokens = new Tokens(host(2, LOCAL), List.of(Tokens.OFFER));
+    assertThat(tokens.objection(host(1, LOCAL).identify(image), host(2, LOCAL).identify(image)))
+        .isPresent();
+    assertThat(root.resolve("vms")).isDirectoryNotContaining("glob:**/.waves*");
+  }
+
+  /** What a destination that has no objection of its own tells its source. */
+  private List<String> answer(Volumes source, Volumes destination, String description)
+      throws IOException {
+    var tokens = new Tokens(destination, List.of(description));
+    assertThat(tokens.objection(source.identify(image), destination.identify(image))).isEmpty();
+    return tokens.inHandshake();
+  }
+
+  /** It has the image with its inode, and nothing that was just written beside it. */
+  private void switchToTheOtherFiler() throws IOException {
+    Path first = Files.move(root.resolve("vms"), root.resolve("first"));
+    Files.createLink(
+        Files.createDirectory(root.resolve("vms")).resolve("web"), first.resolve("web"));
   }
 
   @Test

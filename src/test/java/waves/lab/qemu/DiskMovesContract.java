@@ -567,7 +567,7 @@ abstract class DiskMovesContract {
 
   List<SetAside> setAside(String host) {
     return leader.listing(host).getSetAsideList().stream()
-        .filter(image -> image.getVm().equals(vm))
+        .filter(image -> image.getVm().equals(vm) && !image.getIsDefinition())
         .toList();
   }
 

@@ -35,7 +35,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.DeadAgent;
 import waves.agent.disk.Nvram;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
@@ -76,6 +76,8 @@ import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.Watchdog;
 import waves.agent.reference.ImageChain.Image;
 import waves.audit.evidence.Event;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.SetAside;
 import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
 
@@ -393,6 +395,7 @@ final class LibvirtDriverIT extends HypervisorContract {
     destination.awaitFullState(VM);
     destination.resume(VM, 1);
     assertThat(nvram).hasBinaryContent(variables(7));
+    assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).doesNotContain("opt/waves/fence");
     assertThat(destination.capability(HostParts.class).orElseThrow().usedBy(VM).getHasLocalState())
         .isTrue();
     actAs(SOURCE, local);
@@ -403,16 +406,25 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(
-      value = "lost-guest-is-left-where-its-nvram-never-came",
-      failsWith = "the NVRAM with no agent")
-  void aLostGuestThatIsBootedBeforeItsAgentFindsItsVariables(@TempDir Path local)
+  void aLostGuestCannotBeBootedUntilItsAgentHasWrittenItsVariables(@TempDir Path local)
       throws IOException {
     Path nvram = copyWithLocalNvram(local);
     destination.awaitFullState(VM);
-    assertThat(Arrays.mismatch(Files.readAllBytes(nvram), variables(7)))
-        .as("the NVRAM with no agent")
-        .isEqualTo(-1);
+    destination.close();
+    await()
+        .atMost(LIMIT)
+        .until(() -> {
+          try (Libvirt libvirt = hosts.daemon(DESTINATION).connect()) {
+            return !libvirt.find(VM).orElseThrow().isActive();
+          }
+        });
+    assertThatIOException()
+        .isThrownBy(() -> administer(DESTINATION, Libvirt::start))
+        .withMessageContaining("Start or restart waves-agent");
+
+    destination = loseNotes(DESTINATION);
+    assertThat(nvram).hasBinaryContent(variables(7));
+    administer(DESTINATION, Libvirt::start);
   }
 
   @Test
@@ -1247,13 +1259,38 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(value = "late-abort-undefines-a-guest-that-was-moved-cold", failsWith = "definition")
-  void aLateAbortLeavesADefinitionWhoseStartNoAgentSaw() throws IOException {
+  void aLateAbortKeepsADefinitionWhoseStartNoAgentSaw() throws IOException {
     startAtDestinationByHand(false);
     administer(DESTINATION, Libvirt::destroy);
     destination = attach(DESTINATION, () -> {});
     destination.settle(VM, 1, Ending.TURNED_BACK);
-    assertThat(definition(DESTINATION)).as("its definition").isEqualTo("manual");
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+    SetAside kept = setAside(destination).getFirst();
+    assertThat(kept.getVm()).isEqualTo(VM);
+    try (Libvirt libvirt = hosts.daemon(DESTINATION).connect()) {
+      libvirt.start(libvirt.define(Files.readString(Path.of(kept.getPath()))));
+    }
+
+    DiskMoves disks = destination.capability(DiskMoves.class).orElseThrow();
+    DeleteDisks.Builder order = DeleteDisks.newBuilder().setVm(VM).setPath(kept.getPath());
+    disks.deleteSetAside(order.build());
+    assertThat(setAside(destination)).containsExactly(kept);
+    disks.deleteSetAside(order.setEvenIfKept(true).build());
+    assertThat(setAside(destination)).isEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anAgentThatWatchedAWholeMoveKeepsNoDefinition() throws IOException {
+    shakeHands(source, destination);
+    administer(DESTINATION, Libvirt::destroy);
+    destination.settle(VM, 1, Ending.TURNED_BACK);
+    assertThat(definition(DESTINATION)).isEqualTo("none");
+    assertThat(setAside(destination)).isEmpty();
+  }
+
+  private static List<SetAside> setAside(Hypervisor host) {
+    return host.capability(DiskMoves.class).orElseThrow().folders().getSetAsideList();
   }
 
   private void startAtDestinationByHand(boolean agentHears) throws IOException {

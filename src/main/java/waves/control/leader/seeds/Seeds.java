@@ -236,6 +236,7 @@ public final class Seeds {
               .setVm(image.getVm())
               .setAttempt(image.getAttempt())
               .setPath(image.getPath())
+              .setEvenIfKept(image.getKept())
               .setWrittenEpochNs(image.getWrittenEpochNs());
       effects.send(host.getHost(), ToAgent.newBuilder().setDeleteDisks(order).build());
     }
