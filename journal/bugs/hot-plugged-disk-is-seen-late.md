@@ -4,7 +4,7 @@
 
 **Fix.** Every 2 s an agent compares the disks of each running guest that is not moving with its last listing, and lists again if they differ. `waves racks`, on which power is cut, also has those hosts list afresh, stopped guests included. So do a drain's first finding that a host is empty, and each start of its program.
 
-**Still open:** status, the page, the metrics, events and a drain's later answers lag by up to 3 s, for the first reason below. So does `waves racks` for a host with a move open, whose pause a listing could lengthen, and
+**Left open at first:** status, the page, the metrics, events and a drain's later answers lag by up to 3 s, for the first reason below. So does `waves racks` for a host with a move open, whose pause a listing could lengthen, and
 above 2,000 occupied hosts. No read can cover a silent host, or the moment after its answer.
 
 | option | why not |
@@ -13,4 +13,7 @@ above 2,000 occupied hosts. No read can cover a silent host, or the moment after
 | Wait for an event | QEMU announces a device's removal, and not its arrival. |
 | Watch the connections into the rack | A file on a share that is already mounted opens none. |
 
-**Test.** `DiskServersTest`, and `ServedDisksTest.aDiskThatWasJustPluggedIn…`. `noHostIsFirstCalledEmpty…` and the next cover drains. `andForStatus` is expected to fail.
+**Test.** `DiskServersTest`, and `ServedDisksTest.aDiskThatWasJustPluggedIn…`. `noHostIsFirstCalledEmpty…` and the next cover drains.
+
+**Fixed since** for stores and for hosts that accept disk connections, by [fresh evidence from every host](../fresh-evidence.md), with moves open and at any size (`ServedDisksTest.andForStatus`).
+A host that shows no sign of being a disk server is still covered only by `waves racks` and by drains.

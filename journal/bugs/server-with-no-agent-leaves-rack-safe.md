@@ -32,12 +32,12 @@ Addresses alone would have tied every disk to whatever an ssh session dials. No 
 could be the forwarder, and the lists [are logged](failover-forgets-what-a-host-forwards.md). Another user's proxy is followed by the cgroup of its service or login, which the kernel tells anybody. A host's link-local addresses now count as its own.
 All this was tested on made-up tables and in the simulator only. Each listing runs `ss` once more.
 
-**Still open.** That attempt sees nothing of a kernel's NAT or re-export, which has no process, or of two processes that a pipe joins. Following pipes would take in whatever
-shares a server's log. `ProxiesTest.aProxyMayBeTwoEndsOfAPipe` is expected to fail.
+**Left open at first.** That attempt sees nothing of a kernel's NAT or re-export, which has no process, or of two processes that a pipe joins. Following pipes would take in whatever
+shares a server's log.
 
 Nor does the agent see which files another user's process has open, so it misses a remote file that one exports again. The kernel shows those only with `CAP_SYS_PTRACE`, with which
 the agent could take over any process. To count every remote mount instead would keep a filer occupied for good by any host that has both a disk server and a mounted home.
-`ProxiesTest.anotherUsersServiceMayExportAnotherMachinesFile` is expected to fail.
+
 
 A local server that cannot be followed still holds up no single host's drain. To let it was tried, as told above, and blocked every drain of a site with one such guest.
 A login's tunnel is now followed too, which leaves the processes that have no cgroup of their own, and containers' networks.
@@ -45,3 +45,5 @@ A login's tunnel is now followed too, which leaves the processes that have no cg
 **Tests.** `ServedDisksTest`, `ProxiesTest`, `BlockDevicesTest` and `EmptiedHostsTest.aSilentHostsStray…`.
 
 **Cost.** A site with a filer and no `stores` must declare it before any rack is safe. Two fields of a store in format 5. A local server needs `ss`.
+
+**Fixed since** for NAT of a dialled port, pipes, kernel servers and other users' files: [a server must be shown to end somewhere](../fresh-evidence.md#a-disk-server-must-be-shown-to-end-somewhere). That also says what is still assumed.

@@ -51,7 +51,8 @@ final class Guests {
   private final Volumes volumes = new Volumes(List.of());
   private final @Nullable DiskServers diskServers;
   private final CephClusters ceph = new CephClusters(ClusterMap::read);
-  private final HostForwards forwards = new HostForwards(volumes::forwards, Ticker.systemTicker());
+  private final HostForwards forwards =
+      new HostForwards(volumes::ownServers, Ticker.systemTicker());
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
   private final FitQuestions fitQuestions;
   private final CommandQueues commands;

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
-import com.google.common.collect.Multimap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.storage.HostServers;
 import waves.control.proto.Listing;
 import waves.net.Connection;
 
@@ -27,7 +27,7 @@ final class HostForwards {
 
   /** It may wait for ever. */
   interface Finder {
-    Multimap<String, String> forwards() throws IOException;
+    HostServers ownServers() throws IOException;
   }
 
   private final Finder finder;
@@ -71,7 +71,11 @@ final class HostForwards {
   private void find() {
     try {
       Listing.Builder next = Listing.newBuilder();
-      finder.forwards().forEach((at, to) -> next.addForwardsBuilder().setAt(at).setTo(to));
+      HostServers servers = finder.ownServers();
+      servers.forwards().forEach((at, to) -> next.addForwardsBuilder().setAt(at).setTo(to));
+      next.getOwnServersBuilder()
+          .addAllTraced(servers.traced())
+          .setAcceptsDisks(servers.acceptsDisks());
       Listing all = next.build();
       found = all.getSerializedSize() <= MOST_BYTES ? all : UNKNOWN;
     } catch (IOException e) {

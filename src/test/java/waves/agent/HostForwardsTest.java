@@ -3,15 +3,16 @@ package waves.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.ImmutableMultimap;
-import com.google.common.collect.Multimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
+import waves.agent.storage.HostServers;
 import waves.net.Connection;
 
 class HostForwardsTest {
@@ -31,13 +32,14 @@ class HostForwardsTest {
             }
           });
 
-  private Multimap<String, String> find() throws IOException {
+  private HostServers find() throws IOException {
     if (fails) {
       throw new IOException("no ss");
     } else if (hangs) {
       storageIsBack.join();
     }
-    return ImmutableMultimap.of("10.0.0.1#7000", server);
+    return new HostServers(
+        ImmutableSetMultimap.of("10.0.0.1#7000", server), Set.of("10.0.0.1#7000"), true);
   }
 
   @AfterEach

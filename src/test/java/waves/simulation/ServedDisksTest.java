@@ -36,6 +36,10 @@ class ServedDisksTest {
   private boolean traced = true;
   private boolean looksFail;
   private String server = A1;
+  private String acceptingHost = "";
+
+  /** With none, agents do not say which servers they have traced. */
+  private List<String> tracedServers = List.of();
 
   @Test
   void aRowsStoreThatStatesItsAddressesAccountsForNoOther() {
@@ -100,7 +104,6 @@ class ServedDisksTest {
   }
 
   @Test
-  @KnownBug(value = "guest-booted-on-a-silent-host-leaves-its-store-safe", failsWith = "the boot")
   void soDoesOneThatIsBootedWhileItsHostIsSilent() {
     Drill drill = servedByA1().evacuate().pass(30);
     drill.simulation.halls.host(hostOfVm0(drill)).shutDown("vm0");
@@ -109,9 +112,7 @@ class ServedDisksTest {
     drill.fault(Fault.Action.KILL, "b2", 60).pass(10);
     drill.simulation.halls.host("b2").hypervisor.boot(Drill.hall(2).site().vms().getFirst());
 
-    assertThat(drill.pass(10).lookAtRacks().status().racks().safe())
-        .as("safe after the boot")
-        .doesNotContain("r1");
+    assertThat(drill.pass(10).lookAtRacks().status().racks().safe()).containsExactly("r0", "r2");
   }
 
   @Test
@@ -237,11 +238,36 @@ class ServedDisksTest {
   }
 
   @Test
-  @KnownBug(value = "hot-plugged-disk-is-seen-late", failsWith = "racks that are safe")
   void andForStatus() {
-    assertThat(justPlugged().lookAtRacks().status().racks().safe())
-        .as("racks that are safe")
-        .doesNotContain("r1");
+    acceptingHost = "a1";
+    assertThat(justPlugged().lookAtRacks().status().racks().safe()).containsExactly("r0", "r2");
+  }
+
+  @Test
+  void aSilentHostHoldsUpOnlyTheDrainOfAHostThatAcceptsDisks() {
+    for (String accepting : List.of("a2", "a1")) {
+      acceptingHost = accepting;
+      Drill drill = pluggable();
+      drill.survey(Drill.hall(2).site());
+      drill.pass(10).fault(Fault.Action.KILL, "b1", 600);
+
+      assertThat(after(drill, AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
+          .hasSize(accepting.equals("a2") ? 0 : 1);
+    }
+  }
+
+  @Test
+  void noRackIsSafeWhileGuestsDialAPortAtWhichItsHostHasFoundNoServer() {
+    for (String untraced : List.of("b2#7000", B1 + "#7000")) {
+      tracedServers = List.of("b2#7000", B1 + "#7000", "a1#7000");
+      assertSafe(forwardedTo("a1").evacuate().pass(30), "r0", "r2");
+
+      tracedServers = tracedServers.stream().filter(one -> !one.equals(untraced)).toList();
+      Drill drill = forwardedTo("a1").evacuate().pass(30);
+      assertSafe(drill);
+      assertThat(drill.lookAtRacks().racks().getFirst().reasons().getFirst())
+          .contains("are reached through " + untraced.replace("#", " port "));
+    }
   }
 
   @Test
@@ -379,6 +405,7 @@ class ServedDisksTest {
   private Drill forwardedTo(String last) {
     return listing((host, listing) -> {
       listing.addServesAt(host);
+      tracedServers.forEach(one -> listing.getOwnServersBuilder().addTraced(one));
       if (host.equals("b2")) {
         listing.addForwardsBuilder().setAt("b2#7000").setTo(B1 + "#7000");
         listing.addForwardsBuilder().setAt("b2#22").setTo("a2#22");
@@ -409,7 +436,7 @@ class ServedDisksTest {
   private Drill pluggable() {
     server = "b2";
     return listing((host, listing) -> {
-      listing.addServesAt(host);
+      listing.addServesAt(host).getOwnServersBuilder().setAcceptsDisks(host.equals(acceptingHost));
       listing.getGuestsBuilderList().forEach(guest -> guest.addDiskServers(server));
     });
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
@@ -41,7 +40,6 @@ class UnheardHostsTest {
   }
 
   @Test
-  @KnownBug(value = "guest-booted-on-a-silent-host-leaves-its-store-safe", failsWith = "the boot")
   void norOnceItIsBootedOnACordonedOne() {
     Drill night = withAnIdleStoreInR1();
     night.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("b1").setCordoned(true)));
@@ -57,14 +55,29 @@ class UnheardHostsTest {
   }
 
   @Test
-  void itIsSafeThoughHostsAreSilentThatWereEmptiedOrDeclaredOff() {
+  void norForAReadJustAfterTheAgentOfTheBootsHostFroze() {
+    Drill night = withAnIdleStoreInR1().fault(Fault.Action.PAUSE, "b1", 60);
+    Vm vm = night.simulation.scene.world.site().vms().getFirst();
+    night.simulation.halls.host("b1").hypervisor.boot(vm);
+
+    assertThat(night.lookAtRacks().status().racks().safe()).containsExactly("r0");
+  }
+
+  @Test
+  void itIsSafeAgainOnlyOnceEverySilentHostIsDeclaredOff() {
     Drill night = withAnIdleStoreInR1();
     for (String host : List.of("a0", "b1")) {
       night.simulation.injector.cutPower(host);
     }
     night.pass(15).ask(Command.newBuilder().setResolveHostOff("b1"));
+    assertThat(night.pass(5).lookAtRacks().racks().get(1).reasons())
+        .singleElement()
+        .asString()
+        .startsWith("a0 has not listed its guests")
+        .endsWith("`waves resolve --host-off a0`");
 
-    assertThat(night.pass(5).lookAtRacks().status().racks().safe()).containsExactly("r1");
+    night.ask(Command.newBuilder().setResolveHostOff("a0"));
+    assertThat(night.pass(5).lookAtRacks().status().racks().safe()).containsExactly("r0", "r1");
   }
 
   private static Drill withAnIdleStoreInR1() {

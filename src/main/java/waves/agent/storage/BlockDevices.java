@@ -41,6 +41,16 @@ public record BlockDevices(Path root) {
     return entry(device) instanceof Path entry && isRemote(entry) && !isUsed(entry, mounted());
   }
 
+  /** Whether any volume of another machine is attached. An NBD device has a pid while it is. */
+  boolean anyIsRemote() throws IOException {
+    for (Path link : children(root.resolve("sys/class/block"))) {
+      if (isRemote(link.toRealPath()) || !read(link, "pid").isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The name that the volume has on every host, or empty if the kernel knows of none. */
   String wwid(Path device) throws IOException {
     return entry(device) instanceof Path entry ? wwidOf(entry) : "";

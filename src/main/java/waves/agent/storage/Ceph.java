@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -52,15 +51,13 @@ record Ceph(Path root) {
    */
   SetMultimap<String, String> ownDaemons() throws IOException {
     SetMultimap<String, String> byMonitor = TreeMultimap.create();
-    for (Path process : MoreFiles.listFiles(root.resolve("proc"))) {
-      if (process.getFileName().toString().matches("\\d+")
-          && read(process.resolve("comm")).strip().matches("ceph-(osd|mon|mds)|crimson-osd")) {
-        String tables = read(process.resolve("net/tcp")) + read(process.resolve("net/tcp6"));
-        for (MatchResult found : TO_MONITOR.matcher(tables).results().toList()) {
-          byMonitor.put(
-              Machine.text(address(found.group(2))), Machine.text(address(found.group(1))));
-        }
-        break;
+    var processes = new Processes(root.resolve("proc"));
+    if (processes.named("ceph-(osd|mon|mds)|crimson-osd").findAny().orElse(null)
+        instanceof Path daemon) {
+      String tables =
+          Processes.read(daemon.resolve("net/tcp")) + Processes.read(daemon.resolve("net/tcp6"));
+      for (MatchResult found : TO_MONITOR.matcher(tables).results().toList()) {
+        byMonitor.put(Machine.text(address(found.group(2))), Machine.text(address(found.group(1))));
       }
     }
     return byMonitor;
@@ -73,13 +70,5 @@ record Ceph(Path root) {
       bytes.putInt(HexFormat.fromHexDigits(hex, 2 * bytes.position(), 2 * bytes.position() + 8));
     }
     return InetAddress.getByAddress(bytes.array());
-  }
-
-  private static String read(Path file) {
-    try {
-      return Files.readString(file, ISO_8859_1);
-    } catch (IOException processEnded) {
-      return "";
-    }
   }
 }

@@ -112,6 +112,13 @@ public record Mounts(Path table) {
     }
   }
 
+  /** Whether any file system of another machine is mounted. */
+  boolean anyIsShared() throws IOException {
+    return new String(Files.readAllBytes(table), UTF_8)
+        .lines()
+        .anyMatch(line -> parse(line).isShared());
+  }
+
   /** The mount that holds a file, which need not exist or be visible to the agent. */
   public Mount of(RealPath file) throws IOException {
     List<Mount> above = new ArrayList<>();

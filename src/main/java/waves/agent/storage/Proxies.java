@@ -29,7 +29,9 @@ import waves.site.Store;
 
 /**
  * Finds the machines behind a server on this host, which may be a proxy. They are all those that
- * its processes and their children have dialled, by the kernel's table of connections.
+ * its processes and their children have dialled, by the kernel's table of connections, or have a
+ * file open from. A server that cannot be shown to end at those, or at the host's own storage, may
+ * lead anywhere.
  */
 final class Proxies {
   /** A line of {@code ss}: the kind, the state, this end, the far end, and the processes. */
@@ -40,6 +42,8 @@ final class Proxies {
 
   /** The kernel tells anybody which service, or which login, has made a TCP socket. */
   private static final Pattern SERVICE = Pattern.compile("cgroup:\\S+\\.(service|scope)(?!\\S)");
+
+  private static final Pattern USER = Pattern.compile("(?<=uid:)\\d+");
 
   /** Every service is connected to some of these, and they carry no disk. */
   private static final Pattern OF_THE_SYSTEM =
@@ -144,6 +148,13 @@ final class Proxies {
         .toList();
   }
 
+  /** Whether other machines could dial one of these ports. */
+  boolean listensAtAny(Set<Integer> ports) {
+    return sockets.stream()
+        .filter(one -> one.tcp && one.listens && ports.contains(Integer.valueOf(one.near)))
+        .anyMatch(one -> !one.number.matches("127\\..*|\\[::1].*"));
+  }
+
   /** A server may close its listener, and the kernel does not say which end has dialled. */
   private static boolean mayBeAccepted(Socket end, Range<Integer> clientPorts) {
     return (!clientPorts.contains(Integer.parseInt(end.near))
@@ -154,16 +165,14 @@ final class Proxies {
   /**
    * The machines that a local server depends on. One at the host's own address counts itself, and
    * may be the kernel. Any other gives {@link Store#BEHIND_LOCAL} if its process cannot be seen,
-   * and throws while nothing is connected to its port.
-   *
-   * @param ofFiles gives the servers of the files that a process has open
+   * and throws while nothing is connected to its port. Either gives {@link Store#BEHIND_LOCAL} if
+   * it may have its data from a machine that does not show.
    */
-  List<String> behind(String server, Function<String, Stream<String>> ofFiles) throws IOException {
-    return behind(server, ofFiles, new HashSet<>());
+  List<String> behind(String server, OpenFiles files) throws IOException {
+    return behind(server, files, new HashSet<>());
   }
 
-  private List<String> behind(
-      String server, Function<String, Stream<String>> ofFiles, Set<String> followed)
+  private List<String> behind(String server, OpenFiles files, Set<String> followed)
       throws IOException {
     boolean isPrivate = isPrivate(server);
     List<String> unseen = List.of(isPrivate ? Store.BEHIND_LOCAL : server);
@@ -194,7 +203,7 @@ final class Proxies {
         processes.isEmpty()
             ? accepted.stream().flatMap(Proxies::service).collect(toSet())
             : Set.of();
-    List<String> onward = new ArrayList<>(processes.stream().flatMap(ofFiles).toList());
+    List<String> onward = new ArrayList<>(processes.stream().flatMap(files::serversOf).toList());
     for (Socket out : sockets) {
       boolean isOwn =
           processes.isEmpty()
@@ -205,10 +214,41 @@ final class Proxies {
       }
     }
     List<String> servers = new ArrayList<>(isPrivate && !processes.isEmpty() ? List.of() : unseen);
+    boolean mayLeadElsewhere =
+        processes.isEmpty()
+            ? !isPrivate && hiddenServerMayForward(accepted, services.isEmpty(), files)
+            : onward.isEmpty() && processes.stream().noneMatch(files::hasData);
+    if (mayLeadElsewhere) {
+      servers.add(Store.BEHIND_LOCAL);
+    }
     for (String next : onward) {
-      servers.addAll(isLocal(next, ownAddresses) ? behind(next, ofFiles, followed) : List.of(next));
+      servers.addAll(isLocal(next, ownAddresses) ? behind(next, files, followed) : List.of(next));
     }
     return servers;
+  }
+
+  /**
+   * The agent cannot see the files of another user's process, or of a server in the kernel. Those
+   * are the host's own all the same if it uses no remote storage. Without a service to follow, any
+   * hidden connection that the same user has dialled may be the server's.
+   */
+  private boolean hiddenServerMayForward(
+      List<Socket> accepted, boolean hasNoService, OpenFiles files) throws IOException {
+    Set<List<String>> users = accepted.stream().map(Proxies::user).collect(toSet());
+    Set<String> fronts = accepted.stream().map(Socket::number).collect(toSet());
+    return !accepted.isEmpty()
+        && (files.anyMayBeRemote()
+            || (hasNoService
+                && sockets.stream()
+                    .filter(out -> out.tcp && out.processes.isEmpty() && users.contains(user(out)))
+                    .filter(out -> service(out).findAny().isEmpty())
+                    .filter(out -> !fronts.contains(out.number) && !fronts.contains(out.far))
+                    .anyMatch(out -> dialled(out) != null)));
+  }
+
+  /** Empty for root. */
+  private static List<String> user(Socket socket) {
+    return USER.matcher(socket.rest).results().map(MatchResult::group).toList();
   }
 
   private static Stream<String> service(Socket socket) {

@@ -178,7 +178,7 @@ public final class Volumes {
       Set<String> own = machines.get().addresses();
       for (String server :
           !disk.protocol().equals(RBD) && Proxies.isLocal(named, own)
-              ? Proxies.ofThisHost(own).behind(named, this::serversOfFiles)
+              ? Proxies.ofThisHost(own).behind(named, new HostFiles())
               : List.of(named)) {
         endpoints.addAll(endpointsOf(server, !disk.protocol().equals(RBD)));
       }
@@ -189,23 +189,23 @@ public final class Volumes {
     return endpoints;
   }
 
-  /**
-   * By the endpoint of each server of this host that has a client, the others that it depends on.
-   */
-  public SetMultimap<String, String> forwards() throws IOException {
+  /** Follows each server of this host that has a client. */
+  public HostServers ownServers() throws IOException {
+    Set<String> traced = new TreeSet<>();
     Proxies proxies = Proxies.ofThisHost(machines.get().addresses());
     SetMultimap<String, String> forwards = TreeMultimap.create();
     for (String server : proxies.served(ProcessHandle.current().pid(), Proxies.clientPorts())) {
       List<String> fronts = endpointsOf(server, true);
       Set<String> onward = new HashSet<>();
       try {
-        for (String next : proxies.behind(server, this::serversOfFiles)) {
+        for (String next : proxies.behind(server, new HostFiles())) {
           onward.addAll(endpointsOf(next, true));
         }
       } catch (IOException brokenChain) {
         onward.add(Store.BEHIND_LOCAL);
       }
       fronts.forEach(onward::remove);
+      traced.addAll(fronts);
       for (String front : fronts) {
         forwards.putAll(front, onward);
         if (USUAL_PORTS.contains(HostAndPort.fromString(server).getPort())) {
@@ -214,21 +214,39 @@ public final class Volumes {
       }
     }
     forwards.putAll(new Ceph(root).ownDaemons());
-    return forwards;
+    return new HostServers(
+        forwards,
+        traced,
+        proxies.listensAtAny(USUAL_PORTS) || new Processes(root.resolve("proc")).runsDiskServer());
   }
 
   /** A server may export an image that it has from another machine. */
-  private Stream<String> serversOfFiles(String pid) {
-    return new Processes(root.resolve("proc"))
-        .files(pid)
-        .distinct()
-        .flatMap(file -> {
-          try {
-            return namedServers(Disk.file(file, false)).stream();
-          } catch (IOException | IllegalArgumentException notAPathHere) {
-            return Stream.of();
-          }
-        });
+  private final class HostFiles implements OpenFiles {
+    private final Processes processes = new Processes(root.resolve("proc"));
+
+    @Override
+    public Stream<String> serversOf(String pid) {
+      return processes
+          .files(pid)
+          .distinct()
+          .flatMap(file -> {
+            try {
+              return namedServers(Disk.file(file, false)).stream();
+            } catch (IOException | IllegalArgumentException notAPathHere) {
+              return Stream.of();
+            }
+          });
+    }
+
+    @Override
+    public boolean hasData(String pid) {
+      return processes.hasData(pid);
+    }
+
+    @Override
+    public boolean anyMayBeRemote() throws IOException {
+      return mounts.anyIsShared() || devices.anyIsRemote();
+    }
   }
 
   private List<String> namedServers(Disk disk) throws IOException {

@@ -516,8 +516,11 @@ public final class Leader {
         round,
         withDisks,
         atS -> {
-          // No host is first called empty on what other hosts' guests had open some time ago.
-          if (!withDisks && emptied.hasNews(round) && !rackCheck.storageUsers().isEmpty()) {
+          // Other hosts' guests may have opened a disk since their last listings. That matters for
+          // any store or disk server, and for any host that is about to be first called empty.
+          if (!withDisks
+              && (rackCheck.needsUsers()
+                  || (emptied.hasNews(round) && !rackCheck.storageUsers().isEmpty()))) {
             askForListings(registry.nextRequest(), true, record, atS);
           } else {
             record.accept(atS);

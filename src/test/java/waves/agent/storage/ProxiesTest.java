@@ -18,10 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.KnownBug;
 import waves.site.Store;
 
-class ProxiesTest {
+class ProxiesTest implements OpenFiles {
   private static final Range<Integer> USUAL = Range.closed(32768, 60999);
   private static final String TABLE =
       """
@@ -39,13 +38,33 @@ class ProxiesTest {
       tcp   ESTAB  0 0 127.0.0.1:3260 127.0.0.1:40003
       """;
 
-  /** Process 6 is a child of process 5, and process 7 has a file of 10.0.0.7 open. */
-  private static List<String> behind(String table, String server) throws IOException {
+  private boolean hasRemoteMount;
+
+  @Override
+  public Stream<String> serversOf(String pid) {
+    return pid.equals("7") ? Stream.of("10.0.0.7") : Stream.of();
+  }
+
+  @Override
+  public boolean hasData(String pid) {
+    return pid.matches("1|7");
+  }
+
+  @Override
+  public boolean anyMayBeRemote() {
+    return hasRemoteMount;
+  }
+
+  /**
+   * Process 6 is a child of process 5. Process 1 has a local file open, and process 7 one of
+   * 10.0.0.7.
+   */
+  private List<String> behind(String table, String server) throws IOException {
     return new Proxies(
             table,
             Set.of("10.0.0.1"),
             pid -> pid.equals("5") ? Stream.of("5", "6") : Stream.of(pid))
-        .behind(server, pid -> pid.equals("7") ? Stream.of("10.0.0.7") : Stream.of());
+        .behind(server, this);
   }
 
   @Test
@@ -60,7 +79,6 @@ class ProxiesTest {
   }
 
   @Test
-  @KnownBug(value = "server-with-no-agent-leaves-rack-safe", failsWith = "the servers")
   void aProxyMayBeTwoEndsOfAPipe() throws IOException {
     String table =
         """
@@ -68,7 +86,7 @@ class ProxiesTest {
         tcp   ESTAB 0 0 10.0.0.1:40002 10.0.0.8:10809 users:(("nc",pid=9,fd=3))
         """;
 
-    assertThat(behind(table, "/run/tunnel")).as("the servers").isNotEmpty();
+    assertThat(behind(table, "/run/tunnel")).containsExactly(Store.BEHIND_LOCAL);
   }
 
   @Test
@@ -104,11 +122,35 @@ class ProxiesTest {
   }
 
   @Test
-  @KnownBug(value = "server-with-no-agent-leaves-rack-safe", failsWith = "the servers")
   void anotherUsersServiceMayExportAnotherMachinesFile() throws IOException {
     String hidesProcess7 = "tcp ESTAB 0 0 10.0.0.1:7000 10.0.0.2:40000 cgroup:/nbd.service <->";
 
-    assertThat(behind(hidesProcess7, "10.0.0.1:7000")).as("the servers").contains("10.0.0.7");
+    assertThat(behind(hidesProcess7, "10.0.0.1:7000")).containsExactly("10.0.0.1:7000");
+    hasRemoteMount = true;
+    assertThat(behind(hidesProcess7, "10.0.0.1:7000")).contains(Store.BEHIND_LOCAL);
+  }
+
+  @Test
+  void aHiddenServerWithNoServiceMayOwnAnyConnectionOfItsUser() throws IOException {
+    String table =
+        """
+        tcp LISTEN 0 5 0.0.0.0:7000 0.0.0.0:* uid:99 cgroup:/ <->
+        tcp ESTAB 0 0 10.0.0.1:7000 10.0.0.2:40000 uid:99 cgroup:/ <->
+        tcp ESTAB 0 0 10.0.0.1:40001 10.0.0.8:7000 uid:%d cgroup:/ <->
+        """;
+
+    assertThat(behind(table.formatted(99), "10.0.0.1:7000")).contains(Store.BEHIND_LOCAL);
+    assertThat(behind(table.formatted(98), "10.0.0.1:7000")).containsExactly("10.0.0.1:7000");
+  }
+
+  @Test
+  void onlyAListenerThatOtherMachinesCanDialAcceptsDisks() {
+    for (String address : List.of("0.0.0.0", "127.0.0.1")) {
+      var proxies =
+          new Proxies("tcp LISTEN 0 5 %s:2049 0.0.0.0:*".formatted(address), Set.of(), Stream::of);
+      assertThat(proxies.listensAtAny(Set.of(2049))).isEqualTo(address.equals("0.0.0.0"));
+      assertThat(proxies.listensAtAny(Set.of(3260))).isFalse();
+    }
   }
 
   @Test
@@ -142,10 +184,10 @@ class ProxiesTest {
     assertThat(behind(table, front)).containsExactly(front, "10.0.0.9:10809");
   }
 
+  /** The leader then finds that guests dial an untraced port, and calls no rack safe. */
   @Test
-  @KnownBug(value = "proxy-that-no-longer-listens-leaves-rack-safe", failsWith = "where it serves")
-  void evenIfItsPortsLookLikeAClients() {
-    assertThat(served(oneShot(50000, 800))).as("where it serves").contains("10.0.0.1:50000");
+  void oneWhosePortsLookLikeAClientsIsNotListedAsTraced() {
+    assertThat(served(oneShot(50000, 800))).doesNotContain("10.0.0.1:50000");
   }
 
   @Test

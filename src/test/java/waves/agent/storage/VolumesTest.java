@@ -204,12 +204,19 @@ final class VolumesTest {
            1: 0100000A:9C41 0800000A:0016 01 00000000:00000000
         """);
     write("1/proc/70/comm", "qemu-kvm\n");
-    assertThat(host(1, LOCAL).forwards().get("10.0.0.7")).isEmpty();
+    assertThat(host(1, LOCAL).ownServers().forwards().get("10.0.0.7")).isEmpty();
     for (String daemon : List.of("ceph-osd", "ceph-mon")) {
       write("1/proc/70/comm", daemon + "\n");
-      assertThat(host(1, LOCAL).forwards().get("10.0.0.7")).containsExactly("10.0.0.1");
+      assertThat(host(1, LOCAL).ownServers().forwards().get("10.0.0.7"))
+          .containsExactly("10.0.0.1");
       assertThat(host(1, LOCAL).ownAddresses()).containsExactly("10.0.0.1", BRIDGE);
     }
+  }
+
+  @Test
+  void aHostAcceptsDisksWhileItRunsADiskServer() throws IOException {
+    write("1/proc/2000000000/comm", "qemu-nbd\n");
+    assertThat(host(1, LOCAL).ownServers().acceptsDisks()).isTrue();
   }
 
   @Test

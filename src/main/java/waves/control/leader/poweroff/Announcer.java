@@ -47,7 +47,7 @@ public final class Announcer {
 
   private static final int MOST_CHARS = 600;
 
-  private record Request(long number, double atS) {}
+  private record Request(long number, double atS, boolean withUsers) {}
 
   private final Ledger ledger;
   private final Outbox outbox;
@@ -173,12 +173,15 @@ public final class Announcer {
   /** Whether its hosts have just listed their guests. If not, they are asked to. */
   private boolean isBorneOut(String rack, Map<Long, Witnesses> rounds, double nowS) {
     Request request = requests.get(rack);
-    if (request != null && nowS <= request.atS() + EVERY_S + RackCheck.PATIENCE_S) {
+    if (request != null && nowS <= request.atS() + EVERY_S + check.patienceS(request.withUsers())) {
       Witnesses fresh = rounds.computeIfAbsent(request.number(), check::witnesses);
       return fresh.racks.objection(rack, fresh::forRack) == null;
     }
     if (latest == null || latest.atS() < nowS) {
-      latest = new Request(registry.nextRequest(), nowS);
+      latest = new Request(registry.nextRequest(), nowS, check.needsUsers());
+      if (latest.withUsers()) {
+        check.askUsers(latest.number());
+      }
     }
     requests.put(rack, latest);
     check.ask(rack, latest.number());

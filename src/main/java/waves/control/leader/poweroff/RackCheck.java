@@ -36,7 +36,7 @@ import waves.site.Shell;
  */
 public final class RackCheck {
   /** The longest that a read waits for a listing. */
-  static final double PATIENCE_S = 2;
+  private static final double PATIENCE_S = 2;
 
   /** For a read that calls no rack safe, and so takes each host's last listing. */
   public static final long ANY_LISTING = 0;
@@ -44,8 +44,11 @@ public final class RackCheck {
   /** A scheduler dials at least so many hosts that are off, and a read allows for that. */
   private static final double PROBES_PER_S = 2000;
 
-  /** More listings at once would hold the leader up. */
-  private static final int MOST_USERS = 2000;
+  /** The same where hosts with guests are asked too, whose listings take longer. */
+  private static final double USERS_PATIENCE_S = 4;
+
+  /** The registry asks so many hosts a second, so that listings do not hold the leader up. */
+  private static final double LISTINGS_PER_S = 2000;
 
   private record Round(long number, Set<String> awaited, double endS, DoubleConsumer then) {}
 
@@ -86,7 +89,10 @@ public final class RackCheck {
       hosts.addAll(drainedAndVacant());
       if (!hosts.isEmpty()) {
         hosts.addAll(outsiders(true));
-        hosts.addAll(withUsers ? storageUsers() : List.of());
+        if (withUsers) {
+          hosts.addAll(storageUsers());
+          endS = nowS + patienceS(true);
+        }
       }
       hosts.addAll(outsiders(false));
       awaited.addAll(ask(hosts, number));
@@ -97,6 +103,20 @@ public final class RackCheck {
     }
     rounds.add(new Round(number, awaited, endS, then));
     tick(nowS);
+  }
+
+  /** How long a round's listings may take to arrive. */
+  double patienceS(boolean withUsers) {
+    return withUsers
+        ? USERS_PATIENCE_S + ledger.fleet().site().hosts().size() / LISTINGS_PER_S
+        : PATIENCE_S;
+  }
+
+  /** Asks all {@link #storageUsers} for their listings, and waits for none. */
+  void askUsers(long number) {
+    List<String> users = storageUsers();
+    ask(users, number);
+    var _ = probes.probe(users, number, _ -> {});
   }
 
   /** Asks for one rack's listings, and waits for none. */
@@ -181,20 +201,48 @@ public final class RackCheck {
   }
 
   /**
-   * The hosts that can open or forward disks. A listing could lengthen a pause on one that has a
-   * move open.
+   * The hosts whose guests could use a store or another host's disk server. That is every host that
+   * has ever joined, unless there is no store and its hypervisor reports no storage.
    */
   public List<String> storageUsers() {
-    List<String> hosts =
-        ledger.fleet().site().hosts().stream()
-            .map(Host::name)
-            .filter(host ->
-                registry.currentListing(host) instanceof Listing listing
-                    && listing.getServesAtCount() > 0
-                    && ledger.attempts().countAwaiting(host) == 0)
-            .limit(MOST_USERS + 1)
-            .toList();
-    return hosts.size() > MOST_USERS ? List.of() : hosts;
+    boolean hasStores = !ledger.fleet().site().stores().isEmpty();
+    return ledger.fleet().site().hosts().stream()
+        .map(Host::name)
+        .filter(host -> ledger.agent(host).getIncarnation() > 0)
+        .filter(host ->
+            hasStores
+                || !(registry.find(host) instanceof Session session
+                    && session.listing instanceof Listing listing
+                    && listing.getAnswered()
+                    && listing.getServesAtCount() == 0))
+        .toList();
+  }
+
+  /** By each of those that has neither listed its guests for that round nor is off, that doubt. */
+  Map<String, Finding> unheardUsers(long number) {
+    Map<String, Finding> unheard = new LinkedHashMap<>();
+    for (String host : storageUsers()) {
+      Finding proof = proof(host, number);
+      if (ledger.agent(host).getOff()) {
+        unheard.put(host, proof);
+      } else if (!proof.isClear() || !registry.session(host).hypervisorAnswers()) {
+        unheard.put(
+            host,
+            Finding.unknown(
+                "%s has not listed its guests, and one that was started there may use this storage; see that its agent and hypervisor answer, or say that it is off with `%s`"
+                    .formatted(host, Shell.option("waves resolve --host-off", host))));
+      }
+    }
+    unheard.values().removeIf(Finding::isClear);
+    return unheard;
+  }
+
+  /** Whether storage seems to be unused, which only a new listing from every host can bear out. */
+  public boolean needsUsers() {
+    return ledger.hasInventory()
+        && (!drainedAndVacant().isEmpty()
+            || ledger.fleet().racksToEmpty().keySet().stream().anyMatch(this::isVacant))
+        && witnesses(ANY_LISTING).findsIdleStorage();
   }
 
   /** The hosts that a drain has out, and on which the log has no VM. */

@@ -1,5 +1,6 @@
 package waves.control.leader.poweroff;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.storage.DiskDependents;
 import waves.control.leader.storage.Finding;
@@ -38,6 +41,12 @@ public final class Witnesses {
   private final Function<Host, Finding> outsiders;
   private final Map<String, Boolean> vacantRacks = new HashMap<>();
 
+  /** By host that could use any storage and has not been heard, that doubt. */
+  private final Supplier<Map<String, Finding>> unheard;
+
+  /** Some store or disk server has been found unused, on the word of every host's listing. */
+  private boolean foundIdleStorage;
+
   /** By host, the stores that go down with it by one of its drains. */
   private final ListMultimap<String, Store> takenDown = ArrayListMultimap.create();
 
@@ -61,6 +70,7 @@ public final class Witnesses {
     racks = new SafeRacks(ledger);
     disks = registry.dependents.testify();
     outsiders = check.outsiders(round);
+    unheard = Suppliers.memoize(() -> check.unheardUsers(round));
     ledger.fleet().hostDrains().all().forEach(this::note);
   }
 
@@ -102,10 +112,60 @@ public final class Witnesses {
 
   /** On the stores of the hall that is being emptied. */
   public Map<Store, Finding> ofStores() {
-    String hall = ledger.fleet().site().evacuation().from();
+    Fleet fleet = ledger.fleet();
+    String hall = fleet.site().evacuation().from();
     return Maps.toMap(
-        Iterables.filter(ledger.fleet().site().stores(), store -> store.hall().equals(hall)),
-        this::ofStore);
+        Iterables.filter(fleet.site().stores(), store -> store.hall().equals(hall)),
+        store ->
+            fleet.racksToEmpty().keySet().stream().allMatch(this::isVacant)
+                ? unlessUnheard(ofStore(store), _ -> false)
+                : ofStore(store));
+  }
+
+  /** Whether any finding rests on no guest anywhere using some store or disk server. */
+  boolean findsIdleStorage() {
+    var _ = ofHosts();
+    var _ = ofStores();
+    return foundIdleStorage;
+  }
+
+  /**
+   * Storage is unused only if every host that could use it has said so. Any other may have started
+   * a guest, or plugged a disk in, since its last listing.
+   */
+  private Finding unlessUnheard(Finding storage, Predicate<String> isExcused) {
+    if (!storage.isClear()) {
+      return storage;
+    }
+    Finding doubt =
+        Maps.filterKeys(unheard.get(), host -> !isExcused.test(host)).values().stream()
+            .findFirst()
+            .orElse(Finding.CLEAR);
+    foundIdleStorage |= doubt.isClear();
+    return doubt;
+  }
+
+  /**
+   * What a drained host, and the stores that go down with it, serve. The hosts that its drains have
+   * already emptied are excused from answering, since the operator is taking them down too.
+   */
+  private Finding forDrains(Finding own, String host) {
+    Finding all = takenDown.get(host).stream().map(disks::ofStore).reduce(own, Finding::and);
+    if (!takenDown.containsKey(host) && !disks.acceptsDisks(host)) {
+      return all;
+    }
+    return unlessUnheard(
+        all,
+        other ->
+            other.equals(host)
+                || ledger.fleet().hostDrains().all().stream()
+                    .anyMatch(drain ->
+                        drain.getOutList().containsAll(List.of(host, other))
+                            && drain.getEmptiedList().contains(other)));
+  }
+
+  private boolean isVacant(String rack) {
+    return vacantRacks.computeIfAbsent(rack, check::isVacant);
   }
 
   private Finding ofStore(Store store) {
@@ -136,12 +196,8 @@ public final class Witnesses {
                       Shell.option("waves resolve --host-off", name),
                       Shell.option("waves drain --skip", name)));
     }
-    Finding served = withTakenDown(disks.ofHost(name), name);
+    Finding served = forDrains(disks.ofHost(name), name);
     return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served);
-  }
-
-  private Finding withTakenDown(Finding own, String host) {
-    return takenDown.get(host).stream().map(disks::ofStore).reduce(own, Finding::and);
   }
 
   private Evidence of(Host host) {
@@ -151,12 +207,14 @@ public final class Witnesses {
     boolean inVacantRack =
         vacant
             && host.hall().equals(ledger.fleet().site().evacuation().from())
-            && vacantRacks.computeIfAbsent(host.rack(), check::isVacant);
+            && isVacant(host.rack());
     Finding own = disks.ofHost(name);
     Finding ofRack = own;
     Finding ofDrain = own;
+    boolean hasStorage = inVacantRack && disks.acceptsDisks(name);
     for (Store store : ledger.fleet().site().stores()) {
       if (store.standsIn(host.hall(), host.rack())) {
+        hasStorage |= inVacantRack;
         ofRack = ofRack.and(ofStore(store));
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }
@@ -175,12 +233,13 @@ public final class Witnesses {
           ofDrain.and(
               outByOneRack.contains(name) ? disks.inAnyRack(host.hall()) : disks.inAnyHall());
     }
+    ofRack = ofRack.and(disks.anywhere()).and(disks.inAnyRack(host.hall()));
     return new Evidence(
         drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
         vacant ? cloud.apply(host) : Finding.CLEAR,
         inVacantRack || outByRack.contains(name) ? outsiders.apply(host) : Finding.CLEAR,
-        ofRack.and(disks.anywhere()).and(disks.inAnyRack(host.hall())),
-        drained ? withTakenDown(ofDrain, name) : Finding.CLEAR);
+        hasStorage ? unlessUnheard(ofRack, name::equals) : ofRack,
+        drained ? forDrains(ofDrain, name) : Finding.CLEAR);
   }
 
   PowerOff.Verdict forRack(Host host) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,6 +53,11 @@ public final class DiskDependents {
   /** The addresses of the hosts of {@link #listings}. A silent host's may have floated away. */
   private final Multiset<String> hostAddresses = HashMultiset.create();
 
+  /** The addresses of those among them whose agents say which servers they have traced. */
+  private final Multiset<String> tracingAddresses = HashMultiset.create();
+
+  private final Multiset<String> tracedEndpoints = HashMultiset.create();
+
   public DiskDependents(Ledger ledger) {
     this.ledger = ledger;
     users = new StorageUsers(ledger);
@@ -62,6 +68,10 @@ public final class DiskDependents {
     if (listing.getAnswered()) {
       forgetAddresses(listings.put(host, listing));
       hostAddresses.addAll(listing.getServesAtList());
+      if (listing.hasOwnServers()) {
+        tracingAddresses.addAll(listing.getServesAtList());
+        tracedEndpoints.addAll(listing.getOwnServers().getTracedList());
+      }
       unlogged.put(host, listing);
       users.listed(host, listing);
       forwards.listed(host, listing);
@@ -90,6 +100,10 @@ public final class DiskDependents {
   private void forgetAddresses(@Nullable Listing old) {
     if (old != null) {
       old.getServesAtList().forEach(hostAddresses::remove);
+    }
+    if (old != null && old.hasOwnServers()) {
+      old.getServesAtList().forEach(tracingAddresses::remove);
+      old.getOwnServers().getTracedList().forEach(tracedEndpoints::remove);
     }
   }
 
@@ -186,12 +200,12 @@ public final class DiskDependents {
   private Stream<String> unplacedAt(String address) {
     return Stream.concat(
         users.of(Kind.UNPLACED, address),
-        forwards.leadingTo(address).stream()
-            .flatMap(front ->
-                dialling(front)
-                    .filter(
-                        users.of(Kind.UNPLACED, Endpoints.address(front)).collect(toSet())
-                            ::contains)));
+        forwards.leadingTo(address).stream().flatMap(this::unplacedDialling));
+  }
+
+  private Stream<String> unplacedDialling(String endpoint) {
+    return dialling(endpoint)
+        .filter(users.of(Kind.UNPLACED, Endpoints.address(endpoint)).collect(toSet())::contains);
   }
 
   private static boolean isUntraced(String address) {
@@ -205,8 +219,8 @@ public final class DiskDependents {
     private final Map<Store, Finding> besideStores = new HashMap<>();
 
     private final Map<String, Finding> inHalls = new HashMap<>();
-    private final Supplier<Finding> unplaced = Suppliers.memoize(this::unplacedServer);
-    private final Supplier<Finding> unheardBoots = Suppliers.memoize(this::unheardBoots);
+    private final Supplier<Finding> unplaced =
+        Suppliers.memoize(() -> unplacedServer().and(untracedServer()));
     private final Supplier<Predicate<String>> isNobodys = Suppliers.memoize(this::nobodysAddresses);
 
     /** Of the guests that any machine may be serving. */
@@ -323,13 +337,33 @@ public final class DiskDependents {
           .reduce(Finding.CLEAR, Finding::and);
     }
 
+    /**
+     * A host that is dialled at a port where its agent has found no server may pass the connection
+     * on, by NAT or by a proxy that has closed its listener.
+     */
+    private Finding untracedServer() {
+      SetMultimap<String, String> fronts = forwards.byDialledEndpoint();
+      return Stream.concat(users.names(Kind.ENDPOINT), fronts.keySet().stream())
+          .filter(endpoint -> tracingAddresses.contains(Endpoints.address(endpoint)))
+          .filter(endpoint -> !tracedEndpoints.contains(endpoint))
+          .map(endpoint ->
+              naming(
+                  Stream.concat(Stream.of(endpoint), fronts.get(endpoint).stream())
+                      .flatMap(DiskDependents.this::unplacedDialling),
+                  vms ->
+                      Finding.unknown(
+                          "the disks of %s are reached through %s, where that host's agent finds no server, so they may be in any rack; say in vms.csv which store holds them"
+                              .formatted(vms, endpoint.replace("#", " port ")))))
+          .reduce(Finding.CLEAR, Finding::and);
+    }
+
     private Finding unplaced(String address, boolean storesHaveAddresses) {
       if (isUntraced(address)) {
         return naming(
             unplacedAt(address),
             vms ->
                 Finding.unknown(
-                    "the agents cannot see what is behind the local disk servers of %s, and it may stand in any rack; say in vms.csv which store holds those disks"
+                    "the agents cannot see what is behind the disk servers of %s, and it may stand in any rack; say in vms.csv which store holds those disks"
                         .formatted(vms)));
       }
       if (address.startsWith(Store.CEPH)) {
@@ -371,6 +405,13 @@ public final class DiskDependents {
                 .formatted(host));
       }
       return own.getServesAtCount() == 0 ? anywhere : servedBy(host).and(anywhere).and(untold);
+    }
+
+    /** Whether a guest anywhere could begin to use a disk on this host, without telling it. */
+    public boolean acceptsDisks(String host) {
+      return listings.get(host) instanceof Listing own
+          && (own.getOwnServers().getAcceptsDisks()
+              || own.getServesAtList().stream().anyMatch(users::hasServed));
     }
 
     private Finding servedBy(String host) {
@@ -417,21 +458,7 @@ public final class DiskDependents {
                               .formatted(other)))
                   .reduce(Finding.CLEAR, Finding::and))
           .and(anywhere)
-          .and(untold)
-          .and(unheardBoots.get());
-    }
-
-    /** Of the silent hosts on which guests may be started. The others are meant to lose power. */
-    private Finding unheardBoots() {
-      String emptied = ledger.fleet().site().evacuation().from();
-      return awaiting(
-          ledger.fleet().site().hosts().stream()
-              .filter(host -> !host.hall().equals(emptied))
-              .map(Host::name)
-              .filter(host -> !listings.containsKey(host))
-              .filter(host -> ledger.agent(host).getIncarnation() > 0)
-              .filter(host -> ledger.controls().takesVms(host)),
-          "whether a guest that was started there uses a store");
+          .and(untold);
     }
 
     private Finding mayServe(String store, Stream<String> guests, String why) {

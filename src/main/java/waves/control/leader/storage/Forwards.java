@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ final class Forwards {
   private final Set<String> unsure = new TreeSet<>();
   private Set<String> off = Set.of();
   private @Nullable SetMultimap<String, String> fronts;
+
+  /** As {@link #fronts}, by endpoints with a port. The two are made together. */
+  private final SetMultimap<String, String> frontsOfEndpoints = TreeMultimap.create();
 
   Forwards(Ledger ledger) {
     this.ledger = ledger;
@@ -108,6 +112,12 @@ final class Forwards {
     return fronts().get(address);
   }
 
+  /** By each endpoint with a port that some host's server has dialled, those that lead to it. */
+  SetMultimap<String, String> byDialledEndpoint() {
+    var _ = fronts();
+    return frontsOfEndpoints;
+  }
+
   private SetMultimap<String, String> fronts() {
     if (fronts == null) {
       SetMultimap<String, String> direct = MultimapBuilder.hashKeys().hashSetValues().build();
@@ -115,10 +125,15 @@ final class Forwards {
         of(host).forEach(one -> direct.put(one.getTo(), one.getAt()));
       }
       fronts = MultimapBuilder.treeKeys().treeSetValues().build();
+      frontsOfEndpoints.clear();
       for (String to : direct.keySet()) {
-        fronts.putAll(
-            Endpoints.address(to),
-            Traverser.<String>forGraph(direct::get).breadthFirst(direct.get(to)));
+        Set<String> leading =
+            ImmutableSet.copyOf(
+                Traverser.<String>forGraph(direct::get).breadthFirst(direct.get(to)));
+        fronts.putAll(Endpoints.address(to), leading);
+        if (Endpoints.hasPort(to)) {
+          frontsOfEndpoints.putAll(to, leading);
+        }
       }
     }
     return fronts;

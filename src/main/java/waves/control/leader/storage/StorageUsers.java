@@ -65,6 +65,9 @@ final class StorageUsers {
 
   private final Map<String, Set<Use>> usesByHost = new HashMap<>();
 
+  /** The addresses that have served any guest, as far back as this leader can tell. */
+  private final Set<String> pastServers = new HashSet<>();
+
   StorageUsers(Ledger ledger) {
     this.ledger = ledger;
     ledger.agents().forEach(agent -> useLog(agent.getHost()));
@@ -77,6 +80,7 @@ final class StorageUsers {
       String declared =
           ledger.fleet().find(guest.getVm()) instanceof VmState vm ? vm.listed().store() : "";
       List<OpenFile> files = StorageCensus.files(ledger, guest, listing);
+      pastServers.addAll(guest.getDiskServersList());
       add(host, guest.getVm(), uses(guest.getDiskServersList(), files, declared));
     }
   }
@@ -114,6 +118,7 @@ final class StorageUsers {
       untold.remove(old.host().name(), isUntold(old) ? 1 : 0);
     }
     if (next != null) {
+      pastServers.addAll(next.diskServers());
       uses(next).forEach(use -> logged.put(use, next.name()));
       untold.add(next.host().name(), isUntold(next) ? 1 : 0);
     }
@@ -179,6 +184,11 @@ final class StorageUsers {
                 .flatMap(each -> each.getValue().stream())
                 .sorted())
         .distinct();
+  }
+
+  /** Whether a guest uses a disk at this address, or is known to have used one. */
+  boolean hasServed(String address) {
+    return pastServers.contains(address);
   }
 
   /** The names that guests have a use of this kind for, in order. */
