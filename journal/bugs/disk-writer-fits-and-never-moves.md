@@ -21,3 +21,15 @@ at 60 MB/s moved in 40 s. The simulator now does likewise.
 **Tests.** `SeedsFollowThePlanTest.aGuestThatWritesItsDiskTooFastDoesNotFit`, and the one after it.
 
 **Cost.** A guess that is too high gives "Does not fit". With no guess, a plan still knows nothing of a disk's writes.
+
+## Disk writes are now measured
+
+**Fixed.** With each sample of a guest's memory, its agent reads `query-blockstats` and reports each movable disk's rate over the last minute. That command reads only counters,
+so unlike `query-block` it does not touch the storage. The leader adds up the disks that may have to move, and both its own plans and the command line's use that in place of `disk_write_mb_s`.
+A cluster's plan with neither figure says [not known](../not-known.md).
+
+A single window of 1.5 s was rejected without a trial: a guest's kernel flushes in bursts, and one burst would block a calm VM. The first sample after an agent starts still has only that window.
+
+**Tests.** `SeedsFollowThePlanTest.aSurveyFindsDiskWritesThatTheFilesLeaveOut`, `NotKnownTest.theWritesOfDisksThatMoveAreNotKnownUntilTheyAreMeasured` and `DiskWriteMeterTest`.
+
+**Cost.** The count includes overwrites. A guest that rewrites a small region faster than its path is now said not to fit, though its mirror might converge. The evacuation still tries it.

@@ -22,3 +22,13 @@ it takes 740 s for a plan of 332 + 160, and the test now has those.
 **Tests.** `SeedsFollowThePlanTest.aPlanCountsWhatAGroupsDisksWrite…`, and the one after it, which is expected to fail.
 
 **Cost.** Some such halls no longer fit, though their nights would.
+
+## The plan now says that it does not know
+
+The forecast is no better: no one factor serves both sizes of disk. But the error has a known shape. The group is copied on what its writes leave of the path, so its time goes as 1 / (1 - load).
+Above a load of one half, a plain "Fits" now needs a deadline that holds with 30% more writes, and a nearer one is [not known](../not-known.md). From a load of 77% no deadline does.
+
+15% was tried first, and gave the hall with 100 GiB at 350 MB/s a plain "Fits" at 1,001 s. Its group is in fact blocked, and had not moved after 2,000 s. Of 24 halls (5, 20 and 100 GiB; 200 to 350 MB/s; prepared or not),
+the two with that size and rate did not end. The other 22 ended within their plan and its doubt, and four of them are now not known at any deadline.
+
+**Tests.** `SeedsFollowThePlanTest.itIsNotKnownWhetherAGroupWhoseDisksNearlyFillItsPathEverEnds` and the one after it, in place of the expected failure.

@@ -56,3 +56,7 @@ every window, against 3 before. Most of them end within seconds of a close.
 **A margin for staged groups, which was not kept.** Of `bench/planner agreement 1-900`, 706 halls fit, of which one loses a window (830) and one is late (285). In five that do not fit, plan and night leave different VMs.
 In 830 a staged group takes the rate of a long copy for 45 s, later than was planned. Asking of every window the time of the longest such group beside it refused that hall,
 and 23 more whose nights keep every window. That trades one wrong answer for 23.
+
+## No plain "Fits" for these halls
+
+The halls that are left now get the answer [not known](../not-known.md), which has the seeds, the causes and the cost. Seeds 830 and 285 still lose a window and end late.

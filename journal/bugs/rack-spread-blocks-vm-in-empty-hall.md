@@ -20,3 +20,8 @@ then fit. In the other, the only hall with room has too thin a link for the grou
 
 The search stops after 200,000 trials, and is not begun where one pass would take that many. No complete fix exists that is also quick, since
 bin packing is a special case. A placement that it finds heeds no soft rule and no earlier host.
+
+## A search that was cut short is no proof
+
+Placement is unchanged. But where no count rules a placement out, and the search gave up or was not begun, the plan now says [not known](../not-known.md) and not "Does not fit".
+`RoomBounds` counts memory, vCPUs, VMs of at least a size, and the hosts or racks of a spread group. It makes no count of dedicated resources or local disks, so for a VM with those the heuristic's finding stands.

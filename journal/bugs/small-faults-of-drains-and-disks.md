@@ -24,3 +24,7 @@ The tests are in `DrainAnswersTest` and `HostDrainsTest`.
 | Counters were logged only in an evacuation | They are logged while any VM has a move ahead. Only the last such point is kept, so the night's charts do not grow |
 | A `move --back` of a drain's move was in no row of `drains` | It is in `moves-back`, there and in `status` |
 | `status` said "4 of 7 VMs moved" and `drains` "1 moved" | Three of the four had come back. `status` now says so |
+
+## Heavy chatter
+
+Where chatter takes over 5% of the links' room, a plain "Fits" now needs `doubt_s` in hand twice, and a nearer deadline is [not known](../not-known.md).

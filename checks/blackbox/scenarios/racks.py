@@ -38,7 +38,7 @@ def empty_but_for_a_ghost(night, random):
     fail_over(night, random)
     expect_safe(night, LARGE)
     night.look("haunted")
-    night.cluster.cli(["status", "--watch"], expect=3)
+    night.cluster.cli(["status", "--watch"], expect=1)
     night.operator.command(clients.resolve_gone(hall.GHOST))
     expect_safe(night, LARGE, SMALL)
 

@@ -55,6 +55,7 @@ final class Guests {
       new HostForwards(volumes::ownServers, Ticker.systemTicker());
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
   private final FitQuestions fitQuestions;
+  private final DiskWriteMeter diskWrites = new DiskWriteMeter(Ticker.systemTicker());
   private final CommandQueues commands;
   private final Loop loop;
   private final WithheldAutostarts autostarts;
@@ -104,6 +105,7 @@ final class Guests {
               hypervisor.guests().stream().map(this::withAddresses).map(this::withDisks).toList();
           List<Guest> guests = diskServers == null ? seen : withStorage(diskServers, seen, moving);
           movableDisks.keySet().retainAll(seen.stream().map(Guest::getVm).toList());
+          diskWrites.retain(movableDisks.keySet());
           Listing facts = hostFacts();
           loop.post((core, nowS) -> core.listed(guests, facts, nowS));
         },
@@ -207,10 +209,25 @@ final class Guests {
     }
     commands.aside(
         () -> {
+          var _ = readDiskWrites(vm);
           long dirtyBytes = monitoring.sampleDirtyBytes(vm, windowS);
-          loop.post((core, nowS) -> core.sampled(vm, windowS, dirtyBytes, nowS));
+          Map<String, Double> disks = readDiskWrites(vm);
+          loop.post((core, nowS) -> core.sampled(vm, windowS, dirtyBytes, disks, nowS));
         },
         failure -> LOG.debug("sample failed vm={}", vm, failure));
+  }
+
+  /** Empty if the guest has no disk that could move, or its counters cannot be read. */
+  private Map<String, Double> readDiskWrites(String vm) {
+    try {
+      return !movableDisks.getOrDefault(vm, List.of()).isEmpty()
+              && hypervisor.capability(DiskMoves.class).orElse(null) instanceof DiskMoves moves
+          ? diskWrites.read(vm, moves.writtenBytes(vm))
+          : Map.of();
+    } catch (IOException e) {
+      LOG.debug("cannot count the disks' writes vm={}", vm, e);
+      return Map.of();
+    }
   }
 
   void answer(CpuQuestion question, Consumer<CpuAnswer> reply) {

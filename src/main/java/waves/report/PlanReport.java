@@ -53,7 +53,13 @@ public final class PlanReport {
   public static Report of(Assessment plan, List<String> doubts, long nowEpochMs) {
     List<String> excluded = staying(plan);
     List<String> verdict = new ArrayList<>();
-    verdict.add(!plan.fits() ? "Does not fit" : plan.atRisk() ? "Fits, but at risk" : "Fits");
+    verdict.add(
+        switch (plan.answer()) {
+          case FITS -> plan.atRisk() ? "Fits, but at risk" : "Fits";
+          case NOT_KNOWN -> "Not known whether it fits";
+          case DOES_NOT_FIT -> "Does not fit";
+        });
+    plan.unknowns().forEach(unknown -> verdict.add(unknown.reason()));
     if (!excluded.isEmpty()) {
       verdict.add(Figures.count(excluded.size()) + " to stay in the hall");
     }

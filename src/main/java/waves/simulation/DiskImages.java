@@ -7,7 +7,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Table;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -20,6 +22,7 @@ import waves.control.proto.Transfer;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.world.World;
 
 /**
  * The disk images of a modelled hall: where each is, and what has become of it. Each VM of which
@@ -111,6 +114,15 @@ public final class DiskImages {
                 .setStore(image.store)
                 .build())
         .toList();
+  }
+
+  /** By device, how fast the guest writes. The model puts all its writes on its first disk. */
+  public synchronized Map<String, Double> writeRates(String vm, World world) {
+    Map<String, Double> rates = new HashMap<>();
+    for (String device : inUse.row(vm).keySet()) {
+      rates.put(device, device.equals(DISK) ? world.disk(vm).writes().totalBytesPerS() : 0);
+    }
+    return rates;
   }
 
   /** The store of the guest's first disk, or empty. */

@@ -271,7 +271,8 @@ final class SimulatedHost implements HostEffects, Node.Program {
                 MemoryCopy.dirtied(
                         scene.world.guest(vm), memoryBytes, throttle, fromS, fromS + windowS)
                     * scene.random.nextGaussian(1, SAMPLE_ERROR);
-            tell(agent -> agent.sampled(vm, windowS, bytes, node.nowS()));
+            Map<String, Double> disks = halls.images.writeRates(vm, scene.world);
+            tell(agent -> agent.sampled(vm, windowS, bytes, disks, node.nowS()));
           }
         });
   }

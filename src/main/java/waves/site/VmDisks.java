@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param store the shared storage that holds them. Empty for local disks, or where nothing is known
  * @param bytes the data on them, or 0 where nothing says
  * @param localBytes the part of that which takes room on whichever host has the VM
- * @param writeBytesPerS the operator's guess
+ * @param writeBytesPerS the operator's guess, or in a plan what was measured
  */
 public record VmDisks(String store, long bytes, long localBytes, @Nullable Double writeBytesPerS) {
   /** Disks that are reached from every hall, and of which nothing else is known. */
@@ -26,6 +26,10 @@ public record VmDisks(String store, long bytes, long localBytes, @Nullable Doubl
 
   public VmDisks withBytes(long otherBytes) {
     return new VmDisks(store, otherBytes, writeBytesPerS);
+  }
+
+  public VmDisks withWrites(double bytesPerS) {
+    return new VmDisks(store, bytes, localBytes, bytesPerS);
   }
 
   public VmDisks on(String otherStore) {

@@ -325,7 +325,7 @@ class OperatorIT {
           .isEqualTo(Exit.DOES_NOT_FIT);
     }
 
-    ok("plan", SITE);
+    ok("plan", "--accept-unknown", SITE);
     ok("limits", "mail", "--max-downtime-ms", "1");
     assertThat(run("plan", SITE).text()).contains("Does not fit", "mail: ");
   }
@@ -350,7 +350,7 @@ class OperatorIT {
   void aPlanOfAScheduledNightCountsFromTheStartThatItIsGiven() throws IOException {
     ok("evacuate", SITE, "--start", "+3h");
     Path night = folder.resolve("night");
-    ok("plan", SITE, "--start", "2099-01-02T12:00Z", "--out", night.toString());
+    ok("plan", "--accept-unknown", SITE, "--start", "2099-01-02T12:00Z", "--out", night.toString());
     assertThat(night.resolve("apps.csv")).content().contains("2099-01-0");
   }
 
@@ -359,7 +359,8 @@ class OperatorIT {
     run("survey", SITE, "--for", "0s");
     ok("exclude", "mail");
     Path night = folder.resolve("night");
-    assertThat(ok("plan", SITE, "--out", night.toString())).contains("will not be empty: mail");
+    assertThat(ok("plan", "--accept-unknown", SITE, "--out", night.toString()))
+        .contains("will not be empty: mail");
     assertThat(night.resolve("report.csv")).content().contains("mail,excluded,");
     assertThat(night.resolve("report.html")).content().contains("1 VM to stay in the hall");
   }
@@ -369,7 +370,7 @@ class OperatorIT {
     ok("evacuate", SITE, "--start", "+3h");
     String fewer = written("fewer", without("mail"));
     Path plan = folder.resolve("plan.json");
-    String printed = ok("plan", fewer, "--json");
+    String printed = ok("plan", "--accept-unknown", fewer, "--json");
     Files.writeString(plan, printed.substring(printed.indexOf('{'), printed.lastIndexOf('}') + 1));
 
     assertThat(ok("evacuate", fewer, "--like", plan.toString(), "--anyway"))
@@ -379,7 +380,7 @@ class OperatorIT {
   @Test
   void aRepeatOfAnEvacuateLikeAPlanIsTakenThoughOneOfItsVmsHasLeft() throws IOException {
     Path plan = folder.resolve("plan.json");
-    String printed = ok("plan", SITE, "--json");
+    String printed = ok("plan", "--accept-unknown", SITE, "--json");
     Files.writeString(plan, printed.substring(printed.indexOf('{'), printed.lastIndexOf('}') + 1));
     ok("evacuate", SITE, "--like", plan.toString(), "--anyway", "--id", "night");
     List<Vm> vms =
@@ -431,8 +432,9 @@ class OperatorIT {
             "waves_verdict{outcome=\"IN_DOUBT\"} 1", "waves_verdict_green 0", "waves_racks_safe 1");
     assertThat(json("report").at("/heading/tone").asText()).isEqualTo("WARNING");
     Run watched = run("status", "--watch");
-    assertThat(watched.exit()).isEqualTo(Exit.DOES_NOT_FIT);
+    assertThat(watched.exit()).isEqualTo(Exit.FAILED);
     assertThat(watched.text()).contains("1 host of the hall silent: a-1").doesNotContain("Done");
+    assertThat(ok("status", "--watch", "--accept-unknown")).contains("Not confirmed");
   }
 
   @Test
@@ -446,6 +448,32 @@ class OperatorIT {
     try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
       return http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString()).body();
     }
+  }
+
+  @Test
+  void aSilentSourceMakesTheAnswerNotKnownUntilAScriptAcceptsThat() throws IOException {
+    run("survey", SITE, "--for", "0s");
+    Run agentless = run("plan", SITE);
+    assertThat(agentless.exit()).isEqualTo(Exit.FAILED);
+    assertThat(agentless.text()).contains("Not known whether it fits", "has never connected");
+    for (Host host : site.hosts()) {
+      connect(host.name());
+    }
+    assertThat(json("plan", SITE).get("answer").asText()).isEqualTo("FITS");
+
+    agents.removeFirst().close();
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> json("status").at("/hosts/connected").asInt() == agents.size());
+    // With an id the leader decides too, as it does for a client of the API.
+    Run refused = run("evacuate", SITE, "--id", "first", "--json");
+    assertThat(refused.exit()).isEqualTo(Exit.FAILED);
+    JsonNode outcome = Json.MAPPER.readTree(refused.text());
+    assertThat(outcome.at("/ack/not_known").asBoolean()).isTrue();
+    assertThat(outcome.at("/plan/unknowns/0/kind").asText()).isEqualTo("SILENT_HOSTS");
+    assertThat(json("status").at("/vms/due").asInt()).isZero();
+
+    assertThat(ok("evacuate", SITE, "--accept-unknown")).contains("Not known", "Committed");
   }
 
   private Site without(String name) {

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import waves.audit.Summary;
 import waves.planner.assessment.Advice;
+import waves.planner.assessment.Slack;
 import waves.planner.cost.PlannedLinks;
 import waves.planner.work.Blocked;
 import waves.site.Flow;
@@ -34,7 +35,7 @@ import waves.world.generate.Trait;
  * fits, and plan and night must block the same VMs.
  *
  * <p>The arguments are FIRST-LAST, and optionally a folder to write the halls to. It exits with 1
- * if any seed disagrees.
+ * if any seed disagrees. Its last line judges the plain answer "Fits" alone.
  */
 final class AgreementBench {
   /** One hall's plan and night. */
@@ -50,6 +51,19 @@ final class AgreementBench {
     /** Whether some deadline would make it fit. */
     boolean canFit() {
       return advice().isSound();
+    }
+
+    /** Whether a plan would say a plain "Fits" for this deadline. */
+    boolean fitsPlainly(double deadlineS) {
+      return canFit()
+          && plan.forecast().neededS() <= deadlineS
+          && new Slack(plan).unknowns(deadlineS).isEmpty();
+    }
+
+    /** Whether some deadline gets a plain "Fits", and the evacuation misses it or leaves a VM. */
+    boolean breaksPlainFits() {
+      double deadlineS = new Slack(plan).safeDeadlineS();
+      return fitsPlainly(deadlineS) && (!night.blocked().isEmpty() || night.timeS() > deadlineS);
     }
 
     Advice advice() {
@@ -111,6 +125,17 @@ final class AgreementBench {
         trials.stream().filter(Trial::canFit).count(),
         wrong.size(),
         wrong.stream().filter(Trial::canFit).count());
+    List<Trial> fitting = trials.stream().filter(Trial::canFit).toList();
+    System.out.printf(
+        "Of those that fit, %d are not known at any deadline, and %d more at their own."
+            + " A plain \"Fits\" is wrong in %s.%n",
+        fitting.stream().filter(trial -> !trial.fitsPlainly(Double.POSITIVE_INFINITY)).count(),
+        fitting.stream()
+            .filter(trial -> trial.fitsPlainly(Double.POSITIVE_INFINITY))
+            .filter(trial -> trial.plan.forecast().neededS() <= trial.night.deadlineS())
+            .filter(trial -> !trial.fitsPlainly(trial.night.deadlineS()))
+            .count(),
+        trials.stream().filter(Trial::breaksPlainFits).map(Trial::seed).toList());
     System.exit(wrong.isEmpty() ? 0 : 1);
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.Summary;
 import waves.planner.AgreementBench.Trial;
+import waves.planner.assessment.Slack;
 
 /**
  * Generated halls on which plan and night once disagreed. {@code bench/planner agreement} runs
@@ -23,15 +24,31 @@ class AgreementTest {
     assertThat(Trial.of(seed).disagreements()).isEmpty();
   }
 
-  /** It took 13% longer when a longer move took the port from a busy one that had nearly ended. */
-  @Test
-  @KnownBug("night-starves-a-window-that-the-plan-kept")
-  void theNightKeepsThePlansWordInHallsWithTightWindows() {
-    for (long seed : List.of(830, 285)) {
-      assertThat(Trial.of(seed).disagreements()).isEmpty();
-    }
+  @ParameterizedTest
+  @ValueSource(longs = {830, 100174, 100367, 103603})
+  void aWindowThatAStagedGroupOrEarlierWindowsMayStarveGetsNoPlainFits(long seed) {
+    Plan plan = ForecastBench.plan(AgreementBench.hall(seed));
+    assertThat(new Slack(plan).unknowns(Double.POSITIVE_INFINITY))
+        .singleElement()
+        .matches(unknown -> unknown.reason().contains("put not_after"));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {285, 100637, 101323, 104054})
+  void aHallThatOutlastsItsDoubtEndsByTheLeastDeadlineThatPlainlyFits(long seed) {
+    Trial trial = Trial.of(seed);
+    assertThat(trial.fitsPlainly(trial.plan().forecast().neededS())).isFalse();
+    assertThat(trial.fitsPlainly(new Slack(trial.plan()).safeDeadlineS())).isTrue();
+    assertThat(trial.breaksPlainFits()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100074, 103150})
+  void aGroupThatThePlanStagesIsNotFirstTriedInOneCommit(long seed) {
+    assertThat(Trial.of(seed).disagreements()).isEmpty();
+  }
+
+  /** It took 13% longer when a longer move took the port from a busy one that had nearly ended. */
   @Test
   void aBusyMoveKeepsItsSlowPortWhileItCatchesUp() {
     Trial trial = Trial.of(119);

@@ -287,7 +287,12 @@ final class Drill {
   <T> T view(
       Function<LeaderView, T> read,
       Function<SchedulerCore, ObjDoubleConsumer<Consumer<Optional<LeaderView>>>> kind) {
-    status();
+    // A status read waits for a leader, but is answered only once there is an inventory.
+    if (!(simulation.log.leader() instanceof Replica known)
+        || !(known.core() instanceof SchedulerCore core)
+        || core.ledger().hasInventory()) {
+      status();
+    }
     List<T> answers = new ArrayList<>();
     Replica leader = requireNonNull(simulation.log.leader());
     kind.apply(requireNonNull(leader.core()))

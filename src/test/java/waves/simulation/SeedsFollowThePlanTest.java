@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.DoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,8 +29,10 @@ import waves.control.proto.SetBudget;
 import waves.control.proto.SteerDrain;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
+import waves.planner.assessment.Answer;
 import waves.planner.assessment.Assessment;
 import waves.planner.work.Blocked;
+import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusReader;
 import waves.site.Evacuation;
 import waves.site.Flow;
@@ -500,7 +503,6 @@ final class SeedsFollowThePlanTest {
   }
 
   @Test
-  @KnownBug(value = "disk-writer-fits-and-never-moves", failsWith = "it fits")
   void aSurveyFindsDiskWritesThatTheFilesLeaveOut() {
     Site stated = writingToDisk(150, 0);
     Site silent =
@@ -559,13 +561,32 @@ final class SeedsFollowThePlanTest {
   }
 
   @Test
-  @KnownBug(value = "group-with-busy-disks-ends-late", failsWith = "VMs that are left")
-  void aPreparedGroupWhoseDisksFillMostOfItsPathEndsAsPlanned() {
+  void itIsNotKnownWhetherAGroupWhoseDisksNearlyFillItsPathEverEnds() {
     Site site = groupWritingToDisk(100, 350);
     var drill = new Drill(World.asGuessed(site));
     drill.survey(site);
     drill.ask(Command.newBuilder().setSetPreparing(true));
-    assertEndsAsPlanned(drill, drill.pass(600).whatIf().ofHall(site));
+    Assessment plan = drill.pass(600).whatIf().ofHall(site);
+    assertThat(plan.answer()).isEqualTo(Answer.NOT_KNOWN);
+    assertThat(plan.safeDeadlineS()).isNull();
+  }
+
+  @Test
+  void aPreparedGroupWithBusyDisksEndsByEveryDeadlineThatPlainlyFits() {
+    Site site = groupWritingToDisk(100, 300);
+    var drill = new Drill(World.asGuessed(site));
+    drill.survey(site);
+    drill.ask(Command.newBuilder().setSetPreparing(true));
+    WhatIf prepared = drill.pass(600).whatIf();
+    double safeS = requireNonNull(prepared.ofHall(site).safeDeadlineS());
+    DoubleFunction<Answer> within =
+        seconds ->
+            prepared
+                .ofHall(site.withEvacuation(new Evacuation("a", List.of("b"), seconds, null)))
+                .answer();
+    assertThat(within.apply(safeS)).isEqualTo(Answer.FITS);
+    assertThat(within.apply(safeS - 2)).isEqualTo(Answer.NOT_KNOWN);
+    assertThat(drill.evacuate().pass(safeS).ledger().fleet().vmsLeft()).isZero();
   }
 
   private static Site groupWritingToDisk(long gib, int megabytesPerS) {

@@ -45,7 +45,8 @@ class VerdictTest {
     }
     drill.until(() -> verdict(drill).outcome() != Outcome.OPEN);
     status = status(drill);
-    assertThat(status.verdict()).isEqualTo(new Verdict(Outcome.DONE, Tone.GOOD, "Done", List.of()));
+    assertThat(status.verdict())
+        .isEqualTo(new Verdict(Outcome.DONE, Tone.GOOD, "Done", false, List.of()));
     assertThat(status.racks().safe()).hasSize(status.racks().total());
   }
 
@@ -203,6 +204,18 @@ class VerdictTest {
 
     drill.simulation.halls.host("b0").shutDown("vm0");
     assertThat(verdict(drill.pass(150)).tone()).isEqualTo(Tone.GOOD);
+  }
+
+  @Test
+  void aGuestThatEndedAtItsSwitchoverIsADoubtUntilTheOperatorSaysThatItIsGone() {
+    Drill drill = new Drill(Drill.hall(2)).evacuate();
+    drill.until(() -> drill.runs("vm0").getLast().startsWith("b"));
+    drill.simulation.halls.host(drill.runs("vm0").getLast()).shutDown("vm0");
+    assertInDoubt(drill.pass(300), Kind.LOST);
+    assertThat(verdict(drill).notKnown()).isTrue();
+
+    drill.ask(Command.newBuilder().setResolveGone("vm0"));
+    assertThat(verdict(drill).outcome()).isEqualTo(Outcome.DONE);
   }
 
   private static void assertInDoubt(Drill drill, Kind kind, String... details) {

@@ -3,6 +3,7 @@ package waves.agent.disk;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -185,6 +186,16 @@ public final class QemuDiskMoves implements DiskMoves {
     return Drive.anyIsIn(folders, images.layout(qmp))
         ? Drive.read(images.recent(qmp), folders).stream().map(Drive::disk).toList()
         : List.of();
+  }
+
+  /** Unlike {@code query-block}, this command reads only counters in QEMU's memory. */
+  @Override
+  public Map<String, Long> writtenBytes(String vm) throws IOException {
+    Map<String, Long> bytes = new HashMap<>();
+    for (JsonNode device : monitor(vm).call("query-blockstats")) {
+      bytes.put(Drive.name(device), device.at("/stats/wr_bytes").asLong());
+    }
+    return bytes;
   }
 
   /** A folder whose storage hangs is listed with no size, and is not asked again meanwhile. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
@@ -78,6 +79,12 @@ public interface DiskMoves extends Capability {
 
   /** The disks of a running guest that could be copied. */
   List<GuestDisk> movableDisks(String vm) throws IOException;
+
+  /**
+   * By the disk's name, how many bytes a running guest has written since it started. It must not
+   * touch the storage, which may be stalled.
+   */
+  Map<String, Long> writtenBytes(String vm) throws IOException;
 
   /** A listing with only the disk folders, and the images that are set aside. */
   Listing folders();

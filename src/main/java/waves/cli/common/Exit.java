@@ -5,7 +5,7 @@ public final class Exit {
   /** Done, and every promise held. */
   public static final int OK = 0;
 
-  /** A promise broke or is unknown, or the run failed. */
+  /** A promise broke, the answer is not known, or the run failed. */
   public static final int FAILED = 1;
 
   /** Bad input or usage. */

@@ -25,7 +25,13 @@ public final class Watch {
     WELL,
     BADLY,
     /** Badly, unless it clears up soon. */
-    IN_DOUBT
+    IN_DOUBT,
+    /** The cluster cannot tell how it has ended, unless that clears up soon. */
+    NOT_KNOWN;
+
+    private boolean mayClearUp() {
+      return this == IN_DOUBT || this == NOT_KNOWN;
+    }
   }
 
   /** What to show. */
@@ -60,7 +66,7 @@ public final class Watch {
         rideOut(e);
       }
     }
-    if (!isOver(frame)) {
+    if (!isOver(frame) || frame.ending() == Ending.NOT_KNOWN) {
       return Exit.FAILED;
     }
     return frame.ending() == Ending.WELL ? Exit.OK : Exit.DOES_NOT_FIT;
@@ -75,13 +81,13 @@ public final class Watch {
   }
 
   private boolean isOver(Frame frame) {
-    return frame.ending() == Ending.IN_DOUBT
+    return frame.ending().mayClearUp()
         ? framesInDoubt >= MOST_FRAMES_IN_DOUBT
         : frame.ending() != Ending.NOT_YET;
   }
 
   private void show(Frame frame) throws IOException {
-    framesInDoubt = frame.ending() == Ending.IN_DOUBT ? framesInDoubt + 1 : 0;
+    framesInDoubt = frame.ending().mayClearUp() ? framesInDoubt + 1 : 0;
     if (json) {
       out.println(Json.MAPPER.writeValueAsString(frame.value()));
     } else if (terminal || isOver(frame) || lastLine.isEmpty()) {

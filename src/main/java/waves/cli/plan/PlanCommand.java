@@ -16,14 +16,15 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import waves.cli.common.AcceptUnknown;
 import waves.cli.common.Ahead;
 import waves.cli.common.ClusterOptions;
-import waves.cli.common.Exit;
 import waves.cli.common.When;
 import waves.cli.text.PlanText;
 import waves.control.proto.Evacuate;
 import waves.planner.SeedForecast;
 import waves.planner.assessment.Assessment;
+import waves.planner.assessment.ClusterGaps;
 import waves.planner.cost.Backlog;
 import waves.planner.model.PastMoves;
 import waves.planner.order.SideWork;
@@ -50,6 +51,7 @@ final class PlanCommand implements Callable<Integer> {
   @Mixin Like like;
   @Mixin PrepareOption prepare;
   @Mixin RoundTrip roundTrip;
+  @Mixin AcceptUnknown acceptUnknown;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")
   Path siteDir;
@@ -101,6 +103,7 @@ final class PlanCommand implements Callable<Integer> {
                 PastMoves.NONE,
                 _ -> false,
                 List.of(),
+                ClusterGaps.NONE,
                 new OnOtherCores())
             : whatIf.evacuate(site, request.build()).plan(prepare.seconds(site));
     List<String> doubts =
@@ -124,7 +127,7 @@ final class PlanCommand implements Callable<Integer> {
       AppWindows.write(plan, ZoneId.systemDefault(), outDir);
       System.err.println("The report is " + page);
     }
-    return plan.fits() ? Exit.OK : Exit.DOES_NOT_FIT;
+    return acceptUnknown.exitStatus(plan);
   }
 
   private static final class OnOtherCores implements SideWork {

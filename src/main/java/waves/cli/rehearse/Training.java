@@ -94,7 +94,7 @@ public final class Training {
       Path site = folder.resolve("site");
       WorldWriter.write(DemoCommand.bundled(), site);
       String timeout = "--timeout=" + PATIENCE_S + "s";
-      run("plan", site.toString(), clusterOption, timeout);
+      run("plan", site.toString(), "--accept-unknown", clusterOption, timeout);
       run("evacuate", site.toString(), clusterOption, timeout);
       // No agent is connected, so it reports problems.
       String[] survey = {"survey", site.toString(), "--for=0s", clusterOption, timeout};

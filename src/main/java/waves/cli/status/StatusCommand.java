@@ -5,8 +5,10 @@ import java.io.PrintWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import waves.cli.common.AcceptUnknown;
 import waves.cli.common.ClientCommand;
 import waves.cli.common.Exit;
 import waves.cli.common.Watch;
@@ -35,6 +37,8 @@ public final class StatusCommand extends ClientCommand {
   @Option(names = "--cold", description = "List every VM that cannot move live, with the reason.")
   boolean cold;
 
+  @Mixin AcceptUnknown acceptUnknown;
+
   @Override
   public int run(ApiClient client) throws IOException, InterruptedException {
     if (cold) {
@@ -55,7 +59,7 @@ public final class StatusCommand extends ClientCommand {
     }
     String name = vm;
     Watch.Source source =
-        name == null ? () -> frame(client.status()) : () -> frame(client.vm(name));
+        name == null ? () -> frame(client.status(), acceptUnknown) : () -> frame(client.vm(name));
     PrintWriter terminal = spec.commandLine().getOut();
     if (watch) {
       return new Watch(terminal, output.json).follow(source);
@@ -65,12 +69,17 @@ public final class StatusCommand extends ClientCommand {
     return Exit.OK;
   }
 
-  public static Watch.Frame frame(Status status) {
+  public static Watch.Frame frame(Status status, AcceptUnknown acceptUnknown) {
     Watch.Ending ending =
         switch (status.verdict().outcome()) {
           case OPEN -> Watch.Ending.NOT_YET;
           case DONE -> Watch.Ending.WELL;
-          case IN_DOUBT -> Watch.Ending.IN_DOUBT;
+          case IN_DOUBT -> {
+            if (acceptUnknown.accepts(status.verdict())) {
+              yield Watch.Ending.WELL;
+            }
+            yield status.verdict().notKnown() ? Watch.Ending.NOT_KNOWN : Watch.Ending.IN_DOUBT;
+          }
           case MISSED -> Watch.Ending.BADLY;
         };
     return new Watch.Frame(

@@ -49,6 +49,8 @@ public abstract class SteeringCommand extends ClientCommand {
   public static int exitStatus(Ack ack) {
     if (ack.accepted()) {
       return Exit.OK;
+    } else if (ack.notKnown()) {
+      return Exit.FAILED;
     }
     return ack.doesNotFit() ? Exit.DOES_NOT_FIT : Exit.BAD_INPUT;
   }

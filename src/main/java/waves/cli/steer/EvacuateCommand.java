@@ -8,8 +8,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import waves.cli.common.AcceptUnknown;
 import waves.cli.common.Ahead;
-import waves.cli.common.Exit;
 import waves.cli.common.Watch;
 import waves.cli.common.When;
 import waves.cli.plan.Like;
@@ -20,6 +20,7 @@ import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.Evacuate;
 import waves.planner.assessment.Assessment;
+import waves.planner.assessment.Unknown;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.WhatIf;
@@ -52,6 +53,7 @@ final class EvacuateCommand extends SteeringCommand {
   boolean allowStaging;
 
   @Mixin Like like;
+  @Mixin AcceptUnknown acceptUnknown;
 
   @Option(names = "--watch", description = "Then show the progress, as `status --watch` does.")
   boolean watch;
@@ -59,7 +61,7 @@ final class EvacuateCommand extends SteeringCommand {
   /**
    * What came of it.
    *
-   * @param ack null if the hall does not fit, so that nothing was asked for
+   * @param ack null if the hall does not fit or that is not known, so that nothing was asked for
    * @param plan null if it was not needed, or the cluster answered otherwise
    */
   record Outcome(@Nullable Ack ack, @Nullable Assessment plan) {}
@@ -84,16 +86,23 @@ final class EvacuateCommand extends SteeringCommand {
       request.setStartEpochMs(When.epochMs(start));
     }
     Assessment plan = anyway || whatIf == null ? null : planNewWork(whatIf);
-    boolean fits = plan == null || plan.fits();
+    boolean inDoubt =
+        plan != null
+            && !acceptUnknown.isGiven()
+            && plan.unknowns().stream().anyMatch(Unknown::stopsEvacuate);
+    boolean fits = plan == null || (plan.fits() && !inDoubt);
     // An id that was given may have an answer already, or be repeated: the log must decide.
     if (plan != null && !fits && givenId == null) {
       print(
           new Outcome(null, plan),
           out -> {
             PlanText.printVerdict(site, plan, out);
-            out.println("\nNothing was started. To move all that can move, add --anyway.");
+            out.println(
+                plan.fits()
+                    ? "\nNothing was started. To start all the same, add --accept-unknown."
+                    : "\nNothing was started. To move all that can move, add --anyway.");
           });
-      return Exit.DOES_NOT_FIT;
+      return acceptUnknown.exitStatus(plan);
     }
     request.setAnyway(fits && !refused);
     Ack ack = send(client);
@@ -111,7 +120,7 @@ final class EvacuateCommand extends SteeringCommand {
         });
     if (ack.accepted() && watch) {
       return new Watch(spec.commandLine().getOut(), output.json)
-          .follow(() -> StatusCommand.frame(client.status()));
+          .follow(() -> StatusCommand.frame(client.status(), acceptUnknown));
     }
     return exitStatus(ack);
   }

@@ -16,8 +16,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import waves.cli.common.AcceptUnknown;
 import waves.cli.common.Ahead;
 import waves.cli.common.Exit;
 import waves.cli.common.NewFolder;
@@ -101,6 +103,8 @@ final class SurveyCommand extends SteeringCommand {
       description =
           "Wait for precise flow rates, and write them as a traffic.csv to this new file.")
   @Nullable Path trafficFile;
+
+  @Mixin AcceptUnknown acceptUnknown;
 
   /** What a survey found. {@code lab} is where the measurements were written. */
   record Survey(
@@ -247,7 +251,8 @@ final class SurveyCommand extends SteeringCommand {
             plan,
             writeLab ? lab.toString() : null);
     print(survey, out -> describe(survey, site, out));
-    return !plan.fits() ? Exit.DOES_NOT_FIT : problems.isEmpty() ? Exit.OK : Exit.FAILED;
+    int answer = acceptUnknown.exitStatus(plan);
+    return answer == Exit.OK && !problems.isEmpty() ? Exit.FAILED : answer;
   }
 
   /** The plan of a very large site takes minutes. */

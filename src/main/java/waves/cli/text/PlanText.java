@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import waves.planner.assessment.Answer;
 import waves.planner.assessment.Assessment;
 import waves.planner.assessment.Assessment.Group;
 import waves.planner.assessment.Assessment.WaveView;
@@ -49,6 +50,7 @@ public final class PlanText {
         plan.memoryBytes() / Units.GIB,
         site.evacuation().from(),
         String.join(", ", site.evacuation().targets()));
+    plan.unknowns().forEach(unknown -> out.println("  not known " + unknown.reason()));
     String range =
         Objects.equals(plan.earliestS(), plan.latestS())
             ? ""
@@ -138,7 +140,9 @@ public final class PlanText {
   }
 
   private static String verdict(Assessment plan) {
-    if (!plan.fits()) {
+    if (plan.answer() == Answer.NOT_KNOWN) {
+      return "Not known whether it fits";
+    } else if (!plan.fits()) {
       return "Does not fit";
     } else if (Headers.makeLate(plan)) {
       return "Fits only without packet headers";

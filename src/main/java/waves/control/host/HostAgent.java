@@ -368,11 +368,21 @@ public final class HostAgent {
     effects.sample(sample.getVm(), sample.getWindowS());
   }
 
-  public void sampled(String vm, double windowS, double dirtyBytes, double nowS) {
+  /** Passes on a sample of a guest's memory writes, and by disk the rates of its disk writes. */
+  public void sampled(
+      String vm,
+      double windowS,
+      double dirtyBytes,
+      Map<String, Double> diskBytesPerS,
+      double nowS) {
     String scheduler = samplers.get(vm);
     if (scheduler != null) {
       Sampled.Builder sampled =
-          Sampled.newBuilder().setVm(vm).setWindowS(windowS).setDirtyBytes(dirtyBytes);
+          Sampled.newBuilder()
+              .setVm(vm)
+              .setWindowS(windowS)
+              .setDirtyBytes(dirtyBytes)
+              .putAllDiskWriteBytesPerS(diskBytesPerS);
       effects.send(scheduler, ToScheduler.newBuilder().setSampled(sampled).build());
     }
   }

@@ -374,6 +374,9 @@ public final class Leader {
     if (owns(host, sampled.getVm())) {
       planner.tell(dispatcher ->
           dispatcher.sampled(sampled.getVm(), sampled.getWindowS(), sampled.getDirtyBytes(), nowS));
+      DiskWriteSamples.toCopy(ledger.fleet(), sampled)
+          .ifPresent(rate ->
+              planner.tell(dispatcher -> dispatcher.sampledDiskWrites(sampled.getVm(), rate)));
     }
   }
 

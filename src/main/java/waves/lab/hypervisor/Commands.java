@@ -73,6 +73,7 @@ record Commands(
         return new Reply(request.id(), "", List.of(), machine.guests());
       }
       case DISKS,
+          DISK_WRITES,
           FOLDERS,
           READ_DISK,
           FLUSH_COPY,

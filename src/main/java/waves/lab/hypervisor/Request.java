@@ -38,6 +38,7 @@ record Request(
     PAUSE,
     DESTROY,
     DISKS,
+    DISK_WRITES,
     FOLDERS,
     READ_DISK,
     FLUSH_COPY,

@@ -19,6 +19,7 @@ import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
+import waves.simulation.DiskImages;
 
 /**
  * Moves the stand-in's disks, as real bytes at the lab's scale.
@@ -34,6 +35,13 @@ record StandInDiskMoves(StandInClient client, Map<Long, Long> flushedTo) impleme
   public List<GuestDisk> movableDisks(String vm) throws IOException {
     return Guest.parseFrom(client.call(Request.Verb.DISKS, vm, 0, 0, ByteString.EMPTY).body())
         .getDisksList();
+  }
+
+  @Override
+  public Map<String, Long> writtenBytes(String vm) throws IOException {
+    return Map.of(
+        DiskImages.DISK,
+        client.call(Request.Verb.DISK_WRITES, vm, 0, 0, ByteString.EMPTY).whole(0));
   }
 
   @Override

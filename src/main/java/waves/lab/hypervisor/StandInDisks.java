@@ -29,6 +29,7 @@ final class StandInDisks {
 
   private final World world;
   private final double scale;
+  private final long startedNs = System.nanoTime();
   private final Workloads workloads;
   private final DiskImages images;
   private final Consumer<Event> evidence;
@@ -84,6 +85,11 @@ final class StandInDisks {
             waves.control.proto.Guest.newBuilder()
                 .addAllDisks(images.of(request.vm(), host))
                 .build());
+      }
+      case DISK_WRITES -> {
+        double bytesPerS =
+            images.writeRates(request.vm(), world).getOrDefault(DiskImages.DISK, 0.0);
+        return Reply.done(request.id(), bytesPerS * (double) (System.nanoTime() - startedNs) / 1e9);
       }
       case FOLDERS -> {
         return Reply.holding(request.id(), images.facts(requireNonNull(hosts.get(host))));

@@ -31,6 +31,9 @@ public interface Dispatcher {
 
   default void sampledCompression(String vm, Compression compression, double nowS) {}
 
+  /** How fast the guest has lately written the disks that may have to move with it. */
+  default void sampledDiskWrites(String vm, double bytesPerS) {}
+
   void counted(LinkReading reading, double nowS);
 
   /** What migration may put on a link now. Asked before each {@link #steer}. */
@@ -73,6 +76,11 @@ public interface Dispatcher {
   /** Likewise, how their memory compresses. */
   default Supplier<Map<String, Compression>> measuredCompression() {
     return Map::of;
+  }
+
+  /** A copy of the latest figures of {@link #sampledDiskWrites}, by VM. */
+  default Map<String, Double> measuredDiskWrites() {
+    return Map.of();
   }
 
   /** What its own plans would start from for this work, for another thread to gather. */

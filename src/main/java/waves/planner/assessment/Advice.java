@@ -246,9 +246,14 @@ public final class Advice {
 
   /** Whether only the deadline could keep the hall from fitting. */
   public boolean isSound() {
+    return plan.blocked().isEmpty() && isSoundButForRoom();
+  }
+
+  /** The same, if the VMs that found no host are left aside. */
+  boolean isSoundButForRoom() {
     return Double.isFinite(forecast.timeS())
         && forecast.chokedS() == 0
-        && plan.blocked().isEmpty()
+        && plan.blocked().size() == blocked(Cause.NO_ROOM).size()
         && splitTooLong().isEmpty()
         && wholeAfterWindow().isEmpty()
         && chancy().isEmpty()
@@ -371,7 +376,9 @@ public final class Advice {
     } else if (!site.limits().compression()) {
       remedies.add("set compression: true, if its sizes may be seen (docs/compression.md)");
     }
-    remedies.add("allow %s in all".formatted(Times.words(Math.ceil(forecast.neededS() / 60) * 60)));
+    double safeS = new Slack(plan).safeDeadlineS();
+    double allowedS = Double.isFinite(safeS) ? safeS : forecast.neededS();
+    remedies.add("allow %s in all".formatted(Times.words(Math.ceil(allowedS / 60) * 60)));
     double usableS = deadlineS - forecast.doubtS();
     if (usableS <= 0) {
       return;

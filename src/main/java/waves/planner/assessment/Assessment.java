@@ -35,10 +35,15 @@ import waves.site.Vm;
  * A plan as the operator sees it, and as {@code plan --json} prints it. A time is null where the
  * links have no room.
  *
- * @param fits every VM can move, no group stays split too long, and the expected end is within the
- *     deadline by as much as the forecast may be off
- * @param atRisk it fits, but not at the far end of the range, or not with packet headers
+ * @param answer the verdict, which is {@code NOT_KNOWN} if there are any {@code unknowns}
+ * @param unknowns what could overturn {@code fits}
+ * @param fits the best estimate, whatever is unknown: every VM can move, no group stays split too
+ *     long, and the expected end is within the deadline by as much as the forecast may be off
+ * @param atRisk it fits, but not at the far end of the range, or not with packet headers, or
+ *     something is unknown
  * @param doubtS how much longer than any of these times it may take, though every input is right
+ * @param safeDeadlineS the least deadline that no known error of the forecast would miss; null if
+ *     there is none
  * @param timeWithHeadersS about what real agents would take, where a link names no MTU; else null
  * @param deadlineS from now; null where there is none
  * @param sentBytes of memory, resent pages included
@@ -60,6 +65,8 @@ import waves.site.Vm;
  * @param groups VMs that are declared together or talk mostly to each other, the largest first
  */
 public record Assessment(
+    Answer answer,
+    List<Unknown> unknowns,
     boolean fits,
     boolean atRisk,
     @Nullable Double floorS,
@@ -67,6 +74,7 @@ public record Assessment(
     @Nullable Double earliestS,
     @Nullable Double latestS,
     double doubtS,
+    @Nullable Double safeDeadlineS,
     @Nullable Double timeWithHeadersS,
     @Nullable Double deadlineS,
     int vms,
@@ -136,7 +144,15 @@ public record Assessment(
       Map<String, Writes> measured,
       Map<Hop, LinkState> links,
       PastMoves pastMoves) {
-    return of(backlog, measured, links, pastMoves, _ -> false, List.of(), SideWork.IN_TURN);
+    return of(
+        backlog,
+        measured,
+        links,
+        pastMoves,
+        _ -> false,
+        List.of(),
+        ClusterGaps.NONE,
+        SideWork.IN_TURN);
   }
 
   /**
@@ -152,6 +168,7 @@ public record Assessment(
       PastMoves pastMoves,
       Predicate<String> asked,
       List<Obstacle> leftovers,
+      ClusterGaps gaps,
       SideWork side) {
     var planned = new PlannedLinks(backlog, links);
     var drains = new BesideDrains(backlog, planned);
@@ -171,17 +188,26 @@ public record Assessment(
     double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();
     double withHeadersS = ranged.withHeadersS() - laterS;
-    Fit fit = Fit.of(plan, ranged.plan(), planned).despite(leftovers);
+    List<Vm> decisive = latestS + forecast.doubtS() > deadlineS ? unmeasured : List.of();
+    Fit fit =
+        Fit.of(plan, ranged.plan(), planned)
+            .despite(leftovers)
+            .unless(() -> gaps.ofWrites(backlog, moving, decisive))
+            .unless(() -> Fit.unheard(plan, backlog, measured, links, pastMoves, gaps));
     return new Assessment(
+        fit.answer(),
+        fit.unknowns(),
         fit.fits(),
         fit.fits()
             && !moving.isEmpty()
-            && Math.max(latestS, withHeadersS) + forecast.doubtS() > deadlineS,
+            && (Math.max(latestS, withHeadersS) + forecast.doubtS() > deadlineS
+                || !fit.unknowns().isEmpty()),
         rounded(forecast.floorS()),
         rounded(forecast.timeS()),
         rounded(earliestS),
         rounded(latestS),
         tenths(forecast.doubtS()),
+        rounded(Math.ceil(new Slack(plan.of(Goal.EVACUATION)).safeDeadlineS())),
         backlog.site().namesEveryMtu() ? null : rounded(withHeadersS),
         rounded(deadlineS),
         moving.size(),

@@ -1,6 +1,7 @@
 package waves.planner.cost;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,6 +58,18 @@ public record Backlog(
         labelled, goals, inFlight, controls, epochMs, known, compressions, roundTripsS, disks);
   }
 
+  /** With these hosts taking no VMs, as if they were cordoned. */
+  public Backlog withoutDestinations(Set<String> hosts) {
+    var closed = new Impediments.Impediment(new Obstacle("its agent does not answer", null), false);
+    Map<String, Impediments.Impediment> all = new HashMap<>(impediments.hosts());
+    hosts.forEach(host -> all.putIfAbsent(host, closed));
+    var known =
+        new Impediments(
+            impediments.guests(), all, impediments.refusals(), impediments.exclusives());
+    return new Backlog(
+        site, goals, inFlight, controls, epochMs, known, compressions, roundTripsS, disks);
+  }
+
   /** With these VMs kept off more hosts. */
   public Backlog refusing(Map<String, Impediments.Refusal> refusals) {
     return withSite(Impediments.labelled(site, refusals));
@@ -65,6 +78,19 @@ public record Backlog(
   public Backlog withCompressions(Map<String, Compression> measured) {
     return new Backlog(
         site, goals, inFlight, controls, epochMs, impediments, measured, roundTripsS, disks);
+  }
+
+  /** With these measured rates of disk writes, by VM, in place of what the files state. */
+  public Backlog withDiskWrites(Map<String, Double> bytesPerS) {
+    if (bytesPerS.isEmpty()) {
+      return this;
+    }
+    List<Vm> vms = new ArrayList<>(site.vms());
+    vms.replaceAll(vm ->
+        bytesPerS.get(vm.name()) instanceof Double rate
+            ? vm.withDisks(vm.disks().withWrites(rate))
+            : vm);
+    return withSite(site.withVms(vms));
   }
 
   /** With this round trip between any two halls. */

@@ -299,7 +299,7 @@ public final class Predictor {
         && job.cause() == Blocked.Cause.WRITES_TOO_FAST
         && job.moves.stream().anyMatch(move -> diskBytesPerS(move.vm) > 0)) {
       job.obstacle =
-          new Obstacle("counting disk_write_mb_s, " + job.obstacle.reason(), job.obstacle.fix());
+          new Obstacle("counting its disk writes, " + job.obstacle.reason(), job.obstacle.fix());
     }
   }
 

@@ -1,5 +1,6 @@
 package waves.planner.dispatch;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,9 @@ import waves.site.Vm;
 
 /** Checks that a unit can start: its hosts answer, it has room, and it will converge. */
 final class AdmissionCheck {
+  /** A guest may write this many times what its samples show. */
+  private static final double WRITES_ERROR = 1.1;
+
   private static final double LOOK_AGAIN_S = 1;
   private static final double BLOCKED_LOOK_AGAIN_S = 5;
   private static final double BLOCKED_FRESH_S = 10;
@@ -176,6 +180,12 @@ final class AdmissionCheck {
     if (obstacle == null && mean != null && feasibility(members, split, mean).staged()) {
       feasibility = feasibility(members, split, mean);
     }
+    if (obstacle == null && entry.unit.staged() && !feasibility.staged()) {
+      // A group that only just seems able to commit at once would spend minutes finding out.
+      Feasibility busier =
+          feasibility(Lists.transform(members, AdmissionCheck::busier), split, room);
+      feasibility = busier.staged() ? busier : feasibility;
+    }
     if (obstacle != null) {
       members.forEach(member -> sampler.refresh(sampler.of(member.vm()), BLOCKED_FRESH_S, nowS));
       entry.blocked = obstacle;
@@ -200,6 +210,15 @@ final class AdmissionCheck {
       return null;
     }
     return new Start(members, feasibility.staged());
+  }
+
+  private static Member busier(Member member) {
+    return new Member(
+        member.vm(),
+        member.writes().scaled(WRITES_ERROR),
+        member.compression(),
+        member.from(),
+        member.to());
   }
 
   private Feasibility feasibility(List<Member> members, boolean split, WireRate room) {

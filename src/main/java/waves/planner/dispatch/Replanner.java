@@ -344,10 +344,12 @@ final class Replanner {
   Supplier<PlanInput> input(Supplier<Backlog> work) {
     Supplier<Map<String, Writes>> writes = sampler.measured();
     Supplier<Map<String, Compression>> compressions = sampler.compressions();
+    Map<String, Double> diskWrites = sampler.diskWrites();
     Map<Hop, LinkState> links = rooms.states(chatter.byPair());
     return () ->
         new PlanInput(
-            Indexing.withinStorage(work.get().withCompressions(compressions.get())),
+            Indexing.withinStorage(
+                work.get().withCompressions(compressions.get()).withDiskWrites(diskWrites)),
             writes.get(),
             links);
   }

@@ -54,6 +54,7 @@ final class Sampler {
   private final ClusterView cluster;
   private final Map<String, DirtyRateEstimator> estimators = new HashMap<>();
   private final List<DirtyRateEstimator> everyone = new ArrayList<>();
+  private final Map<String, Double> diskBytesPerS = new HashMap<>();
   private Iterator<String> unsorted = Collections.emptyIterator();
 
   /** Those that still lack one of their first samples. */
@@ -195,6 +196,15 @@ final class Sampler {
       estimator.compression = compression;
       estimator.hasShrunk = false;
     }
+  }
+
+  void sampledDiskWrites(String vm, double bytesPerS) {
+    diskBytesPerS.put(vm, bytesPerS);
+  }
+
+  /** By VM, how fast it writes the disks that may have to move. Any thread may read the copy. */
+  Map<String, Double> diskWrites() {
+    return new HashMap<>(diskBytesPerS);
   }
 
   void sampled(String vm, double windowS, double dirtyBytes, double nowS) {

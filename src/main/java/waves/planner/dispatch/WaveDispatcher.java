@@ -127,6 +127,16 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public void sampledDiskWrites(String vm, double bytesPerS) {
+    sampler.sampledDiskWrites(vm, bytesPerS);
+  }
+
+  @Override
+  public Map<String, Double> measuredDiskWrites() {
+    return sampler.diskWrites();
+  }
+
+  @Override
   public void sampledCompression(String vm, Compression compression, double nowS) {
     sampler.sampledCompression(vm, compression, nowS);
   }

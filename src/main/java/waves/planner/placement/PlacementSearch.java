@@ -42,6 +42,16 @@ final class PlacementSearch {
    * that is too slow for it, unless all are.
    */
   static boolean place(Destinations book, List<Job> jobs) {
+    return new PlacementSearch(book).placeAll(jobs);
+  }
+
+  /** Whether the search runs out of trials before it finds a placement or rules all out. */
+  static boolean givesUp(Destinations book, List<Job> jobs) {
+    var search = new PlacementSearch(book);
+    return !search.placeAll(jobs) && search.trialsLeft <= 0;
+  }
+
+  private boolean placeAll(List<Job> jobs) {
     List<Seeker> seekers = new ArrayList<>();
     for (Job job : jobs) {
       job.moves.stream()
@@ -49,9 +59,8 @@ final class PlacementSearch {
           .forEach(move -> seekers.add(new Seeker(job, move, hosts(book, job, move))));
     }
     seekers.sort(Comparator.comparingLong(seeker -> -seeker.move.vm.memoryBytes()));
-    var search = new PlacementSearch(book);
-    boolean placed = addsUp(seekers) && search.place(seekers);
-    search.halls.forEach((job, hall) -> job.hall = hall);
+    boolean placed = addsUp(seekers) && place(seekers);
+    halls.forEach((job, hall) -> job.hall = hall);
     return placed;
   }
 

@@ -8,6 +8,7 @@ import waves.control.proto.Reply;
  *
  * @param accepted if false, nothing changed, for the reason in the message
  * @param doesNotFit it refuses a sound evacuation, which would block a VM or miss its deadline
+ * @param notKnown it is such a refusal, but only because it is not known whether the hall fits
  * @param vms how many it applied to, group mates included
  * @param continuing VMs that a cancel left going, because their group is split
  */
@@ -15,15 +16,20 @@ public record Ack(
     String id,
     boolean accepted,
     boolean doesNotFit,
+    boolean notKnown,
     String message,
     int vms,
     long epochMs,
     List<String> continuing) {
+  /** Begins the logged reason of a refusal that is {@link #notKnown}, and so identifies it. */
+  public static final String NOT_KNOWN = "it is not known whether the hall fits";
+
   public static Ack of(String id, Reply reply) {
     return new Ack(
         id,
         reply.getResult() == Reply.Result.ACCEPTED,
         reply.getDoesNotFit(),
+        reply.getDoesNotFit() && reply.getMessage().startsWith(NOT_KNOWN),
         reply.getMessage(),
         reply.getVms(),
         reply.getEpochMs(),

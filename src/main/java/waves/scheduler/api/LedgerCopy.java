@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import waves.control.leader.seeds.SeedFinding;
 import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Census;
@@ -32,6 +33,8 @@ import waves.site.Vm;
  * @param agents those that are connected, and have listed their guests
  * @param diskClashes by VM, why two of its disks cannot both leave the hall's stores
  * @param roundTripsS by path, as far as they are known
+ * @param silentHosts those whose agent has connected before, and whose agent or hypervisor does not
+ *     answer now. Hosts that were declared off are left out
  * @param sampled there are flow samples to plan from
  */
 public record LedgerCopy(
@@ -45,7 +48,12 @@ public record LedgerCopy(
     List<Abilities> agents,
     Map<String, String> diskClashes,
     Map<String, Double> roundTripsS,
+    List<String> silentHosts,
     boolean sampled) {
+  /** An earlier scheduler names no silent hosts. */
+  public LedgerCopy {
+    silentHosts = Objects.requireNonNullElse(silentHosts, List.of());
+  }
 
   /**
    * What one host's agent can do.

@@ -63,11 +63,14 @@ public record Measurements(
    * A guest's hot set, its writes to that, and its writes to the rest of its memory.
    *
    * @param compression null where its hypervisor takes no sample, or it may not be compressed
+   * @param diskWriteBytesPerS to the disks that may have to move; null if it has none, or its agent
+   *     does not count them
    */
   public record Guest(
       String vm,
       double dirtyBytesPerS,
       double hotBytes,
       double tailBytesPerS,
-      @Nullable Compression compression) {}
+      @Nullable Compression compression,
+      @Nullable Double diskWriteBytesPerS) {}
 }

@@ -11,11 +11,15 @@ import waves.report.Report.Tone;
  *
  * @param tone {@code GOOD} only if the hall is or will be empty on time, with no caveat
  * @param headline the outcome or the progress, in a few words
+ * @param notKnown the outcome is {@code IN_DOUBT} only for what the cluster cannot see: no caveat
+ *     is a fault that it has found
  * @param caveats what will be amiss even when every VM that is due has moved
  */
-public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> caveats) {
+public record Verdict(
+    Outcome outcome, Tone tone, String headline, boolean notKnown, List<Caveat> caveats) {
   /** Stands in for the verdict of a record that has none. */
-  static final Verdict NONE = new Verdict(Outcome.OPEN, Tone.WARNING, "No verdict", List.of());
+  static final Verdict NONE =
+      new Verdict(Outcome.OPEN, Tone.WARNING, "No verdict", false, List.of());
 
   /** How the evacuation has ended. */
   public enum Outcome {
@@ -41,6 +45,8 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     SPLIT_GROUPS,
     UNKNOWN,
     GONE,
+    /** VMs that ended with their host, or in or soon after a switchover. */
+    LOST,
     ON_SILENT_HOSTS,
     /** VMs that failed the check after their move. */
     FAILED_CHECKS,
@@ -69,6 +75,14 @@ public record Verdict(Outcome outcome, Tone tone, String headline, List<Caveat> 
     /** Never sent. A client reads as this any value of a later release. */
     @JsonEnumDefaultValue
     UNRECOGNIZED;
+
+    /** Whether it stands for something that the cluster cannot see, and not for a known fault. */
+    public boolean isUnknown() {
+      return switch (this) {
+        case UNKNOWN, LOST, ON_SILENT_HOSTS, SILENT_HOSTS, UNLISTED_HOSTS -> true;
+        default -> false;
+      };
+    }
 
     /** Whether a plan, which counts only VMs, cannot see it. */
     public boolean escapesPlans() {

@@ -39,6 +39,7 @@ import waves.planner.PlanInput;
 import waves.planner.SeedForecast;
 import waves.planner.SeedReview;
 import waves.planner.assessment.Assessment;
+import waves.planner.assessment.ClusterGaps;
 import waves.planner.assessment.Fit;
 import waves.planner.cost.Backlog;
 import waves.planner.cost.Impediments;
@@ -54,6 +55,7 @@ import waves.planner.work.Obstacle;
 import waves.site.BadInput;
 import waves.site.HallPair;
 import waves.site.Hop;
+import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 
@@ -72,7 +74,7 @@ public record WhatIf(
 
   /** A command plans on its own machine, which spares the leader. */
   public static WhatIf fetch(ApiClient client, double leastRoundTripS) throws IOException {
-    LedgerCopy copy = client.ledger();
+    LedgerCopy copy = RollCall.await(client::ledger);
     return new WhatIf(
         copy, client.measurements(), copy.sampled() ? client.traffic() : null, leastRoundTripS);
   }
@@ -140,7 +142,7 @@ public record WhatIf(
       isReturn = request.getBack();
       backlog =
           DiskFolders.limiting(ledger, copy.folders(), copy.epochMs())
-              .apply(SeedFinding.appliedTo(backlog(), copy.seeds()));
+              .apply(SeedFinding.appliedTo(backlog().withDiskWrites(diskWrites()), copy.seeds()));
     }
 
     private Reply apply(Command.Builder command) {
@@ -185,12 +187,21 @@ public record WhatIf(
                   .collect(toSet())
               ::contains,
           stayingFiles(),
+          new ClusterGaps(Set.copyOf(copy.silentHosts()), unjoinedHosts(), true),
           SideWork.IN_TURN);
     }
 
-    /** The verdict alone of {@link #plan}, which is quicker. */
+    private Set<String> unjoinedHosts() {
+      return ledger.fleet().site().hosts().stream()
+          .map(Host::name)
+          .filter(host -> ledger.agent(host).getIncarnation() == 0 && !ledger.agent(host).getOff())
+          .collect(toSet());
+    }
+
+    /** A quicker verdict than {@link #plan}'s, with only the unknowns that stop an evacuation. */
     public Fit fit() {
-      return Fit.of(Indexing.withinStorage(reviewed()), writes(), links(), pastMoves())
+      var gaps = new ClusterGaps(Set.copyOf(copy.silentHosts()), Set.of(), false);
+      return Fit.of(Indexing.withinStorage(reviewed()), writes(), links(), pastMoves(), gaps)
           .despite(stayingFiles());
     }
 
@@ -392,6 +403,14 @@ public record WhatIf(
         }
       }
       return writes;
+    }
+
+    private Map<String, Double> diskWrites() {
+      Map<String, Double> rates = new HashMap<>();
+      measurements
+          .guests()
+          .forEach(guest -> rates.compute(guest.vm(), (_, _) -> guest.diskWriteBytesPerS()));
+      return rates;
     }
 
     private Map<Hop, LinkState> links() {

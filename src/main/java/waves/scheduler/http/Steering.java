@@ -1,5 +1,6 @@
 package waves.scheduler.http;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import io.javalin.http.Context;
@@ -13,6 +14,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.Reply;
 import waves.net.Identity;
 import waves.planner.assessment.Fit;
+import waves.planner.assessment.Unknown;
 import waves.planner.work.Goal;
 import waves.report.Notice;
 import waves.scheduler.api.Ack;
@@ -21,6 +23,7 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Paths;
+import waves.scheduler.api.RollCall;
 import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.BadInput;
@@ -123,7 +126,7 @@ final class Steering {
       if (snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
         return Veto.NONE;
       }
-      LedgerCopy copy = leader.ledger();
+      LedgerCopy copy = RollCall.await(leader::ledger);
       WhatIf.Result night =
           new WhatIf(copy, leader.measurements(), copy.sampled() ? leader.traffic() : null, 0)
               .evacuate(asked);
@@ -138,7 +141,11 @@ final class Steering {
             true);
       }
       Fit plan = night.fit();
-      return plan.fits() ? Veto.NONE : new Veto(words(plan), true);
+      return switch (plan.answer()) {
+        case FITS -> Veto.NONE;
+        case NOT_KNOWN -> new Veto(unknownWords(plan), true);
+        case DOES_NOT_FIT -> new Veto(words(plan), true);
+      };
     } catch (BadInput refused) {
       return new Veto(String.valueOf(refused.getMessage()), false);
     }
@@ -154,6 +161,13 @@ final class Steering {
         .map(HostStatus::host)
         .filter(homes::contains)
         .toList();
+  }
+
+  private static String unknownWords(Fit plan) {
+    return "%s: %s. To start all the same, set \"anyway\". Either way, use a new id"
+        .formatted(
+            Ack.NOT_KNOWN,
+            plan.unknowns().stream().map(Unknown::reason).collect(joining("; and ")));
   }
 
   private static String words(Fit plan) {

@@ -105,7 +105,9 @@ final class Caveats {
     List<String> unchecked = facts.unchecked();
     add(Kind.UNCHECKED_VMS, unchecked.size(), "VM", "unchecked after moving", false, unchecked);
     add(Kind.UNKNOWN, vms.unknown(), "VM", "unknown", true, List.of());
-    add(Kind.GONE, vms.gone(), "VM", "gone", false, List.of());
+    // The evacuation may be what ended a lost VM, so only the operator can call that done.
+    add(Kind.LOST, vms.lost(), "VM", "lost", true, List.of());
+    add(Kind.GONE, vms.gone() - vms.lost(), "VM", "gone", false, List.of());
     add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());
   }
 

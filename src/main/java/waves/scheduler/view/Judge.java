@@ -38,7 +38,11 @@ record Judge(
     Outcome outcome = outcome();
     Headline headline = headline(outcome);
     boolean marred = !caveats.isEmpty() && headline.tone() != Tone.ALARM;
-    return new Verdict(outcome, marred ? Tone.WARNING : headline.tone(), headline.words(), caveats);
+    boolean notKnown =
+        outcome == Outcome.IN_DOUBT
+            && caveats.stream().filter(Caveat::doubt).allMatch(one -> one.kind().isUnknown());
+    return new Verdict(
+        outcome, marred ? Tone.WARNING : headline.tone(), headline.words(), notKnown, caveats);
   }
 
   private Outcome outcome() {

@@ -12,6 +12,8 @@ import waves.control.leader.seeds.SeedFacts;
 import waves.control.leader.seeds.SeedFinding;
 import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Ledger;
+import waves.control.proto.AgentState;
+import waves.control.proto.Listing;
 import waves.control.proto.Step;
 import waves.planner.api.Dispatcher;
 import waves.planner.api.Move;
@@ -34,6 +36,7 @@ record LiveState(
     Supplier<List<SeedFinding>> seedFindings,
     Supplier<List<String>> servedAfterwards,
     Supplier<Map<String, String>> diskClashes,
+    Supplier<List<String>> silentHosts,
     Supplier<Map<String, Double>> roundTripsS) {
 
   static LiveState of(LeaderView view) {
@@ -53,7 +56,19 @@ record LiveState(
         view::seedFindings,
         view::disksServedAfterwards,
         view::diskClashes,
+        () -> silentHosts(view),
         view::roundTripsS);
+  }
+
+  /** It goes by the agents that the log knows, so that it needs no inventory. */
+  private static List<String> silentHosts(LeaderView view) {
+    return view.ledger().agents().stream()
+        .filter(agent -> !agent.getOff())
+        .map(AgentState::getHost)
+        .filter(host ->
+            !view.reachable(host)
+                || (view.listing(host) instanceof Listing listing && !listing.getAnswered()))
+        .toList();
   }
 
   /** What a replica can guess with no word from any agent. */
@@ -80,6 +95,7 @@ record LiveState(
         List::of,
         List::of,
         Map::of,
+        List::of,
         Map::of);
   }
 }

@@ -160,6 +160,7 @@ public final class StatusReader {
     VmTable vms = ledger.fleet().copyOfAll();
     Supplier<Map<String, Writes>> known = dispatcher.measured();
     Supplier<Map<String, Compression>> packed = dispatcher.measuredCompression();
+    Map<String, Double> diskWrites = dispatcher.measuredDiskWrites();
     int outdated = dispatcher.outdatedGuests();
     double emptyShare = dispatcher.emptyShare();
     double startS = view.hypervisorTimes().startS();
@@ -190,7 +191,8 @@ public final class StatusReader {
                     writes.hotBytesPerS(),
                     writes.hotBytes(),
                     writes.tailBytesPerS(),
-                    compressions.get(vm.name())));
+                    compressions.get(vm.name()),
+                    diskWrites.get(vm.name())));
           }
         }
       }
@@ -226,6 +228,7 @@ public final class StatusReader {
     var seeds = view.seedFindings().get();
     var clashes = view.diskClashes().get();
     var roundTripsS = view.roundTripsS().get();
+    var silentHosts = view.silentHosts().get();
     List<LedgerCopy.Abilities> agents = new ArrayList<>();
     for (HostFacts host : leaderFacts.hosts()) {
       if (host.connected() && host.listing() instanceof Listing listing) {
@@ -246,6 +249,7 @@ public final class StatusReader {
             agents,
             clashes,
             roundTripsS,
+            silentHosts,
             outlook.chatter().measuredBytesPerS() != null);
   }
 

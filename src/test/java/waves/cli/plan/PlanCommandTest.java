@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +59,33 @@ class PlanCommandTest {
     write("15s", "", QUIET);
     assertThat(plan()).isEqualTo(3);
     assertThat(said).startsWith("Does not fit").contains("To make it fit", "allow 1m00s");
+  }
+
+  @Test
+  void aPlacementThatTheSearchGaveUpOnIsNotKnownAndOneThatACountRulesOutDoesNotFit()
+      throws IOException {
+    var random = new Random(1);
+    var hosts = new StringBuilder("a1,a,r,100000,1000,25\n");
+    var vms = new StringBuilder();
+    for (int host = 0; host < 60; host++) {
+      int[] sizesGib = random.ints(3, 20, 120).toArray();
+      hosts.append("b%d,b,r,%d,8,25\n".formatted(host, Arrays.stream(sizesGib).sum()));
+      for (int i = 0; i < sizesGib.length; i++) {
+        vms.append("vm%d-%d,a1,%d,1,,1\n".formatted(host, i, sizesGib[i]));
+      }
+    }
+    String heading = "host,hall,rack,memory_gib,cores,migration_gbps\n";
+    write("24h", "", vms.toString());
+    Files.writeString(site.resolve("hosts.csv"), heading + hosts);
+    assertThat(plan()).isEqualTo(1);
+    assertThat(said).startsWith("Not known whether it fits").contains("search was cut short");
+    assertThat(json().get("answer").asText()).isEqualTo("NOT_KNOWN");
+    assertThat(json().get("fits").asBoolean()).isFalse();
+    assertThat(plan("--accept-unknown")).isEqualTo(3);
+
+    write("24h", "", vms + "one-more,a1,20,1,,1\n");
+    Files.writeString(site.resolve("hosts.csv"), heading + hosts);
+    assertThat(plan()).isEqualTo(3);
   }
 
   @Test

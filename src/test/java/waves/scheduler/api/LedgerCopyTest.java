@@ -23,6 +23,7 @@ class LedgerCopyTest {
             List.of(),
             Map.of(),
             Map.of(),
+            List.of(),
             false);
 
     LedgerCopy read = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(copy), LedgerCopy.class);

@@ -209,6 +209,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
                     vm,
                     windowS,
                     FluidCopy.dirtied(crowd.loads(vm), memoryBytes, nowS - windowS, nowS),
+                    Map.of(),
                     nowS));
   }
 
