@@ -18,9 +18,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import waves.control.proto.Assignment;
+import waves.control.proto.Membership;
 import waves.control.proto.RequestedVm;
-import waves.control.proto.Undo;
 import waves.control.replica.StoredLedger;
 
 /** Dependencies point one way, and the decisions stay apart from the world that they act on. */
@@ -150,7 +149,7 @@ class LayersTest {
         .resideInAPackage("waves.scheduler..")
         .should()
         .dependOnClassesThat()
-        .belongToAnyOf(RequestedVm.class, Assignment.class, Undo.class)
+        .belongToAnyOf(RequestedVm.class, Membership.class)
         .check(PRODUCT);
   }
 

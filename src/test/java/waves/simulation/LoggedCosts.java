@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory;
 import waves.audit.Night;
 import waves.control.ledger.Archive;
-import waves.control.ledger.DrainJourneys;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
+import waves.control.proto.Request;
 
 /** Holds the pauses and throttles in the log against what the hypervisors saw. */
 final class LoggedCosts {
@@ -104,15 +104,14 @@ final class LoggedCosts {
                 one -> one.earlierEvacuations == earlier && !one.drainsOnly));
       }
     }
-    for (HostDrain drain : ledger.fleet().hostDrains().all()) {
+    for (Request drain : ledger.fleet().hostDrains().all()) {
       long id = drain.getId();
       for (GuestHistory guest : run.guests()) {
         Journey logged =
             ledger.fleet().find(guest.vm().name()) instanceof VmState vm
-                ? DrainJourneys.of(vm, id)
+                ? Journeys.of(vm, id)
                 : null;
-        figures.addAll(
-            of(drain.getAsked().getName(), guest, logged, one -> one.drains.contains(id)));
+        figures.addAll(of(drain.getName(), guest, logged, one -> one.drains.contains(id)));
       }
     }
     figures.removeIf(figure -> figure.loggedS() == 0 && figure.leastS() == 0);

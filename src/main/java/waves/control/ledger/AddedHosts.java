@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.control.ledger.inventory.Intake.Difference;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.ledger.rows.Drains;
+import waves.control.ledger.rows.EvacuationScopes;
 import waves.control.proto.AgentState;
 import waves.site.Host;
 
@@ -93,7 +93,7 @@ final class AddedHosts {
       Ledger ledger, Difference change, Inbound inbound, Map<String, String> reasons) {
     SiteIndex old = change.old();
     SiteIndex next = change.next();
-    Drains scopes = ledger.fleet().drains();
+    EvacuationScopes scopes = ledger.fleet().scopes();
     Set<String> closed =
         new HashSet<>(Sets.union(ledger.controls().cordoned(), ledger.controls().emptied()));
     if (!inbound.filler().isEmpty() && !next.toHalls().contains(old.fromHall())) {

@@ -91,7 +91,7 @@ public final class Backlogs {
               .filter(host ->
                   controls.takesVms(host.name())
                       && usable.test(host.name())
-                      && !fleet.drains().closes(host))
+                      && !fleet.scopes().closes(host))
               .map(host ->
                   Map.entry(
                       host,

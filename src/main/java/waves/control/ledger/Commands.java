@@ -157,7 +157,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     for (String rack : Sets.difference(racksOfFilledStores(), openRacks)) {
       List<String> hosts = fleet.racksToEmpty().get(rack).stream().map(Host::name).toList();
       if (hosts.stream().allMatch(host -> fleet.residents(host).isEmpty())) {
-        fleet.drains().keepEmpty(hosts);
+        fleet.scopes().keepEmpty(hosts);
         fleet.followScopes();
       }
     }
@@ -355,7 +355,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     }
     Set<String> cordoned = toggled(before, host, change.getCordoned());
     ledger.changeSettings(s -> s.clearCordoned().addAllCordoned(cordoned));
-    if (!change.getCordoned() && ledger.fleet().drains().keptEmpty().contains(host)) {
+    if (!change.getCordoned() && ledger.fleet().scopes().keptEmpty().contains(host)) {
       ledger.fleet().reopen(kept -> kept.name().equals(host));
       ledger.revise();
     }
@@ -438,7 +438,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     return host;
   }
 
-  private Requests requests() {
-    return new Requests(ledger, ledger.fleet(), epochMs);
+  private MoveCommands requests() {
+    return new MoveCommands(ledger, ledger.fleet(), epochMs);
   }
 }

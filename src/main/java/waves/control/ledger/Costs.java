@@ -83,6 +83,6 @@ final class Costs {
 
   static void clear(Journey.Builder sum) {
     sum.clearSentBytes().clearWireBytes().clearSeedWireBytes().clearThrottleS().clearPauseS();
-    sum.clearPauseUnknown().clearCopyUndercounted();
+    sum.clearPauseUnknown().clearCopyUndercounted().clearMoves().clearMovedBytes().clearVia();
   }
 }

@@ -17,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.AskDrain;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.planner.work.DiskMove;
 import waves.planner.work.Goal;
@@ -74,12 +73,12 @@ public record DiskRules(
     }
     Map<String, String> down = new HashMap<>();
     evacuated.forEach(store -> down.put(store, Goal.EVACUATION));
-    for (HostDrain drain : fleet.hostDrains().open()) {
-      drained.get(drain.getId()).forEach(store -> down.put(store, drain.getAsked().getName()));
+    for (Request drain : fleet.hostDrains().open()) {
+      drained.get(drain.getId()).forEach(store -> down.put(store, drain.getName()));
     }
     Map<String, String> keptIdle = new HashMap<>();
     for (Store store : fleet.site().stores()) {
-      fleet.drains().keptEmpty().stream()
+      fleet.scopes().keptEmpty().stream()
           .filter(name ->
               fleet.findHost(name) instanceof Host host && store.standsIn(host.hall(), host.rack()))
           .findFirst()
@@ -92,7 +91,7 @@ public record DiskRules(
       }
       fleet.hostDrains().open().stream()
           .filter(drain -> willTakeDown(drain, store, fleet.files()))
-          .forEach(drain -> filled.put(store.movesTo(), drain.getAsked().getName()));
+          .forEach(drain -> filled.put(store.movesTo(), drain.getName()));
     }
     Set<String> wanted = new HashSet<>(filled.keySet());
     fleet.site().stores().stream()
@@ -102,10 +101,10 @@ public record DiskRules(
         .keySet()
         .removeIf(
             store -> store.isEmpty() || down.containsKey(store) || keptIdle.containsKey(store));
-    for (HostDrain drain : fleet.hostDrains().all()) {
+    for (Request drain : fleet.hostDrains().all()) {
       fleet.site().stores().stream()
           .filter(store -> isHeldByProgram(drain, store, fleet))
-          .forEach(store -> down.putIfAbsent(store.name(), drain.getAsked().getName()));
+          .forEach(store -> down.putIfAbsent(store.name(), drain.getName()));
     }
     Map<String, String> exposedRacks = new HashMap<>();
     for (Store store : fleet.site().stores()) {
@@ -136,8 +135,8 @@ public record DiskRules(
     boolean isEvacuated =
         (scope.getWholeHall() && store.hall().equals(scope.getHall()))
             || !Collections.disjoint(scope.getHostsList(), hosts);
-    return (isEvacuated && !fleet.drains().isOpenUntilStart())
-        || !Collections.disjoint(fleet.drains().keptEmpty(), hosts)
+    return (isEvacuated && !fleet.scopes().isOpenUntilStart())
+        || !Collections.disjoint(fleet.scopes().keptEmpty(), hosts)
         || fleet.hostDrains().open().stream()
             .anyMatch(drain ->
                 takesDown(drain, store, fleet.files())
@@ -145,7 +144,7 @@ public record DiskRules(
   }
 
   /** A program that outlasts its host's turn may still cut the power of that host's rack. */
-  private static boolean isHeldByProgram(HostDrain drain, Store store, Fleet fleet) {
+  private static boolean isHeldByProgram(Request drain, Store store, Fleet fleet) {
     return drain.getRunsList().stream()
         .anyMatch(run ->
             fleet.findHost(run.getHost()) instanceof Host host
@@ -154,7 +153,7 @@ public record DiskRules(
   }
 
   /** Whether the drain takes the store down now, or once the turn of its rack has come. */
-  static boolean willTakeDown(HostDrain drain, Store store, SiteIndex files) {
+  static boolean willTakeDown(Request drain, Store store, SiteIndex files) {
     return takesDown(drain.toBuilder().addAllOut(drain.getWaitingList()).build(), store, files);
   }
 
@@ -175,12 +174,12 @@ public record DiskRules(
    * A drain of single hosts, or one that rolls through a rack or hall, leaves the racks their
    * power.
    */
-  static boolean takesDown(HostDrain drain, Store store, SiteIndex files) {
-    AskDrain asked = HostDrains.inEffect(drain);
-    return HostDrains.emptiesAll(asked, store.hall())
-        || (asked.getAtOnce() == 0
-            && asked.getHall().equals(store.hall())
-            && !Collections.disjoint(asked.getRacksList(), store.racks()))
+  static boolean takesDown(Request drain, Store store, SiteIndex files) {
+    Scope subject = drain.getSubject();
+    return HostDrains.emptiesAll(drain, store.hall())
+        || (HostDrains.atOnce(drain) == 0
+            && subject.getHall().equals(store.hall())
+            && !Collections.disjoint(subject.getRacksList(), store.racks()))
         || drain.getWithRackList().stream()
             .anyMatch(name ->
                 files.findHost(name) instanceof Host host

@@ -2,7 +2,6 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ascii;
@@ -23,8 +22,10 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.DrainPause;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Reply;
+import waves.control.proto.Request;
+import waves.control.proto.RequestOrBuilder;
+import waves.control.proto.Scope;
 import waves.control.proto.SteerDrain;
 import waves.planner.work.Goal;
 import waves.site.Host;
@@ -34,42 +35,41 @@ import waves.site.Site;
 /** Applies the commands that open and steer the drains of hosts. */
 record DrainCommands(Ledger ledger, long epochMs) {
   private static final int MOST_OPEN = 1_000;
-  private static final int MOST_LEFT = 1_000;
 
   Reply.Builder ask(AskDrain given) throws Refusal {
-    HostDrain known = drains().find(HostDrains.nameOf(given));
+    Request known = drains().find(HostDrains.nameOf(given));
     // Files may since have dropped or renamed what an open drain names.
+    boolean repeats = known != null && known.getEndedEpochMs() == 0;
     AskDrain asked =
-        known != null && known.getEndedEpochMs() == 0 && namesTheSame(given, known.getAsked())
+        known != null && repeats && namesTheSame(given, known.getSubject())
             ? given.toBuilder()
-                .setName(known.getAsked().getName())
-                .setHall(known.getAsked().getHall())
+                .setName(known.getName())
+                .setHall(known.getSubject().getHall())
                 .build()
             : completed(given);
-    if (known != null && known.getEndedEpochMs() == 0) {
-      put(known.toBuilder().setAsked(repeated(known, asked)), "");
+    if (known != null && repeats) {
+      put(repeated(known, asked), "");
       return reply(asked.getName(), "was asked for already");
     } else if (drains().open().size() >= MOST_OPEN) {
       throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
     }
-    List<String> hosts = hostsOf(asked);
-    HostDrain.Builder drain =
-        HostDrain.newBuilder()
-            .setId(drains().lastId() + 1)
-            .setAsked(asked)
-            .addAllRuns(known == null ? List.of() : known.getRunsList())
-            .setAskedEpochMs(epochMs)
-            .addAllWaiting(hosts);
+    Request.Builder drain = asRequest(asked).setId(ledger.fleet().requests().lastId() + 1);
+    List<String> hosts = hostsOf(drain.getSubject());
+    drain.addAllWaiting(hosts).addAllRuns(known == null ? List.of() : known.getRunsList());
     Fleet fleet = ledger.fleet();
     fixReach(drain, fleet.files());
     SplitCheck.requireStores(ledger, drain.build(), epochMs);
     requireWayOut(drain.build(), hosts);
     long nightMs =
-        new Requests(ledger, fleet, epochMs).isNightDue()
+        new MoveCommands(ledger, fleet, epochMs).isNightDue()
             ? ledger.clock().acknowledgedEpochMs()
             : 0;
-    put(drain.setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs), "asked for");
-    HostDrain opened = drain.build();
+    drain
+        .getClockBuilder()
+        .setAskedEpochMs(epochMs)
+        .setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs);
+    put(drain, "asked for");
+    Request opened = drain.build();
     Set<String> filled =
         Set.copyOf(
             Sets.filter(
@@ -84,7 +84,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       further.endFetches(fleet.withMatesOn(hosts));
       fleet.withMatesOn(hosts).stream()
           .filter(vm -> vm.due() && vm.askedHall().equals(fleet.files().toHall()))
-          .filter(vm -> !vm.assignment().hasOriginalHost() && !vm.assignment().getFromAnyHall())
+          .filter(vm -> !vm.evacuation().hasHome() && !vm.evacuation().getFromAnyHall())
           .filter(vm -> !halls.contains(vm.host().hall()))
           .findFirst()
           .ifPresent(vm ->
@@ -98,8 +98,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
 
   /** A restored log may lack the run of a program on a host whose turn, by it, has yet to come. */
   void pauseRollingPrograms() {
-    for (HostDrain drain : drains().open()) {
-      if (drain.getAsked().getRunner().isEmpty() || drain.getWaitingCount() == 0) {
+    for (Request drain : drains().open()) {
+      if (drain.getRunner().isEmpty() || drain.getWaitingCount() == 0) {
         continue;
       }
       drains()
@@ -116,7 +116,41 @@ record DrainCommands(Ledger ledger, long epochMs) {
     }
   }
 
-  private static boolean namesTheSame(AskDrain given, AskDrain open) {
+  private static Request.Builder asRequest(AskDrain asked) {
+    return Request.newBuilder()
+        .setKind(Request.Kind.DRAIN)
+        .setName(asked.getName())
+        .setSubject(
+            Scope.newBuilder()
+                .setHall(asked.getHall())
+                .setWholeHall(asked.getHostsCount() + asked.getRacksCount() == 0)
+                .addAllRacks(asked.getRacksList())
+                .addAllHosts(asked.getHostsList()))
+        .addAllToHalls(asked.getToHallsList())
+        .setPriority(asked.getPriority())
+        .setClock(Request.Clock.newBuilder().setWithinS(asked.getWithinS()))
+        .setAtOnce(asked.getAtOnce())
+        .setRunner(asked.getRunner())
+        .setRedundantStorage(asked.getRedundantStorage());
+  }
+
+  /** The command that asks for this drain. */
+  private static AskDrain asCommand(RequestOrBuilder drain) {
+    return AskDrain.newBuilder()
+        .setName(drain.getName())
+        .setHall(drain.getSubject().getHall())
+        .addAllRacks(drain.getSubject().getRacksList())
+        .addAllHosts(drain.getSubject().getHostsList())
+        .addAllToHalls(drain.getToHallsList())
+        .setPriority(drain.getPriority())
+        .setWithinS(drain.getClock().getWithinS())
+        .setAtOnce(drain.getAtOnce())
+        .setRunner(drain.getRunner())
+        .setRedundantStorage(drain.getRedundantStorage())
+        .build();
+  }
+
+  private static boolean namesTheSame(AskDrain given, Scope open) {
     return given.getHostsList().equals(open.getHostsList())
         && given.getRacksList().equals(open.getRacksList())
         && (given.getHall().equals(open.getHall())
@@ -124,17 +158,17 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   /** Notes what loses power with the drain, so that no later files can hide it. */
-  static void fixReach(HostDrain.Builder drain, SiteIndex files) {
+  static void fixReach(Request.Builder drain, SiteIndex files) {
     drain
         .setAllAtOnce(
-            drain.getAsked().getAtOnce()
+            drain.getAtOnce()
                 >= drain.getWaitingCount() + drain.getOutCount() + drain.getBackCount())
-        .addAllWithRack(HostDrains.withRack(drain.getAsked(), files));
+        .addAllWithRack(HostDrains.withRack(drain, files));
   }
 
   private Reply.Builder reply(String name, String what) {
     Fleet fleet = ledger.fleet();
-    HostDrain drain = requireNonNull(drains().find(name));
+    Request drain = requireNonNull(drains().find(name));
     long vms =
         fleet.withMatesOn(drain.getOutList()).stream()
                 .filter(vm -> vm.drains().contains(drain.getId()))
@@ -179,13 +213,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   /** Those that it names, and then those of its racks or hall, in the order of the files. */
-  private List<String> hostsOf(AskDrain asked) {
-    boolean wholeHall = asked.getHostsCount() + asked.getRacksCount() == 0;
+  private List<String> hostsOf(Scope asked) {
     Set<String> racks = Set.copyOf(asked.getRacksList());
     Stream<String> rest =
         ledger.fleet().site().hosts().stream()
             .filter(host ->
-                host.hall().equals(asked.getHall()) && (wholeHall || racks.contains(host.rack())))
+                host.hall().equals(asked.getHall())
+                    && (asked.getWholeHall() || racks.contains(host.rack())))
             .map(Host::name);
     return Stream.concat(asked.getHostsList().stream(), rest)
         .filter(host -> ledger.fleet().findHost(host) != null)
@@ -193,13 +227,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .toList();
   }
 
-  private void requireWayOut(HostDrain drain, List<String> hosts) throws Refusal {
-    AskDrain asked = HostDrains.inEffect(drain);
+  private void requireWayOut(Request drain, List<String> hosts) throws Refusal {
+
     Fleet fleet = ledger.fleet();
     if (hosts.isEmpty()) {
       throw new Refusal("name hosts, racks or a hall that has hosts");
     }
-    boolean rolls = asked.getAtOnce() != 0 && asked.getAtOnce() < hosts.size();
+    boolean rolls = HostDrains.atOnce(drain) != 0 && drain.getAtOnce() < hosts.size();
     Set<String> out = Sets.union(drains().out(), rolls ? Set.of() : Set.copyOf(hosts));
     for (String hall : hosts.stream().map(host -> fleet.host(host).hall()).distinct().toList()) {
       List<String> halls =
@@ -210,7 +244,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         throw new Refusal("the site has no path there from " + hall);
       } else if (fleet.site().hosts().stream()
           .filter(host -> halls.contains(host.hall()) && !out.contains(host.name()))
-          .allMatch(fleet.drains()::isEvacuating)) {
+          .allMatch(fleet.scopes()::isEvacuating)) {
         throw new Refusal(
             "every host of %s is to be empty; name another hall with --to, take a few hosts at a time with --at-once, or end another of `waves drains`"
                 .formatted(String.join(" and ", halls)));
@@ -218,16 +252,15 @@ record DrainCommands(Ledger ledger, long epochMs) {
     }
   }
 
-  private static AskDrain repeated(HostDrain known, AskDrain asked) throws Refusal {
-    AskDrain was = known.getAsked();
+  private static Request.Builder repeated(Request known, AskDrain asked) throws Refusal {
+    AskDrain was = asCommand(known);
     String runner = asked.getRunner().isEmpty() ? was.getRunner() : asked.getRunner();
-    AskDrain next =
-        was.toBuilder()
+    Request.Builder next =
+        known.toBuilder()
             .setPriority(asked.getPriority())
             .setRedundantStorage(asked.getRedundantStorage())
-            .setRunner(runner)
-            .build();
-    if (!next.equals(asked.toBuilder().setRunner(runner).build())) {
+            .setRunner(runner);
+    if (!asCommand(next).equals(asked.toBuilder().setRunner(runner).build())) {
       throw new Refusal(
           "`%s` is open; repeat it as it is, end it, or give this one another --name"
               .formatted(Details.drain(was)));
@@ -244,7 +277,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   /** Takes a leader's word that these hosts are empty, where their drains still have them out. */
   void noteEmptied(List<Findings.Emptied> found) {
     for (Findings.Emptied some : found) {
-      for (HostDrain drain :
+      for (Request drain :
           Iterables.filter(drains().open(), one -> one.getId() == some.getDrain())) {
         Set<String> hosts = new LinkedHashSet<>(some.getHostsList());
         hosts.retainAll(Set.copyOf(drain.getOutList()));
@@ -263,13 +296,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
   /** {@code notEmpty} are the hosts that the leader has not found empty, whatever the log holds. */
   void steer(SteerDrain change, Set<String> notEmpty) throws Refusal {
     String host = change.getDone() + change.getSkip() + change.getProgramFailed().getHost();
-    HostDrain drain = lookUp(change.getName(), host);
+    Request drain = lookUp(change.getName(), host);
     if (drain.getBackList().contains(host) || (drain.getEndedEpochMs() != 0 && change.getEnd())) {
       return;
     } else if (drain.getEndedEpochMs() != 0) {
       throw new Refusal("drain %s has ended".formatted(change.getName()));
     }
-    HostDrain.Builder next = drain.toBuilder();
+    Request.Builder next = drain.toBuilder();
     if (change.getEnd()) {
       next.setGivenUp(
           drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList(), notEmpty));
@@ -318,11 +351,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     return Streams.stream(hosts).flatMap(host -> fleet.residents(host).stream()).map(fleet::get);
   }
 
-  private void giveUpVms(HostDrain.Builder drain, Stream<VmState> vms) {
-    Set<String> names = vms.map(VmState::name).collect(toCollection(TreeSet::new));
-    drain.setVmsGivenUp(drain.getVmsGivenUp() + names.size());
-    for (String vm : Iterables.limit(names, MOST_LEFT - drain.getLeftCount())) {
-      drain.addLeftBuilder().setVm(vm).setHost(ledger.fleet().get(vm).host().name());
+  private void giveUpVms(Request.Builder drain, Stream<VmState> vms) {
+    for (String vm : vms.map(VmState::name).distinct().toList()) {
+      Journeys.giveUp(ledger.fleet(), ledger.fleet().get(vm), drain);
     }
   }
 
@@ -333,10 +364,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
             .count();
   }
 
-  private void requireBack(HostDrain drain, String host, boolean mustBeEmpty) throws Refusal {
+  private void requireBack(Request drain, String host, boolean mustBeEmpty) throws Refusal {
     if (!drain.getOutList().contains(host)) {
-      throw new Refusal(
-          "drain %s does not have %s out".formatted(drain.getAsked().getName(), host));
+      throw new Refusal("drain %s does not have %s out".formatted(drain.getName(), host));
     } else if (mustBeEmpty && !ledger.fleet().residents(host).isEmpty()) {
       throw new Refusal(
           "%s is not empty; to give it back all the same, run `%s`"
@@ -344,9 +374,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     }
   }
 
-  private HostDrain lookUp(String name, String host) throws Refusal {
-    List<HostDrain> having = drains().havingOut(host);
-    if (drains().find(name) instanceof HostDrain named) {
+  private Request lookUp(String name, String host) throws Refusal {
+    List<Request> having = drains().havingOut(host);
+    if (drains().find(name) instanceof Request named) {
       return named;
     } else if (!name.isEmpty() || host.isEmpty()) {
       throw new Refusal("there is no drain of hosts named %s; see `waves drains`".formatted(name));
@@ -359,8 +389,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
     return having.getFirst();
   }
 
-  void pause(HostDrain drain, DrainPause pause) {
-    HostDrain.Builder next = drain.toBuilder();
+  void pause(Request drain, DrainPause pause) {
+    Request.Builder next = drain.toBuilder();
     put(DrainPauses.add(next, pause), "paused: " + pause.getReason());
   }
 
@@ -370,9 +400,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (why.isEmpty()) {
       FailedChecks.accept(ledger, FailedChecks.EVACUATION);
     }
-    AskDrain night = AskDrain.newBuilder().setName(Goal.EVACUATION).build();
+
     new EventRecords(ledger, epochMs)
-        .ofDrain(Kind.DRAIN, night, "", why.isEmpty() ? "resumed" : "paused: " + why);
+        .ofDrain(Kind.DRAIN, Goal.EVACUATION, "", why.isEmpty() ? "resumed" : "paused: " + why);
   }
 
   /**
@@ -383,9 +413,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
   String followFiles() {
     SiteIndex files = ledger.fleet().files();
     String note = "";
-    for (HostDrain drain : drains().open()) {
-      HostDrain.Builder next = drain.toBuilder();
-      Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getAsked()));
+    for (Request drain : drains().open()) {
+      Request.Builder next = drain.toBuilder();
+      Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getSubject()));
       List<String> owed =
           Stream.concat(drain.getWaitingList().stream(), drain.getDroppedList().stream()).toList();
 
@@ -397,14 +427,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
       next.clearWithRack()
           .addAllWithRack(
               Stream.concat(
-                      drain.getWithRackList().stream(),
-                      HostDrains.withRack(drain.getAsked(), files).stream())
+                      drain.getWithRackList().stream(), HostDrains.withRack(drain, files).stream())
                   .distinct()
                   .toList());
       if (next.getDroppedCount() > drain.getDroppedCount()) {
         note =
             "the files lack %s, which drain %s has yet to empty"
-                .formatted(next.getDropped(0), drain.getAsked().getName());
+                .formatted(next.getDropped(0), drain.getName());
       }
       Iterables.concat(drain.getOutList(), drain.getBackList()).forEach(waiting::remove);
       put(next.clearWaiting().addAllWaiting(waiting), "");
@@ -413,13 +442,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   /** Stores the drain, with as many hosts out as it may have. With none left, it ends. */
-  private void put(HostDrain.Builder next, String news) {
-    AskDrain asked = next.getAsked();
+  private void put(Request.Builder next, String news) {
+    String name = next.getName();
     List<String> waiting = List.copyOf(next.getWaitingList());
-    int free = asked.getAtOnce() == 0 ? waiting.size() : asked.getAtOnce() - next.getOutCount();
+    int free = next.getAtOnce() == 0 ? waiting.size() : next.getAtOnce() - next.getOutCount();
     // A pause keeps the next host from its turn. Where no host waits for a turn, each is out at
     // once.
-    boolean rolls = free - next.getBackCount() < waiting.size() && asked.getAtOnce() != 0;
+    boolean rolls = free - next.getBackCount() < waiting.size() && next.getAtOnce() != 0;
     int going = next.getPaused().isEmpty() || !rolls ? Math.min(free, waiting.size()) : 0;
     next.addAllOut(waiting.subList(0, going))
         .clearWaiting()
@@ -428,27 +457,27 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (ends) {
       next.setGivenUp(next.getGivenUp() + next.getDroppedCount());
     }
-    HostDrain old =
-        requireNonNullElse(drains().find(asked.getName()), HostDrain.getDefaultInstance());
+    Request old = requireNonNullElse(drains().find(name), Request.getDefaultInstance());
     drains().put(next.setEndedEpochMs(ends ? epochMs : 0).build());
     if (old.getId() != next.getId()) {
       drains().forgetOldest();
     }
     Set<String> was = new TreeSet<>(old.getOutList());
     Set<String> now = new TreeSet<>(next.getOutList());
-    boolean sameTerms = old.getAsked().equals(asked) && old.getPaused().equals(next.getPaused());
+    boolean sameTerms =
+        asCommand(old).equals(asCommand(next)) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
     if ((ends || (old.getBackCount() == 0 && next.getBackCount() > 0))
-        && HostDrains.emptiesAll(HostDrains.inEffect(next), asked.getHall())) {
+        && HostDrains.emptiesAll(next, next.getSubject().getHall())) {
       // Its guests may now stay in that hall, or other drains' no longer follow them.
       ledger.fleet().refreshOn(drains().out());
     }
     var told = new EventRecords(ledger, epochMs);
-    Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, asked, host, ""));
+    Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, name, host, ""));
     if (ends || !news.isEmpty()) {
-      told.ofDrain(Kind.DRAIN, asked, "", ends ? "ended" : news);
+      told.ofDrain(Kind.DRAIN, name, "", ends ? "ended" : news);
     }
-    Sets.difference(now, was).forEach(host -> told.ofDrain(Kind.HOST_OUT, asked, host, ""));
+    Sets.difference(now, was).forEach(host -> told.ofDrain(Kind.HOST_OUT, name, host, ""));
   }
 
   private HostDrains drains() {

@@ -33,7 +33,7 @@ final class Dropouts {
   private static boolean isOfNight(Ledger ledger, VmState vm) {
     List<String> hosts = ledger.emptying().getHostsList();
     return vm.askedHall().equals(ledger.fleet().evacuationHall())
-        && (vm.assignment().hasOriginalHost()
+        && (vm.evacuation().hasHome()
             || ledger.emptying().getWholeHall()
             || (hosts.isEmpty() && !ledger.fleet().isReturning())
             || hosts.contains(vm.host().name())

@@ -12,18 +12,18 @@ import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationClock;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.Assignment;
-import waves.control.proto.Drain;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Membership;
 import waves.control.proto.PublishedMove;
 import waves.control.proto.Reply;
+import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
 import waves.site.Evacuation;
 import waves.site.Vm;
 
 /** Applies the commands that say what is emptied, and when. */
-record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epochMs) {
+record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long epochMs) {
 
   Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
     if (request.getBack()) {
@@ -65,17 +65,16 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
       leaveOpenUntil(start != null ? start : ledger.clock().startEpochMs());
     }
     List<VmState> leaving = requests.onOrBoundFor(scope);
-    Drain.Builder drain =
-        Drain.newBuilder()
-            .setEmpties(empties)
+    Request.Builder drain =
+        Request.newBuilder()
+            .setKind(Request.Kind.EVACUATE)
+            .setSubject(empties)
             .addAllToHalls(next.toHalls())
             .setWithFiles(intake != null);
     Reply.Builder reply = send(leaving, drain).setMessage(note);
     requests.liftCancels(scope);
     List<String> ended = new MovesBack(ledger).callOff(scope);
-    Stream.concat(
-            ended.stream(),
-            leaving.stream().filter(vm -> vm.request().hasUndo()).map(VmState::name))
+    Stream.concat(ended.stream(), leaving.stream().filter(vm -> vm.hasMove()).map(VmState::name))
         .findFirst()
         .ifPresent(
             vm -> Commands.addNote(reply, "this calls off moves back, such as that of " + vm));
@@ -92,7 +91,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         && fleet.hostDrains().filling(fleet.files()) != null
         && !ledger.emptying().getWholeHall()) {
       fleet.keepEmptied();
-      fleet.drains().setOpenUntilStart(fleet.hostDrains().lastId());
+      fleet.scopes().setOpenUntilStart(fleet.hostDrains().lastId());
     }
   }
 
@@ -113,7 +112,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
             .noneMatch(vm -> vm.pending() && !scope.contains(vm.host().name()))
         && ledger.fleet().all().stream()
             .noneMatch(vm ->
-                vm.assignment().hasOriginalHost()
+                vm.evacuation().hasHome()
                     ? vm.cancelled() && vm.present() && !vm.excluded()
                     : hasLeft(vm));
   }
@@ -122,8 +121,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   private boolean hasOutgrownReturn() {
     Fleet fleet = ledger.fleet();
     return isSwappedReturn()
-        && fleet.drains().all().stream().anyMatch(Drain::getEvacuates)
-        && fleet.all().stream().anyMatch(vm -> !vm.assignment().hasOriginalHost() && hasLeft(vm));
+        && fleet.requests().all().stream().anyMatch(one -> one.getKind() == Request.Kind.EVACUATE)
+        && fleet.all().stream().anyMatch(vm -> !vm.evacuation().hasHome() && hasLeft(vm));
   }
 
   private boolean isSwappedReturn() {
@@ -156,14 +155,13 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
       if (vm.journey().getSwitchedEpochMs() == 0
           && !fleet.files().isBeingEmptied(vm.host().name())) {
         fleet.changeJourney(
-            vm.name(),
-            journey -> journey.setHome(vm.assignment().getOriginalHost()).setOwedHome(true));
+            vm.name(), journey -> journey.setHome(vm.evacuation().getHome()).setOwedHome(true));
       }
-      fleet.assign(vm.name(), next -> next.clearOriginalHost().clearFromAnyHall());
-      if (vm.assignment().getFromAnyHall()
+      fleet.assign(vm.name(), next -> next.clearHome().clearFromAnyHall());
+      if (vm.evacuation().getFromAnyHall()
           && vm.pending()
           && !fleet.files().isEitherHall(vm.host().hall())) {
-        new MovesBack(ledger).fetch(fleet.get(vm.name()), vm.askedHall());
+        new MovesBack(ledger).fetch(fleet.get(vm.name()));
       }
     }
   }
@@ -174,7 +172,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
   }
 
-  private Reply.Builder send(List<VmState> leaving, Drain.Builder drain) {
+  private Reply.Builder send(List<VmState> leaving, Request.Builder drain) {
     List<VmState> asked = requests.ask(leaving, drain);
     return Reply.newBuilder().setVms((int) asked.stream().filter(VmState::due).count());
   }
@@ -191,9 +189,9 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
     Set<String> afresh = fleet.withMates(asked).stream().map(VmState::name).collect(toSet());
     for (VmState vm : fleet.copyOfAll()) {
-      boolean pinned = vm.assignment().getWindowsFromEpochMs() != 0;
+      boolean pinned = vm.evacuation().getWindowsFromEpochMs() != 0;
       if (afresh.contains(vm.name()) && pinned) {
-        fleet.assign(vm.name(), Assignment.Builder::clearWindowsFromEpochMs);
+        fleet.assign(vm.name(), Membership.Builder::clearWindowsFromEpochMs);
       } else if (!afresh.contains(vm.name()) && !pinned && !vm.goalHall().isEmpty()) {
         fleet.assign(vm.name(), next -> next.setWindowsFromEpochMs(fromMs));
       }
@@ -217,7 +215,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
   private Reply.Builder goBack(Evacuate request) throws Refusal {
     boolean outgrown = hasOutgrownReturn();
-    if (outgrown && ledger.fleet().drains().all().stream().noneMatch(Drain::getWithFiles)) {
+    if (outgrown && ledger.fleet().requests().all().stream().noneMatch(Request::getWithFiles)) {
       throw new Refusal(
           "an evacuation has followed the last return with no files, so nothing says which way the links' counters count; repeat `waves evacuate` with files for %s, and then this"
               .formatted(ledger.fleet().files().fromHall()));
@@ -239,13 +237,17 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
     fetch(returning().stream().filter(this::isInFurtherHall));
     Reply.Builder reply =
-        send(returning(), Drain.newBuilder().addToHalls(ledger.fleet().evacuationHall()));
+        send(
+            returning(),
+            Request.newBuilder()
+                .setKind(Request.Kind.RETURN)
+                .addToHalls(ledger.fleet().evacuationHall()));
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
     ledger.fleet().reopen(host -> host.hall().equals(ledger.fleet().evacuationHall()));
     List<String> displaced =
         returning().stream()
-            .filter(vm -> vm.due() && !isOpen(vm.assignment().getOriginalHost()))
+            .filter(vm -> vm.due() && !isOpen(vm.evacuation().getHome()))
             .map(VmState::name)
             .toList();
     if (!displaced.isEmpty()) {
@@ -261,15 +263,13 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   private void dropFormerMates() {
     Set<String> groups =
         returning().stream()
-            .filter(vm -> !vm.assignment().getOriginalHost().isEmpty() && !vm.group().isEmpty())
+            .filter(vm -> !vm.evacuation().getHome().isEmpty() && !vm.group().isEmpty())
             .map(VmState::group)
             .collect(toSet());
     returning().stream()
         .filter(vm ->
-            vm.cancelled()
-                && vm.assignment().getOriginalHost().isEmpty()
-                && !groups.contains(vm.group()))
-        .forEach(vm -> ledger.fleet().assign(vm.name(), Assignment.Builder::clear));
+            vm.cancelled() && vm.evacuation().getHome().isEmpty() && !groups.contains(vm.group()))
+        .forEach(vm -> ledger.fleet().assign(vm.name(), Membership.Builder::clear));
   }
 
   /**
@@ -310,7 +310,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
         back.declare(own.withRules(own.rules().withWindow(null, null)), vm.declared().getSource());
       }
       if (way.hosts().get(vm.name()) instanceof String host) {
-        back.assign(vm.name(), next -> next.setOriginalHost(host));
+        back.assign(vm.name(), next -> next.setHome(host));
       }
     }
     fetch(further.stream().filter(vm -> back.find(vm.name()) != null));
@@ -321,7 +321,7 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
   }
 
   private List<VmState> returning() {
-    return ledger.fleet().all().stream().filter(vm -> vm.assignment().hasOriginalHost()).toList();
+    return ledger.fleet().all().stream().filter(vm -> vm.evacuation().hasHome()).toList();
   }
 
   private boolean isOpen(String host) {
@@ -337,8 +337,8 @@ record Evacuations(Ledger ledger, Requests requests, HostRecords hosts, long epo
     }
     Fleet fleet = ledger.fleet();
     fleet.copyOfAll().stream()
-        .filter(vm -> vm.assignment().hasPublished())
-        .forEach(vm -> fleet.assign(vm.name(), Assignment.Builder::clearPublished));
+        .filter(vm -> vm.evacuation().hasPublished())
+        .forEach(vm -> fleet.assign(vm.name(), Membership.Builder::clearPublished));
     for (PublishedMove move : plan) {
       if (fleet.find(move.getVm()) != null) {
         fleet.assign(move.getVm(), next -> next.setPublished(move.toBuilder().clearVm()));

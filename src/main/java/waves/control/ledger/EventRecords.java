@@ -8,13 +8,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
-import waves.control.proto.AskDrain;
 import waves.control.proto.Attempt;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
+import waves.control.proto.Request;
 import waves.planner.work.Goal;
 import waves.site.Host;
 
@@ -72,8 +71,8 @@ public record EventRecords(Ledger ledger, long epochMs) {
 
   private List<EventRecord.Builder> openDrains() {
     List<EventRecord.Builder> open = new ArrayList<>();
-    for (HostDrain drain : ledger.fleet().hostDrains().open()) {
-      String name = drain.getAsked().getName();
+    for (Request drain : ledger.fleet().hostDrains().open()) {
+      String name = drain.getName();
       open.add(aboutDrain(Kind.DRAIN, name).setReason("asked for"));
       drain.getOutList().forEach(host -> open.add(aboutDrain(Kind.HOST_OUT, name).setHost(host)));
       if (!drain.getPaused().isEmpty()) {
@@ -94,8 +93,8 @@ public record EventRecords(Ledger ledger, long epochMs) {
     add(about(kind, attempt).setReason(reason));
   }
 
-  void ofDrain(Kind kind, AskDrain drain, String host, String reason) {
-    add(aboutDrain(kind, drain.getName()).setHost(host).setReason(reason));
+  void ofDrain(Kind kind, String drain, String host, String reason) {
+    add(aboutDrain(kind, drain).setHost(host).setReason(reason));
   }
 
   /** Tells of a preparation that an entry has begun or ended, whichever command did that. */

@@ -17,8 +17,8 @@ import waves.control.proto.Cost;
 import waves.control.proto.DrainPause;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.FailedCheck;
-import waves.control.proto.HostDrain;
 import waves.control.proto.ObservedVm.Check;
+import waves.control.proto.Request;
 import waves.site.Shell;
 
 /** The guests that were unwell after a move. Too many of them pause the drain that moved them. */
@@ -158,8 +158,8 @@ public final class FailedChecks {
           vm.observed().getFailedCheck().getDrainsList().contains(EVACUATION)
               ? vm.leftHost()
               : vm.observed().getDrainedFrom().getHost();
-      for (HostDrain drain : ledger.fleet().hostDrains().havingOut(left)) {
-        String name = drain.getAsked().getName();
+      for (Request drain : ledger.fleet().hostDrains().havingOut(left)) {
+        String name = drain.getName();
         steps.add(
             hasLostTooMany(ledger, drain.getId())
                 ? Shell.option("waves drain --end", name)

@@ -16,19 +16,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.ledger.rows.Drains;
+import waves.control.ledger.rows.EvacuationScopes;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.Requests;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmTable;
 import waves.control.proto.AgentState;
-import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.Journey;
+import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.SplitState;
@@ -43,8 +44,9 @@ import waves.site.Vm;
  * VM's state again, and no other's.
  */
 public final class Fleet {
-  private final Drains drains = new Drains();
-  private final HostDrains hostDrains = new HostDrains(drains);
+  private final Requests requests = new Requests();
+  private final EvacuationScopes scopes = requests.scopes();
+  private final HostDrains hostDrains = requests.named();
   private final CloudRows cloud = new CloudRows();
   private final Splits splits = new Splits(this);
   private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
@@ -203,13 +205,17 @@ public final class Fleet {
     return index;
   }
 
-  Drains drains() {
-    return drains;
+  Requests requests() {
+    return requests;
+  }
+
+  EvacuationScopes scopes() {
+    return scopes;
   }
 
   /** Whether the evacuation empties the host, or a drain has it out. */
   public boolean isDrained(Host host) {
-    return drains.emptying(host) != 0 || hostDrains().out().contains(host.name());
+    return scopes.emptying(host) != 0 || hostDrains().out().contains(host.name());
   }
 
   public HostDrains hostDrains() {
@@ -359,7 +365,7 @@ public final class Fleet {
           if (!attempt.getDrainsOnly()) {
             change.accept(row.getJourneyBuilder());
           }
-          DrainJourneys.change(row, attempt, change);
+          Journeys.change(row, attempt, change);
         });
   }
 
@@ -370,8 +376,8 @@ public final class Fleet {
     replace(derive(old.declared(), old.listed(), old.observed(), row.build()));
   }
 
-  void assign(String vm, Consumer<Assignment.Builder> change) {
-    request(vm, row -> change.accept(row.getAssignmentBuilder()));
+  void assign(String vm, Consumer<Membership.Builder> change) {
+    request(vm, row -> change.accept(row.getEvacuationBuilder()));
   }
 
   /** Derives the VM's state again, after a change of its group's state or of the drains. */
@@ -396,15 +402,15 @@ public final class Fleet {
    * earlier drains.
    */
   void keepEmptied() {
-    drains.keepEmpty(
-        drains.emptiedAfter(0, files).stream()
-            .filter(host -> residents(host).isEmpty() && drains.isEvacuating(host(host)))
+    scopes.keepEmpty(
+        scopes.emptiedAfter(0, files).stream()
+            .filter(host -> residents(host).isEmpty() && scopes.isEvacuating(host(host)))
             .toList());
   }
 
   /** The same for all the hall that is being emptied, when no command is behind a move into it. */
   void keepHallShut() {
-    drains.keepEmpty(
+    scopes.keepEmpty(
         racksToEmpty().values().stream()
             .map(Host::name)
             .filter(host -> residents(host).isEmpty())
@@ -414,20 +420,20 @@ public final class Fleet {
 
   /** For a command that asks for guests on these hosts. */
   void reopen(Predicate<Host> hosts) {
-    if (drains.reopen(name -> findHost(name) instanceof Host host && hosts.test(host))) {
+    if (scopes.reopen(name -> findHost(name) instanceof Host host && hosts.test(host))) {
       followScopes();
     }
   }
 
   /** Holds the evacuation's moves out of the hall for this reason, or with none lets them go on. */
   void pauseEvacuation(String why) {
-    drains.paused = why;
+    scopes.paused = why;
     copyOfAll().stream().filter(VmState::due).forEach(this::refresh);
   }
 
   /** Why the evacuation alone is paused, or nothing. */
   public String evacuationPaused() {
-    return drains.paused;
+    return scopes.paused;
   }
 
   /** After a change of the drains that have these hosts out. */
@@ -441,9 +447,9 @@ public final class Fleet {
   /** Says whether that may have changed a goal. */
   boolean setBeforeStart(boolean isBefore) {
     boolean before = isBefore && !hostDrains.out().isEmpty();
-    boolean closes = drains.isOpenUntilStart() && (!isBefore || !hostDrains.needsOpenHall(files));
+    boolean closes = scopes.isOpenUntilStart() && (!isBefore || !hostDrains.needsOpenHall(files));
     if (closes) {
-      drains.setOpenUntilStart(0);
+      scopes.setOpenUntilStart(0);
       followScopes();
     }
     if (hostDrains.beforeStart == before) {
@@ -467,7 +473,8 @@ public final class Fleet {
       vms.replace(next);
     }
     index.follow(old, next, files.fromHall());
-    drains.reassigned(old == null ? 0 : old.assignment().getDrain(), next.assignment().getDrain());
+    requests.followMembers(
+        old == null ? RequestedVm.getDefaultInstance() : old.request(), next.request());
   }
 
   /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
@@ -476,7 +483,7 @@ public final class Fleet {
     for (VmState vm : leaving) {
       VmState old = requireNonNull(byName.remove(vm.name()));
       index.follow(old, null, files.fromHall());
-      drains.reassigned(old.assignment().getDrain(), 0);
+      requests.followMembers(old.request(), RequestedVm.getDefaultInstance());
       vms.delete(old);
     }
   }

@@ -37,11 +37,11 @@ final class FullHalls {
     HostDrains drains = fleet.hostDrains();
     List<String> members =
         drains.open().stream()
-            .filter(drain -> drain.getAsked().getToHallsCount() > 1)
+            .filter(drain -> drain.getToHallsCount() > 1)
             .flatMap(drain ->
                 drain.getOutList().stream()
                     .filter(host ->
-                        drain.getAsked().getToHallsList().stream()
+                        drain.getToHallsList().stream()
                             .anyMatch(hall -> fleet.files().hasHostIn(hall, host))))
             .distinct()
             .flatMap(host -> fleet.residents(host).stream())
@@ -92,7 +92,7 @@ final class FullHalls {
   /** The roomiest first. */
   private List<Room> roomsIn(String hall) {
     return fleet.files().hostsOf(hall).stream()
-        .filter(host -> ledger.controls().takesVms(host.name()) && !fleet.drains().closes(host))
+        .filter(host -> ledger.controls().takesVms(host.name()) && !fleet.scopes().closes(host))
         .map(this::roomOn)
         .sorted(Comparator.comparingLong(Room::bytes).reversed())
         .toList();

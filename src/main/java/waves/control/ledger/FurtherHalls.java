@@ -6,7 +6,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.Assignment;
+import waves.control.proto.Membership;
 
 /** Says when the evacuation's requests reach into a hall that it neither empties nor fills. */
 record FurtherHalls(Fleet fleet) {
@@ -45,9 +45,9 @@ record FurtherHalls(Fleet fleet) {
   /** For a later drain to such a hall, which takes the place of the moves of those yet to go. */
   void endFetches(List<VmState> drained) {
     for (VmState vm : drained) {
-      if (Requests.isFetchedByAMove(vm)
+      if (MoveCommands.isFetchedByAMove(vm)
           && fleet.withMates(List.of(vm)).stream().noneMatch(one -> has(one.host().hall()))) {
-        fleet.assign(vm.name(), Assignment.Builder::clearFromAnyHall);
+        fleet.assign(vm.name(), Membership.Builder::clearFromAnyHall);
       }
     }
   }

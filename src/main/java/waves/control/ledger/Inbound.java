@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.rows.Request;
-import waves.control.ledger.rows.Request.Kind;
+import waves.control.ledger.rows.Demand;
+import waves.control.ledger.rows.Demand.Kind;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
@@ -17,9 +17,9 @@ import waves.site.Host;
 /**
  * The moves into the hall that is being emptied which can still begin with no further command. A VM
  * that was asked back may go to any host, and one of a host drain, or whose move undoes one, to any
- * that is not {@link waves.control.ledger.rows.Drains#closes closed}. A declared group that is
- * split may turn back by itself, but {@link #mayEnter} keeps that to hosts which were never called
- * empty.
+ * that is not {@link waves.control.ledger.rows.EvacuationScopes#closes closed}. A declared group
+ * that is split may turn back by itself, but {@link #mayEnter} keeps that to hosts which were never
+ * called empty.
  *
  * @param returning the first of the VMs that were asked back and may yet need a host, if any
  * @param groupByHost the hosts that are kept for a group's way back
@@ -79,7 +79,7 @@ public record Inbound(
         returning,
         groupByHost,
         filler,
-        filler.isEmpty() ? Set.of() : fleet.drains().fillable(fleet.files()),
+        filler.isEmpty() ? Set.of() : fleet.scopes().fillable(fleet.files()),
         startingByHost);
   }
 
@@ -150,10 +150,10 @@ public record Inbound(
    * found to run.
    */
   private static boolean isAskedInto(Fleet fleet, VmState vm, Kind kind) {
-    return vm.first(kind) instanceof Request request
+    return vm.first(kind) instanceof Demand request
         && request.halls().contains(fleet.files().fromHall())
         && !vm.excluded()
-        && (request.state() != Request.State.CANCELLED
+        && (request.state() != Demand.State.CANCELLED
             || (fleet.isCrossing(vm.group()) && fleet.groups().of(vm.group()).drainedTo() == null));
   }
 
@@ -169,7 +169,7 @@ public record Inbound(
       return fleet.groups().isAway(vm) && host.name().equals(vm.leftHost());
     }
     return !host.hall().equals(hall)
-        || (fills(fleet, vm) && !fleet.drains().closes(host))
+        || (fills(fleet, vm) && !fleet.scopes().closes(host))
         || isAskedInto(fleet, vm, Kind.EVACUATION)
         || host.name().equals(vm.leftHost())
         || hasTakenAMate(fleet, vm, host)

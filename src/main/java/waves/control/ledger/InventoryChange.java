@@ -122,7 +122,7 @@ final class InventoryChange {
     if (!next.fromHall().equals(change.old().fromHall())) {
       ledger.transfers().setPreparingSince(0);
     }
-    fleet.drains().stopEmptying();
+    fleet.scopes().stopEmptying();
     ledger.endStaging();
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));
   }
@@ -176,10 +176,10 @@ final class InventoryChange {
     }
     if (!goesOn) {
       observed.setJourney(nextJourney(known, observed.getHost())).clearUnlanded();
-      request.clearAssignment();
+      request.clearEvacuation();
     } else if (next.findHost(observed.getHost()) == null && known.standing() == Standing.MET) {
       // Without its host, nothing would show that its request was met.
-      request.getAssignmentBuilder().clearDrain();
+      request.getEvacuationBuilder().clearRequest();
     }
     fleet.declare(
         known.id(), row, listed ? Source.FILES : source, observed.build(), request.build());
@@ -208,9 +208,9 @@ final class InventoryChange {
   /** A VM that no return has yet taken home still belongs there, if the halls change again. */
   private Journey nextJourney(VmState known, String owner) {
     String original =
-        changesOnlyTargets() && !known.assignment().hasOriginalHost()
+        changesOnlyTargets() && !known.evacuation().hasHome()
             ? known.home()
-            : known.assignment().getOriginalHost();
+            : known.evacuation().getHome();
     boolean dropped =
         !original.isEmpty()
             && next.findHost(original) == null
@@ -222,7 +222,7 @@ final class InventoryChange {
 
   /** Exclusions and the moves that undo a drain's outlast an evacuation, and bind new mates too. */
   private boolean sharesRequests(@Nullable VmState old, VmState vm) {
-    return vm.request().hasUndo() || !vm.group().equals(old == null ? "" : old.group());
+    return vm.hasMove() || !vm.group().equals(old == null ? "" : old.group());
   }
 
   /**
@@ -246,6 +246,6 @@ final class InventoryChange {
     return old == null
         || regrouped
         || (turnsUp && vm.present())
-        || fleet.drains().emptying(old.host()) < fleet.drains().emptying(vm.host());
+        || fleet.scopes().emptying(old.host()) < fleet.scopes().emptying(vm.host());
   }
 }

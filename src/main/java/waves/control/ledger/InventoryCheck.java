@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import waves.control.ledger.inventory.Intake.Difference;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
-import waves.control.proto.Undo;
 import waves.site.Link;
 import waves.site.Shell;
 import waves.site.Vm;
@@ -135,16 +135,13 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
 
   /** A move back to another hall takes the whole group along. */
   private static void requireOneWayBack(String group, List<VmState> members) throws Refusal {
-    if (MovesBack.sharedBy(members) instanceof Undo shared) {
+    if (MovesBack.sharedBy(members) instanceof OwnMove shared) {
       for (VmState vm : members) {
-        String hall =
-            vm.request().hasUndo()
-                ? vm.request().getUndo().getToHall()
-                : vm.due() ? vm.askedHall() : shared.getToHall();
-        if (!hall.equals(shared.getToHall())) {
+        String hall = vm.hasMove() ? vm.move().hall() : vm.due() ? vm.askedHall() : shared.hall();
+        if (!hall.equals(shared.hall())) {
           throw new Refusal(
               "the files put %s, which was asked to move to %s, in group %s, which is to move back to %s; `waves cancel` one of them, and give the files again"
-                  .formatted(vm.name(), hall, group, shared.getToHall()));
+                  .formatted(vm.name(), hall, group, shared.hall()));
         }
       }
     }
@@ -176,7 +173,7 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
     if (mate.excluded() && !asked.excluded()) {
       conflict = "is excluded";
       wayOn = "`waves exclude` both or neither";
-    } else if (mate.assignment().getCancelled() && !asked.assignment().getCancelled()) {
+    } else if (mate.evacuation().getCancelled() && !asked.evacuation().getCancelled()) {
       conflict = "is cancelled";
     } else if (!mate.goalHall().isEmpty() && !mate.goalHall().equals(hall)) {
       conflict = "was asked to be in " + mate.goalHall();

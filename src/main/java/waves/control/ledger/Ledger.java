@@ -213,7 +213,7 @@ public final class Ledger {
     }
     changed.forEach(copies::follow);
     changed.forEach(booked::follow);
-    fleet.drains().dropUnused();
+    fleet.requests().dropUnused();
     if (entry.hasCommand() || entry.hasReconcile() || workRevision != workBefore) {
       booked.reviewAll();
       told.review();
@@ -233,7 +233,7 @@ public final class Ledger {
   /** All the hosts that drains are to empty. */
   public Scope emptying() {
     if (emptying == null) {
-      emptying = fleet.drains().union(fleet.files());
+      emptying = fleet.scopes().union(fleet.files());
     }
     return emptying;
   }

@@ -37,7 +37,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
 
   private static boolean isSingledOut(VmState vm) {
     return vm.excluded()
-        || vm.assignment().getCancelled()
+        || vm.evacuation().getCancelled()
         || vm.request().hasMaxDowntimeS()
         || vm.request().hasMaxThrottle();
   }
@@ -47,7 +47,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
     boolean goesOn = ledger.fleet().files().hasHallsOf(files);
     boolean hasHost = files.findHost(vm.host().name()) != null;
     return isSingledOut(vm)
-        || vm.request().hasUndo()
+        || vm.hasMove()
         || isNeededByADrain(vm)
         || !ledger.attempts().ofVm(vm.name()).isEmpty()
         || (hasHost && vm.keepsDistance() && !vm.inFiles())
@@ -61,7 +61,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
    */
   private boolean isNeededByADrain(VmState vm) {
     return (vm.observed().hasDrainedFrom()
-            || DrainJourneys.served(vm.observed()).anyMatch(ledger.fleet().hostDrains()::has))
+            || Journeys.requests(vm).anyMatch(ledger.fleet().hostDrains()::has))
         && ledger.fleet().all().size() <= listed() + SPARE_VMS / 2;
   }
 

@@ -17,13 +17,13 @@ import waves.control.proto.Abort;
 import waves.control.proto.Admitted;
 import waves.control.proto.AgentState;
 import waves.control.proto.Allowance;
-import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
 import waves.control.proto.Commit;
 import waves.control.proto.Cost;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Journey;
+import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm.Check;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.Outcome;
@@ -107,11 +107,11 @@ record MoveRecords(
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.get(attempt.getVm());
     attempt.clearDrains().addAllDrains(vm.drains()).setDrainsOnly(vm.drainsOnly());
-    DrainJourneys.begin(fleet, vm);
+    Journeys.begin(fleet, vm);
     fleet
         .hostDrains()
         .count(
-            attempt.build(),
+            attempt.getDrainsList(),
             drain -> drain.setFirstMoveEpochMs(orNow(drain.getFirstMoveEpochMs())));
     return attempt;
   }
@@ -205,19 +205,7 @@ record MoveRecords(
     if (!isInHall(fleet, attempt)) {
       Dropouts.noteIfFirstLate(ledger, vm, epochMs);
     }
-    fleet.changeJourney(
-        attempt,
-        journey -> {
-          journey
-              .setEarlierSwitchedEpochMs(journey.getSwitchedEpochMs())
-              .setSwitchedEpochMs(epochMs)
-              .setEarlierSwitchedTo(journey.getSwitchedTo())
-              .setSwitchedTo(attempt.getDestination())
-              .clearFinalCopyS();
-          if (commit.hasFinalCopyS()) {
-            journey.setFinalCopyS(commit.getFinalCopyS());
-          }
-        });
+    fleet.changeJourney(attempt, journey -> Journeys.switchOver(journey, attempt, commit, epochMs));
     fleet.observe(
         vm.name(),
         row -> {
@@ -232,17 +220,13 @@ record MoveRecords(
           } else if (vm.journey().getSwitchedEpochMs() == 0) {
             journey.setFirstHost(vm.home());
           }
-          DrainJourneys.change(
+          Journeys.change(
               row,
               attempt,
               own ->
                   own.setFirstHost(
                       own.getFirstHost().isEmpty() ? attempt.getSource() : own.getFirstHost()));
-          if (row.hasDrainJourney()) {
-            // A move back has undone the drain's move, and is not itself undone.
-            boolean drained = attempt.getDrainsOnly() && !vm.request().hasUndo();
-            row.getDrainJourneyBuilder().setLeftHost(drained ? attempt.getSource() : "");
-          }
+
           if (!isInHall(fleet, attempt)) {
             journey
                 .setHome(leaves ? attempt.getSource() : vm.home())
@@ -258,18 +242,19 @@ record MoveRecords(
         && fleet.get(vm.name()).unmet()
         && !hasMateToMove(vm)) {
       // The host drain came later, so the evacuation does not fetch the VM again.
-      fleet.assign(vm.name(), Assignment.Builder::clearDrain);
+      fleet.assign(vm.name(), Membership.Builder::clearRequest);
     }
     fleet
         .hostDrains()
         .count(
-            attempt, drain -> drain.setMoved(drain.getMoved() + 1).setLastSwitchEpochMs(epochMs));
+            attempt.getDrainsList(),
+            drain -> drain.setMoved(drain.getMoved() + 1).setLastSwitchEpochMs(epochMs));
     told.ofMove(Kind.SWITCHOVER, attempt, "");
   }
 
   private boolean entersAheadOfTheNight(Attempt attempt) {
     Fleet fleet = ledger.fleet();
-    return fleet.drains().isOpenUntilStart()
+    return fleet.scopes().isOpenUntilStart()
         && fleet.files().isBeingEmptied(attempt.getDestination())
         && !isInHall(fleet, attempt);
   }
@@ -323,7 +308,7 @@ record MoveRecords(
     if (attempt.getDoubted()
         && attempt.getOutcome() == Outcome.ABORTED
         && ledger.fleet().find(attempt.getVm()) instanceof VmState vm) {
-      Journey journey = attempt.getDrainsOnly() ? vm.observed().getDrainJourney() : vm.journey();
+      Journey journey = Journeys.of(vm, attempt);
       told.ofMove(Kind.ABORTED, attempt, journey.getLastFailure());
     }
   }
@@ -332,7 +317,7 @@ record MoveRecords(
   private void followScope(Attempt attempt) {
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.get(attempt.getVm());
-    if (fleet.drains().emptying(vm.host()) > vm.assignment().getDrain()) {
+    if (fleet.scopes().emptying(vm.host()) > vm.evacuation().getRequest()) {
       Newcomers.takeIn(fleet, List.of(vm.name()));
     }
   }
@@ -536,14 +521,10 @@ record MoveRecords(
     }
     fleet.observe(attempt.getVm(), row -> row.setHost(host).setUnlanded(noCopy));
     fleet.changeJourney(
-        attempt,
-        journey ->
-            journey
-                .setSwitchedEpochMs(journey.getEarlierSwitchedEpochMs())
-                .setSwitchedTo(journey.getEarlierSwitchedTo())
-                .clearFinalCopyS()
-                .setLastFailure(reason));
-    fleet.hostDrains().count(attempt, drain -> drain.setMoved(drain.getMoved() - 1));
+        attempt, journey -> Journeys.revert(journey, attempt).setLastFailure(reason));
+    fleet
+        .hostDrains()
+        .count(attempt.getDrainsList(), drain -> drain.setMoved(drain.getMoved() - 1));
     told.ofMove(Kind.REVERTED, attempt, reason);
     new MovesBack(ledger).follow(attempt.getVm());
     review(fleet.get(attempt.getVm()).group(), attempt);
@@ -575,7 +556,7 @@ record MoveRecords(
   private void review(String group, Attempt cause) {
     Fleet fleet = ledger.fleet();
     boolean fetched =
-        fleet.get(cause.getVm()).assignment().getFromAnyHall()
+        fleet.get(cause.getVm()).evacuation().getFromAnyHall()
             && !fleet.files().isEitherHall(fleet.host(cause.getSource()).hall());
     boolean outlivedItsRequest =
         cause.getDoubted() && fleet.get(cause.getVm()).standing() == Standing.UNASKED;

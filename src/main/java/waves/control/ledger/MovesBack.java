@@ -2,7 +2,6 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,17 +14,18 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
-import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.Crossing;
 import waves.control.proto.DrainedFrom;
+import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
+import waves.control.proto.Request;
 import waves.control.proto.RequestedVm;
-import waves.control.proto.Undo;
 import waves.site.Host;
 import waves.site.Shell;
 
@@ -46,26 +46,24 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   /** The hall to which that takes it, or null. */
   private @Nullable String hallOf(VmState vm) {
     GroupState group = fleet.groups().of(vm.group());
-    if (sharedBy(fleet.withMates(List.of(vm))) instanceof Undo standing) {
-      return standing.getToHall();
+    if (sharedBy(fleet.withMates(List.of(vm))) instanceof OwnMove standing) {
+      return standing.hall();
     } else if (group.drainedTo() != null) {
       String own = requireNonNullElse(lastKnown(vm.leftHost()), vm.host()).hall();
       return group.retreatsTo() == null && group.isBehindIn(own)
           ? own
           : requireNonNull(group.split()).getFromHall();
-    } else if (vm.request().hasUndo()) {
-      return vm.request().getUndo().getToHall();
+    } else if (vm.hasMove()) {
+      return vm.move().hall();
     }
     DrainedFrom origin = originOfItOrItsGroup(vm);
     if (origin.getHost().isEmpty()
-        || (vm.pending()
-            && fleet.drains().get(vm.assignment().getDrain()).getAfterHostDrain()
-                >= origin.getDrain())) {
+        || (vm.pending() && vm.evacuation().getRequest() > origin.getDrain())) {
       return null;
     }
     Host left = requireNonNullElse(lastKnown(origin.getHost()), vm.host());
     // Only the evacuation's own move back outranks an earlier evacuate.
-    boolean evacuated = fleet.drains().emptying(left) != 0;
+    boolean evacuated = fleet.scopes().emptying(left) != 0;
     return evacuated && vm.inEitherHall() && !left.hall().equals(vm.host().hall())
         ? null
         : left.hall();
@@ -95,7 +93,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
 
   private boolean isEvacuated(String hall) {
     return hall.equals(fleet.files().fromHall())
-        && fleet.drains().emptiedAfter(0, fleet.files()).size() == fleet.racksToEmpty().size();
+        && fleet.scopes().emptiedAfter(0, fleet.files()).size() == fleet.racksToEmpty().size();
   }
 
   /** A switchover that has yet to land counts as if it had. */
@@ -118,27 +116,37 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     return DrainedFrom.newBuilder()
         .setHost(attempt.getSource())
         .setDrain(drain)
-        .setWindowsFromEpochMs(drains.has(drain) ? drains.get(drain).getWindowsFromEpochMs() : 0)
+        .setWindowsFromEpochMs(
+            drains.has(drain) ? drains.get(drain).getClock().getWindowsFromEpochMs() : 0)
         .build();
   }
 
   boolean meets(Attempt attempt) {
-    Undo undo = fleet.get(attempt.getVm()).request().getUndo();
-    return undo.getFromHost().equals(attempt.getSource())
-        && fleet.files().hasHostIn(undo.getToHall(), attempt.getDestination());
+    OwnMove undo = fleet.get(attempt.getVm()).move();
+    return undo.fromHost().equals(attempt.getSource())
+        && fleet.files().hasHostIn(undo.hall(), attempt.getDestination());
   }
 
   /** Sends each VM back. To another hall, its group goes too. */
   Reply.Builder ask(List<VmState> named) throws Refusal {
-    Map<String, Undo> undos = undos(named);
-    undos.forEach((vm, undo) -> fleet.request(vm, row -> row.setUndo(undo)));
-    undos.keySet().forEach(vm -> turnGroup(fleet.get(vm)));
-    Set<String> halls = undos.values().stream().map(Undo::getToHall).collect(toSet());
-    fleet.reopen(host -> halls.contains(host.hall()));
+    Map<String, OwnMove> moves = undos(named);
+    Map<String, Request> byHall = new TreeMap<>();
+    moves.forEach((vm, move) -> {
+      Request request =
+          byHall.computeIfAbsent(
+              move.hall(),
+              hall ->
+                  fleet
+                      .requests()
+                      .open(Request.newBuilder().setKind(Request.Kind.MOVE_BACK).addToHalls(hall)));
+      fleet.request(vm, row -> row.setMove(move.asMemberOf(request.getId())));
+    });
+    moves.keySet().forEach(vm -> turnGroup(fleet.get(vm)));
+    fleet.reopen(host -> byHall.containsKey(host.hall()));
     boolean closed =
-        undos.values().stream().map(Undo::getToHost).anyMatch(fleet.hostDrains().out()::contains);
+        moves.values().stream().map(OwnMove::home).anyMatch(fleet.hostDrains().out()::contains);
     return Reply.newBuilder()
-        .setVms(undos.size())
+        .setVms(moves.size())
         .setMessage(
             "this undoes a drain's move"
                 + (closed
@@ -146,21 +154,28 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                     : ""));
   }
 
+  /** Calls off the VM's own move, for a command that names it or its group. */
+  void end(VmState vm) {
+    if (vm.request().hasMove()) {
+      fleet.request(vm.name(), RequestedVm.Builder::clearMove);
+    }
+    fleet.groups().stopFollowing(vm.group());
+  }
+
   /** Its group goes the way that it was just asked to, whatever its mates were asked before. */
   private void turnGroup(VmState vm) {
     if (!crosses(vm)) {
       return;
     }
-    String hall = vm.request().getUndo().getToHall();
+    String hall = vm.move().hall();
     fleet.get(fleet.members(vm.group())).stream()
-        .filter(
-            mate -> mate.request().hasUndo() && !mate.request().getUndo().getToHall().equals(hall))
-        .forEach(mate -> fleet.request(mate.name(), RequestedVm.Builder::clearUndo));
+        .filter(mate -> mate.hasMove() && !mate.move().hall().equals(hall))
+        .forEach(this::end);
     fleet.groups().turnTo(vm.group(), hall);
   }
 
-  private Map<String, Undo> undos(List<VmState> named) throws Refusal {
-    Map<String, Undo> undos = new TreeMap<>();
+  private Map<String, OwnMove> undos(List<VmState> named) throws Refusal {
+    Map<String, OwnMove> undos = new TreeMap<>();
     Map<String, String> hallByGroup = new HashMap<>();
     for (VmState vm : named) {
       String hall = requireNonNull(hallOf(vm));
@@ -168,8 +183,8 @@ record MovesBack(Ledger ledger, Fleet fleet) {
       long fromMs =
           fleet.withMates(List.of(vm)).stream()
               .mapToLong(one ->
-                  one.request().hasUndo()
-                      ? one.request().getUndo().getWindowsFromEpochMs()
+                  one.hasMove()
+                      ? one.move().windowsFromEpochMs()
                       : origin(one).getWindowsFromEpochMs())
               .max()
               .orElseThrow();
@@ -185,10 +200,9 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                 .formatted(vm.group()));
       }
       for (VmState one : crosses ? fleet.withMates(List.of(vm)) : List.of(vm)) {
-        Undo own = one.request().getUndo();
-        if (own.getToHall().equals(hall)) {
-          undos.put(
-              one.name(), own.toBuilder().setAfterHostDrain(fleet.hostDrains().lastId()).build());
+        OwnMove own = one.move();
+        if (own.hall().equals(hall)) {
+          undos.put(one.name(), own);
         } else if (!crosses) {
           undos.putIfAbsent(one.name(), undo(one, hall, origin(one).getHost(), fromMs));
         } else if (!hall.equals(one.host().hall())) {
@@ -201,8 +215,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
 
   /** Where it was before a switchover that meets its request. */
   private String lastHall(VmState vm) {
-    return requireNonNullElse(fleet.findHost(vm.request().getUndo().getFromHost()), vm.host())
-        .hall();
+    return requireNonNullElse(fleet.findHost(vm.move().fromHost()), vm.host()).hall();
   }
 
   private void requireOpen(VmState vm, String hall) throws Refusal {
@@ -217,7 +230,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
           && claim.active()
           && claim.crosses()
           && !claim.halls().contains(hall)) {
-        String name = fleet.hostDrains().get(claim.drain()).getAsked().getName();
+        String name = fleet.hostDrains().get(claim.drain()).getName();
         throw new Refusal(
             "drain %s is moving group %s, and would take it again; run `%s` first"
                 .formatted(name, vm.group(), Shell.option("waves drain --pause", name)));
@@ -225,25 +238,22 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     }
   }
 
-  private Undo undo(VmState vm, String hall, String host, long windowsFromEpochMs) {
-    return Undo.newBuilder()
-        .setFromHost(vm.host().name())
-        .setToHall(hall)
-        .setToHost(host)
-        .setWindowsFromEpochMs(windowsFromEpochMs)
-        .setAfterHostDrain(fleet.hostDrains().lastId())
-        .build();
+  private static OwnMove undo(VmState vm, String hall, String host, long windowsFromEpochMs) {
+    return new OwnMove(0, hall, host, vm.host().name(), windowsFromEpochMs);
   }
 
-  /** Takes over the move back of a VM that runs in neither of the evacuation's halls. */
-  void fetch(VmState vm, String hall) {
-    Assignment asked = vm.assignment();
+  /**
+   * Goes on with the evacuation's request for a VM that runs in neither of its halls, as a move of
+   * the VM's own.
+   */
+  void fetch(VmState vm) {
+    Membership asked = vm.evacuation();
     long fromMs =
         asked.getWindowsFromEpochMs() != 0
             ? asked.getWindowsFromEpochMs()
             : ledger.clock().acknowledgedEpochMs();
-    Undo undo = undo(vm, hall, vm.home(), fromMs);
-    fleet.request(vm.name(), row -> row.setUndo(undo).getAssignmentBuilder().clearDrain());
+    Membership move = undo(vm, vm.askedHall(), vm.home(), fromMs).asMemberOf(asked.getRequest());
+    fleet.request(vm.name(), row -> row.setMove(move).getEvacuationBuilder().clearRequest());
   }
 
   /**
@@ -252,14 +262,14 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   List<String> callOff(Set<String> hosts) {
     Set<String> ended = new TreeSet<>();
     for (VmState vm : fleet.get(fleet.index().undoing)) {
-      Undo undo = vm.request().getUndo();
-      if (undo.getToHall().equals(fleet.files().fromHall())
-          && (hosts.contains(undo.getToHost()) || isEvacuated(undo.getToHall()))) {
+      OwnMove undo = vm.move();
+      if (undo.hall().equals(fleet.files().fromHall())
+          && (hosts.contains(undo.home()) || isEvacuated(undo.hall()))) {
         (crosses(vm) ? fleet.withMates(List.of(vm)) : List.of(vm))
-            .stream().filter(one -> one.request().hasUndo()).forEach(one -> ended.add(one.name()));
+            .stream().filter(one -> one.hasMove()).forEach(one -> ended.add(one.name()));
       }
     }
-    ended.forEach(vm -> fleet.request(vm, RequestedVm.Builder::clearUndo));
+    fleet.get(ended).forEach(this::end);
     return List.copyOf(ended);
   }
 
@@ -267,7 +277,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     String name = attempt.getVm();
     DrainedFrom origin = originAfter(attempt);
     if (meets(attempt)) {
-      fleet.request(name, RequestedVm.Builder::clearUndo);
+      fleet.request(name, RequestedVm.Builder::clearMove);
     } else if (!MoveRecords.isInHall(fleet, attempt)) {
       fleet.observe(
           name,
@@ -289,14 +299,14 @@ record MovesBack(Ledger ledger, Fleet fleet) {
             : row -> row.setDrainedFrom(origin));
     VmState vm = fleet.get(name);
     if (vm.pending() && !fleet.files().isEitherHall(vm.host().hall())) {
-      if (vm.assignment().hasOriginalHost() && vm.askedHall().equals(fleet.evacuationHall())) {
+      if (vm.evacuation().hasHome() && vm.askedHall().equals(fleet.evacuationHall())) {
         fleet.assign(name, next -> next.setFromAnyHall(true));
         // Its mates may have yet to land, and it must not leave without them.
         Newcomers.joinFetch(fleet, fleet.withMates(List.of(fleet.get(name))));
       } else if (vm.askedHall().equals(fleet.files().fromHall())
-          && !vm.assignment().getCancelled()
-          && !Requests.isFetchedByAMove(vm)) {
-        fetch(vm, vm.askedHall());
+          && !vm.evacuation().getCancelled()
+          && !MoveCommands.isFetchedByAMove(vm)) {
+        fetch(vm);
       }
     }
     follow(name);
@@ -311,30 +321,27 @@ record MovesBack(Ledger ledger, Fleet fleet) {
       return;
     }
     VmState vm = fleet.get(name);
-    Undo own = vm.request().getUndo();
+    OwnMove own = vm.move();
     Host host = vm.host();
-    if (vm.request().hasUndo() && vm.present() && !ledger.attempts().mayRevert(name)) {
+    if (vm.request().hasMove() && vm.present() && !ledger.attempts().mayRevert(name)) {
       boolean met =
-          host.hall().equals(own.getToHall())
-              && (host.name().equals(own.getToHost()) || !lastHall(vm).equals(host.hall()));
+          host.hall().equals(own.hall())
+              && (host.name().equals(own.home()) || !lastHall(vm).equals(host.hall()));
       fleet.request(
           name,
           met
-              ? RequestedVm.Builder::clearUndo
-              : row -> row.getUndoBuilder().setFromHost(host.name()));
+              ? RequestedVm.Builder::clearMove
+              : row -> row.getMoveBuilder().setFromHost(host.name()));
     }
     List<VmState> group = fleet.get(fleet.members(vm.group()));
-    if (sharedBy(group) instanceof Undo shared) {
+    if (sharedBy(group.stream().filter(one -> one.request().hasMove()).toList())
+        instanceof OwnMove shared) {
       for (VmState mate : group) {
-        if (!mate.request().getUndo().getToHall().equals(shared.getToHall())
-            && !mate.host().hall().equals(shared.getToHall())) {
-          fleet.request(
-              mate.name(),
-              row ->
-                  row.setUndo(
-                      shared.toBuilder()
-                          .setFromHost(mate.host().name())
-                          .setToHost(origin(mate).getHost())));
+        if (!(mate.request().hasMove() && mate.move().hall().equals(shared.hall()))
+            && !mate.host().hall().equals(shared.hall())) {
+          OwnMove move =
+              undo(mate, shared.hall(), origin(mate).getHost(), shared.windowsFromEpochMs());
+          fleet.request(mate.name(), row -> row.setMove(move.asMemberOf(shared.request())));
         }
       }
     }
@@ -371,13 +378,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     }
     String behind =
         state.halls().stream().filter(other -> !other.equals(hall)).findFirst().orElseThrow();
-    fleet.groups().reviewDrained(group, behind, hall, epochMs);
-    members.stream()
-        .filter(vm -> !vm.host().hall().equals(hall))
-        .forEach(vm ->
-            fleet.request(
-                vm.name(),
-                row -> row.setUndo(undo(vm, hall, "", origin(ahead).getWindowsFromEpochMs()))));
+    fleet.groups().follow(group, behind, hall, origin(ahead).getWindowsFromEpochMs(), epochMs);
   }
 
   /**
@@ -401,15 +402,15 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   }
 
   /** The request that takes these members of one group to another hall, if any has one. */
-  static @Nullable Undo sharedBy(List<VmState> group) {
+  static @Nullable OwnMove sharedBy(List<VmState> group) {
     return group.stream()
         .filter(vm -> vm.present() && crosses(vm))
-        .map(vm -> vm.request().getUndo())
+        .map(vm -> vm.move())
         .findFirst()
         .orElse(null);
   }
 
   private static boolean crosses(VmState vm) {
-    return vm.request().hasUndo() && !vm.request().getUndo().getToHall().equals(vm.host().hall());
+    return vm.hasMove() && !vm.move().hall().equals(vm.host().hall());
   }
 }

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
-import waves.control.proto.Assignment;
 import waves.control.proto.DrainedFrom;
 import waves.control.proto.Journey;
+import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm;
 import waves.site.Host;
 
@@ -55,7 +55,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
       noteColdMove(fleet, before, host);
     }
     if (before != null && endsMoveBack(fleet, before, host)) {
-      fleet.assign(name, Assignment.Builder::clearDrain);
+      fleet.assign(name, Membership.Builder::clearRequest);
     }
   }
 
@@ -88,7 +88,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
                 .setHost(vm.host().name())
                 .setDrain(claim.drain())
                 .setWindowsFromEpochMs(
-                    fleet.hostDrains().get(claim.drain()).getWindowsFromEpochMs());
+                    fleet.hostDrains().get(claim.drain()).getClock().getWindowsFromEpochMs());
         fleet.observe(
             vm.name(), row -> row.setStoppedFor(origin).addAllStoppedForHalls(claim.halls()));
       }
@@ -104,7 +104,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
     return before.standing() == Standing.MET
         && before.askedHall().equals(hall)
         && (!host.hall().equals(hall)
-            || fleet.drains().emptying(host) != fleet.drains().emptying(before.host()));
+            || fleet.scopes().emptying(host) != fleet.scopes().emptying(before.host()));
   }
 
   static void takeIn(Fleet fleet, Collection<String> vms) {
@@ -124,12 +124,12 @@ record Newcomers(Fleet fleet, Set<String> names) {
             vm -> vm.due() || (vm.requested() && vm.goalHall().equals(fleet.files().toHall())));
     if (drain != 0
         && MovesBack.sharedBy(members) == null
-        && fleet.groups().reach(group, fleet.drains().get(drain).getToHallsList(), epochMs)) {
+        && fleet.groups().reach(group, fleet.requests().get(drain).getToHallsList(), epochMs)) {
       new Newcomers(fleet, Set.of())
           .ask(
               fleet.get(fleet.members(group)),
               drain,
-              members.stream().anyMatch(vm -> vm.assignment().getCancelled()));
+              members.stream().anyMatch(vm -> vm.evacuation().getCancelled()));
     }
   }
 
@@ -141,12 +141,12 @@ record Newcomers(Fleet fleet, Set<String> names) {
           .filter(one -> !one.excluded())
           .forEach(one -> fleet.request(one.name(), row -> row.setExcluded(true)));
     }
-    boolean cancelled = all.stream().anyMatch(one -> one.assignment().getCancelled());
-    long own = vm.assignment().getDrain();
-    long unmet = latestDrain(all, one -> one.unmet() && Requests.isMovable(one));
+    boolean cancelled = all.stream().anyMatch(one -> one.evacuation().getCancelled());
+    long own = vm.evacuation().getRequest();
+    long unmet = latestDrain(all, one -> one.unmet() && MoveCommands.isMovable(one));
     long left = latestDrain(all, this::hasLeft);
     long stays = latestDrain(all, this::staysInHall);
-    long emptying = fleet.drains().emptying(vm.host());
+    long emptying = fleet.scopes().emptying(vm.host());
     if (unmet != 0) {
       ask(all, unmet, cancelled);
     } else if (own == 0 && left != 0) {
@@ -161,15 +161,13 @@ record Newcomers(Fleet fleet, Set<String> names) {
 
   /** A request that would fetch one member from a further hall fetches every member. */
   static void joinFetch(Fleet fleet, List<VmState> group) {
-    if (group.stream().anyMatch(Requests::isFetchedByAMove)) {
+    if (group.stream().anyMatch(MoveCommands::isFetchedByAMove)) {
       group.forEach(vm -> fleet.assign(vm.name(), next -> next.setFromAnyHall(true)));
-    } else if (group.stream().anyMatch(vm -> vm.assignment().getFromAnyHall() && vm.unmet())) {
+    } else if (group.stream().anyMatch(vm -> vm.evacuation().getFromAnyHall() && vm.unmet())) {
       group.stream()
           .filter(vm -> !fleet.files().isEitherHall(vm.host().hall()))
           .forEach(vm ->
-              fleet.assign(
-                  vm.name(),
-                  next -> next.setFromAnyHall(true).setOriginalHost(next.getOriginalHost())));
+              fleet.assign(vm.name(), next -> next.setFromAnyHall(true).setHome(next.getHome())));
     }
   }
 
@@ -184,15 +182,16 @@ record Newcomers(Fleet fleet, Set<String> names) {
   }
 
   private static long latestDrain(List<VmState> vms, Predicate<VmState> test) {
-    return vms.stream().filter(test).mapToLong(vm -> vm.assignment().getDrain()).max().orElse(0);
+    return vms.stream().filter(test).mapToLong(vm -> vm.evacuation().getRequest()).max().orElse(0);
   }
 
   /** A cancel of any of them is one of all. */
   private void ask(List<VmState> vms, long drain, boolean cancelled) {
     for (VmState vm : vms) {
-      Assignment now = vm.assignment();
-      if (Requests.isMovable(vm) && (now.getDrain() != drain || now.getCancelled() != cancelled)) {
-        fleet.assign(vm.name(), next -> next.setDrain(drain).setCancelled(cancelled));
+      Membership now = vm.evacuation();
+      if (MoveCommands.isMovable(vm)
+          && (now.getRequest() != drain || now.getCancelled() != cancelled)) {
+        fleet.assign(vm.name(), next -> next.setRequest(drain).setCancelled(cancelled));
       }
     }
     if (cancelled) {

@@ -4,8 +4,8 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.DrainPause;
-import waves.control.proto.HostDrain;
 import waves.control.proto.ProgramRun;
+import waves.control.proto.Request;
 import waves.site.Shell;
 
 /**
@@ -32,14 +32,11 @@ public record ProgramRuns(Ledger ledger) {
    */
   boolean presumeLost() {
     boolean any = false;
-    for (HostDrain drain : Iterables.filter(drains().open(), one -> one.getUnvouchedCount() > 0)) {
-      HostDrain.Builder next = drain.toBuilder().clearUnvouched();
+    for (Request drain : Iterables.filter(drains().open(), one -> one.getUnvouchedCount() > 0)) {
+      Request.Builder next = drain.toBuilder().clearUnvouched();
       for (String host : drain.getUnvouchedList()) {
         if (drains().runOn(host) == null && ledger.fleet().residents(host).isEmpty()) {
-          next.addRunsBuilder()
-              .setHost(host)
-              .setId(PRESUMED)
-              .setRunner(drain.getAsked().getRunner());
+          next.addRunsBuilder().setHost(host).setId(PRESUMED).setRunner(drain.getRunner());
         } else {
           next.addUnvouched(host);
         }
@@ -53,14 +50,14 @@ public record ProgramRuns(Ledger ledger) {
   }
 
   /** The operator's resume is the word that no run was lost. */
-  static HostDrain.Builder vouchedFor(HostDrain.Builder drain) {
+  static Request.Builder vouchedFor(Request.Builder drain) {
     List<ProgramRun> logged =
         drain.getRunsList().stream().filter(run -> !run.getId().equals(PRESUMED)).toList();
     return drain.clearUnvouched().clearRuns().addAllRuns(logged);
   }
 
   void start(String name, ProgramRun run) throws Refusal {
-    HostDrain drain = drains().find(name);
+    Request drain = drains().find(name);
     String host = run.getHost();
     if (drain == null || !drain.getOutList().contains(host)) {
       throw new Refusal("drain %s does not have %s out".formatted(name, host));
@@ -81,7 +78,7 @@ public record ProgramRuns(Ledger ledger) {
     if (run == null && ended.getId().isEmpty()) {
       throw new Refusal("no program is known to work on " + ended.getHost());
     } else if (run != null && (ended.getId().isEmpty() || ended.getId().equals(run.getId()))) {
-      HostDrain drain =
+      Request drain =
           drains().all().stream()
               .filter(one -> one.getRunsList().contains(run))
               .findAny()

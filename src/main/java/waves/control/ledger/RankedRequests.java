@@ -4,15 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.Demand;
+import waves.control.ledger.rows.Demand.Hold;
+import waves.control.ledger.rows.Demand.Kind;
+import waves.control.ledger.rows.Demand.State;
 import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains.Claim;
-import waves.control.ledger.rows.Request;
-import waves.control.ledger.rows.Request.Hold;
-import waves.control.ledger.rows.Request.Kind;
-import waves.control.ledger.rows.Request.State;
+import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
-import waves.control.proto.Undo;
 
 /**
  * Gathers a VM's requests from its row, the host drains and its group, and ranks them.
@@ -29,13 +29,13 @@ record RankedRequests(
    * come a move back, the drains to other halls, the evacuation once it has started, and last the
    * drains within the hall. Of two drains the later leads, as it does of a drain and a move back.
    */
-  List<Request> list() {
-    List<Request> ranked = new ArrayList<>(1 + claims.size());
+  List<Demand> list() {
+    List<Demand> ranked = new ArrayList<>(1 + claims.size());
     if (group.drainedTo() instanceof String hall && mayMove() && vm.goal() == null) {
-      ranked.add(new Request(Kind.REJOIN, List.of(hall), hall.equals(here()), State.ACTIVE));
+      ranked.add(new Demand(Kind.REJOIN, List.of(hall), hall.equals(here()), State.ACTIVE));
     }
-    if (vm.request().hasUndo()) {
-      ranked.add(moveBack(vm.request().getUndo()));
+    if (vm.hasMove()) {
+      ranked.add(moveBack(vm.move()));
     }
     int evacuationsPlace = ranked.size();
     for (Claim claim : claims.reversed()) {
@@ -69,29 +69,28 @@ record RankedRequests(
 
   private boolean isAskedBackAfter(Claim claim) {
     return vm.askedHall().equals(fleet.files().fromHall())
-        && claim.drain() <= fleet.drains().get(vm.assignment().getDrain()).getAfterHostDrain();
+        && claim.drain() < vm.evacuation().getRequest();
   }
 
-  private Request evacuation() {
-    return new Request(
+  private Demand evacuation() {
+    return new Demand(
         Kind.EVACUATION,
-        group.narrow(fleet.drains().get(vm.assignment().getDrain()).getToHallsList()),
+        group.narrow(fleet.requests().get(vm.evacuation().getRequest()).getToHallsList()),
         vm.standing() == Standing.MET,
         vm.cancelled() ? State.CANCELLED : activeIf(vm.goal() != null));
   }
 
-  private Request moveBack(Undo undo) {
+  private Demand moveBack(OwnMove undo) {
     boolean active = vm.undoing() && !group.mustGoOn() && !yieldsToADrain(undo);
-    return new Request(Kind.MOVE_BACK, List.of(undo.getToHall()), false, activeIf(active));
+    return new Demand(Kind.MOVE_BACK, List.of(undo.hall()), false, activeIf(active));
   }
 
   /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
-  private boolean yieldsToADrain(Undo undo) {
+  private boolean yieldsToADrain(OwnMove undo) {
     return claims.stream()
         .filter(claim -> claim.active() && drains().contains(claim.drain()))
-        .anyMatch(claim ->
-            claim.drain() > undo.getAfterHostDrain()
-                && !claim.halls().equals(List.of(undo.getToHall())));
+        .anyMatch(
+            claim -> claim.drain() > undo.request() && !claim.halls().equals(List.of(undo.hall())));
   }
 
   /** The host drains that have yet to move the VM, oldest first. */
@@ -107,9 +106,9 @@ record RankedRequests(
             .toList();
   }
 
-  private Request across(Claim claim) {
+  private Demand across(Claim claim) {
     List<String> halls = group.narrow(claim.halls());
-    return new Request(
+    return new Demand(
         Kind.DRAIN_ACROSS,
         claim.drain(),
         halls,
@@ -118,10 +117,10 @@ record RankedRequests(
         claim.holds());
   }
 
-  private Request within(Claim claim) {
+  private Demand within(Claim claim) {
     // A cancel of a mate holds it too.
     boolean active = claim.active() && claims.stream().anyMatch(Claim::active);
-    return new Request(
+    return new Demand(
         Kind.DRAIN_WITHIN,
         claim.drain(),
         vm.group().isEmpty() ? claim.halls() : List.of(here()),

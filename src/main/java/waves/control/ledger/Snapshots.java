@@ -45,12 +45,11 @@ public final class Snapshots {
             .putAllExcessBytes(ledger.excessBytes());
     var requested =
         RequestedTable.newBuilder()
-            .addAllDrains(fleet.drains().all())
-            .setLastDrainId(fleet.drains().lastId())
-            .addAllHostDrains(fleet.hostDrains().all())
+            .addAllRequests(fleet.requests().all())
+            .setLastRequestId(fleet.requests().lastId())
             .setEvacuationPaused(fleet.evacuationPaused())
-            .addAllKeptEmpty(fleet.drains().keptEmpty())
-            .setOpenUntilStart(fleet.drains().openUntilStart())
+            .addAllKeptEmpty(fleet.scopes().keptEmpty())
+            .setOpenUntilStart(fleet.scopes().openUntilStart())
             .setBeforeStart(fleet.hostDrains().beforeStart)
             .setSettings(ledger.settings());
     Snapshot rest =
@@ -137,12 +136,11 @@ public final class Snapshots {
 
   private static void restoreVms(Snapshot in, Fleet fleet) {
     RequestedTable requests = in.getRequested();
-    fleet.drains().restore(requests.getDrainsList(), requests.getLastDrainId());
-    requests.getHostDrainsList().forEach(fleet.hostDrains()::put);
+    fleet.requests().restore(requests.getRequestsList(), requests.getLastRequestId());
     fleet.hostDrains().beforeStart = requests.getBeforeStart();
-    fleet.drains().paused = requests.getEvacuationPaused();
-    fleet.drains().keepEmpty(requests.getKeptEmptyList());
-    fleet.drains().setOpenUntilStart(requests.getOpenUntilStart());
+    fleet.scopes().paused = requests.getEvacuationPaused();
+    fleet.scopes().keepEmpty(requests.getKeptEmptyList());
+    fleet.scopes().setOpenUntilStart(requests.getOpenUntilStart());
     fleet.setLastId(in.getDeclared().getLastVmId());
     var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
     var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);
@@ -161,6 +159,6 @@ public final class Snapshots {
       fleet.groups().update(group, splits.get(group));
     }
     fleet.groups().takeGoalsChanged();
-    fleet.drains().dropUnused();
+    fleet.requests().dropUnused();
   }
 }

@@ -13,7 +13,7 @@ import waves.control.ledger.inventory.LinkAddresses;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Request;
 import waves.control.proto.SplitState;
 import waves.planner.model.PauseBudget;
 import waves.planner.work.DiskMove;
@@ -82,7 +82,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
   }
 
   /** No disk goes to a store that a drain takes down. */
-  static void requireStores(Ledger ledger, HostDrain drain, long epochMs) throws Refusal {
+  static void requireStores(Ledger ledger, Request drain, long epochMs) throws Refusal {
     Fleet fleet = ledger.fleet();
     for (SplitState split : fleet.splits()) {
       for (VmState vm : fleet.get(fleet.members(split.getGroup()))) {
@@ -320,7 +320,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
         mates.add(new Placed(mate, host));
       }
     }
-    Vm returning = vm.withOwnHosts(member.home(), member.assignment().getOriginalHost());
+    Vm returning = vm.withOwnHosts(member.home(), member.evacuation().getHome());
     return files.findHost(name) instanceof Host host
         ? Constraint.broken(returning, host, mates)
         : null;
@@ -328,7 +328,7 @@ record SplitCheck(Ledger ledger, Fleet old, SiteIndex next, long epochMs) {
 
   /** Whether the row's window is open from now until the split has to end. */
   private boolean staysOpen(SplitState split, VmState member, Vm row) {
-    long pinnedMs = member.assignment().getWindowsFromEpochMs();
+    long pinnedMs = member.evacuation().getWindowsFromEpochMs();
     var window =
         SwitchWindow.of(
             List.of(row), pinnedMs != 0 ? pinnedMs : ledger.settings().getAcknowledgedEpochMs());

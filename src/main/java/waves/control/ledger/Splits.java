@@ -135,9 +135,13 @@ final class Splits {
     if (split != null
         && !toHall.isEmpty()
         && (split.getToHall().isEmpty() || !of(group).isCrossing())) {
-      split = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs()).build();
+      SplitState.Builder next = begun.toBuilder().setSinceEpochMs(split.getSinceEpochMs());
+      if (split.hasFollowing() && toHall.equals(split.getToHall())) {
+        next.setFollowing(split.getFollowing());
+      }
+      split = next.build();
     } else if (split != null && isMerelyFound(split)) {
-      split = split.toBuilder().clearToHall().build();
+      split = split.toBuilder().clearToHall().clearFollowing().build();
     } else if (split != null) {
       split = fromAHallBehind(split);
     }
@@ -215,11 +219,24 @@ final class Splits {
     reviewMoved(group, fleet.files().fromHall(), "", epochMs);
   }
 
-  /** The same, for a group that a drain has left in these two halls. */
-  void reviewDrained(String group, String fromHall, String toHall, long epochMs) {
+  /** Has the members that are behind follow those which a drain has taken to {@code toHall}. */
+  void follow(String group, String fromHall, String toHall, long windowsFromEpochMs, long epochMs) {
     closeWayBack(group);
     followRequests(group);
     reviewMoved(group, fromHall, toHall, epochMs);
+    if (of(group).split() instanceof SplitState split) {
+      SplitState.Builder next = split.toBuilder();
+      next.getFollowingBuilder()
+          .setAfterRequest(fleet.requests().lastId())
+          .setWindowsFromEpochMs(windowsFromEpochMs);
+      update(group, next.build());
+    }
+  }
+
+  void stopFollowing(String group) {
+    if (of(group).split() instanceof SplitState split && split.hasFollowing()) {
+      update(group, split.toBuilder().clearFollowing().build());
+    }
   }
 
   void closeWayBack(String group) {
@@ -333,7 +350,7 @@ final class Splits {
   }
 
   private boolean isAllEmptied(String hall, Set<Claim> claims) {
-    return !fleet.drains().waysOutOf(hall).isEmpty()
+    return !fleet.scopes().waysOutOf(hall).isEmpty()
         || claims.stream()
             .anyMatch(
                 claim -> fleet.hostDrains().hasAllOut(fleet.hostDrains().get(claim.drain()), hall));
@@ -341,7 +358,7 @@ final class Splits {
 
   /** A group that was found split turns back only under no cancel, and to members that are seen. */
   boolean isFreeToTurn(String group, @Nullable SplitState split) {
-    return takingPart(group, split).noneMatch(vm -> vm.assignment().getCancelled())
+    return takingPart(group, split).noneMatch(vm -> vm.evacuation().getCancelled())
         && spansHalls(takingPart(group, split).filter(vm -> vm.present() && vm.confirmed()));
   }
 

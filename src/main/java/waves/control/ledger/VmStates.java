@@ -6,21 +6,20 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.ledger.rows.Drains;
+import waves.control.ledger.rows.Demand;
 import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.HostDrains.Claim;
-import waves.control.ledger.rows.Request;
+import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmState.Standing;
-import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
-import waves.control.proto.Drain;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Presence;
+import waves.control.proto.Request;
 import waves.control.proto.RequestedVm;
 import waves.planner.work.Goal;
 import waves.site.Host;
@@ -33,9 +32,9 @@ import waves.site.VmRules;
  * record has to keep it right.
  */
 final class VmStates {
-  private static final Comparator<HostDrain> URGENCY =
-      Comparator.comparingInt((HostDrain drain) -> -drain.getAsked().getPriority())
-          .thenComparing(drain -> drain.getAsked().getWithinS() == 0)
+  private static final Comparator<Request> URGENCY =
+      Comparator.comparingInt((Request drain) -> -drain.getPriority())
+          .thenComparing(drain -> drain.getClock().getWithinS() == 0)
           .thenComparingLong(HostDrains::deadlineEpochMs);
 
   private VmStates() {}
@@ -53,10 +52,10 @@ final class VmStates {
       Fleet fleet,
       GroupState group) {
     SiteIndex files = fleet.files();
-    Drains drains = fleet.drains();
+
     Host host = owner(listed, observed, files);
-    Assignment assignment = request.getAssignment();
-    Drain drain = drains.get(assignment.getDrain());
+    Membership member = request.getEvacuation();
+    Request drain = fleet.requests().get(member.getRequest());
     String hall = drain.getToHallsCount() == 0 ? "" : drain.getToHalls(0);
 
     List<String> halls = group.narrow(drain.getToHallsList());
@@ -65,7 +64,7 @@ final class VmStates {
       standing = Standing.UNASKED;
     } else if (halls.contains(host.hall()) && !observed.getUnlanded()) {
       standing = Standing.MET;
-    } else if (assignment.getCancelled() && (!group.mustGoOn() || group.drainedTo() != null)) {
+    } else if (member.getCancelled() && (!group.mustGoOn() || group.drainedTo() != null)) {
       standing = Standing.CANCELLED;
     } else {
       standing = Standing.PENDING;
@@ -77,15 +76,14 @@ final class VmStates {
       // Its window had opened when the first member crossed, whatever the clock counts from now.
       vm = vm.withRules(vm.rules().withWindow(null, vm.rules().notAfter()));
     }
-    if (request.hasUndo()) {
-      vm =
-          vm.withOwnHosts(
-              observed.getJourney().getHome(),
-              assignment.getOriginalHost(),
-              request.getUndo().getToHost());
+    OwnMove move = OwnMove.of(request, host, group, fleet.requests());
+    if (!move.hall().isEmpty()) {
+      vm = vm.withOwnHosts(observed.getJourney().getHome(), member.getHome(), move.home());
     }
     if (askedBack) {
-      vm = vm.withRules(vm.rules().withEmptiedHosts(drains.emptiedAfter(drain.getId(), files)));
+      vm =
+          vm.withRules(
+              vm.rules().withEmptiedHosts(fleet.scopes().emptiedAfter(drain.getId(), files)));
     }
     boolean present = observed.getPresence() == Presence.PRESENT;
     List<Claim> own =
@@ -100,15 +98,16 @@ final class VmStates {
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();
     if (!claims.isEmpty() && isFoundSplit(group)) {
       // A mate that is drained within its hall moves alone, so nothing else looks at its window.
-      long aboutMs = fleet.hostDrains().get(claims.getFirst().drain()).getWindowsFromEpochMs();
+      long aboutMs =
+          fleet.hostDrains().get(claims.getFirst().drain()).getClock().getWindowsFromEpochMs();
       vm = vm.withRules(vm.rules().openingWith(group.timed(), aboutMs));
-      if (assignment.getWindowsFromEpochMs() != 0) {
-        vm = vm.withRules(vm.rules().onTheClock(assignment.getWindowsFromEpochMs()));
+      if (member.getWindowsFromEpochMs() != 0) {
+        vm = vm.withRules(vm.rules().onTheClock(member.getWindowsFromEpochMs()));
       } else if (standing == Standing.UNASKED) {
         vm = vm.withRules(vm.rules().onTheClock(aboutMs));
       }
     }
-    boolean fetched = assignment.getFromAnyHall() && standing != Standing.UNASKED;
+    boolean fetched = member.getFromAnyHall() && standing != Standing.UNASKED;
     boolean inEitherHall = Splits.counts(host.hall(), files, group.split()) || fetched;
     var state =
         new VmState(
@@ -121,6 +120,7 @@ final class VmStates {
             inEitherHall,
             standing,
             hall,
+            move,
             List.of(),
             null,
             null,
@@ -151,22 +151,19 @@ final class VmStates {
    */
   private static VmState follow(VmState vm, RankedRequests ranked) {
     Fleet fleet = ranked.fleet();
-    HostDrain urgent = ranked.claims().isEmpty() ? null : mostUrgent(ranked.claims(), fleet);
+    Request urgent = ranked.claims().isEmpty() ? null : mostUrgent(ranked.claims(), fleet);
     boolean awaitsMates = false;
-    for (Request request : vm.requests()) {
-      if (request.state() != Request.State.ACTIVE
-          || (awaitsMates && request.kind() != Request.Kind.DRAIN_WITHIN)) {
+    for (Demand request : vm.requests()) {
+      if (request.state() != Demand.State.ACTIVE
+          || (awaitsMates && request.kind() != Demand.Kind.DRAIN_WITHIN)) {
         continue;
       }
       VmState next =
           switch (request.kind()) {
             case REJOIN -> {
-              String home =
-                  ranked.group().retreatsTo() == null
-                      ? vm.request().getUndo().getToHost()
-                      : vm.cameFrom();
+              String home = ranked.group().retreatsTo() == null ? vm.move().home() : vm.cameFrom();
               // A host that is out is only the last resort of a group that was told to turn.
-              boolean shunned = vm.request().hasUndo() && fleet.hostDrains().out().contains(home);
+              boolean shunned = vm.hasMove() && fleet.hostDrains().out().contains(home);
               yield request.met()
                   ? null
                   : sent(vm, request.halls(), shunned ? "" : home, urgent, fleet);
@@ -178,7 +175,7 @@ final class VmStates {
                     ? vm
                     : vm.heading(
                         vm.vm(),
-                        requireNonNull(vm.goal()).forRequest(urgent.getAsked().getName()),
+                        requireNonNull(vm.goal()).forRequest(urgent.getName()),
                         null,
                         false);
             case DRAIN_WITHIN -> sent(vm, request.halls(), "", urgent, fleet);
@@ -199,21 +196,20 @@ final class VmStates {
         && ranked.group().absenteeIn(other -> !back.contains(other)) instanceof Absentee mate) {
       return vm.heading(vm.vm(), null, mate, false);
     }
-    HostDrain served = mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
-    return sent(vm, back, vm.request().getUndo().getToHost(), served, fleet);
+    Request served = mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
+    return sent(vm, back, vm.move().home(), served, fleet);
   }
 
   /** Null if the VM is where the drain takes its group, and its next request may move it. */
   private static @Nullable VmState drainedAcross(
-      VmState vm, Request drain, HostDrain urgent, RankedRequests ranked) {
+      VmState vm, Demand drain, Request urgent, RankedRequests ranked) {
     Fleet fleet = ranked.fleet();
     List<String> halls = drain.halls();
     Goal night = vm.goal();
     List<String> shared =
         halls.stream().filter(hall -> night != null && night.halls().contains(hall)).toList();
     if (night != null && !shared.isEmpty()) {
-      var goal =
-          new Goal(shared, night.home(), night.priority(), null, urgent.getAsked().getName());
+      var goal = new Goal(shared, night.home(), night.priority(), null, urgent.getName());
       return vm.heading(vm.vm(), goal, null, false);
     } else if (!drain.met()) {
       Absentee mate = ranked.group().absenteeIn(other -> !halls.equals(List.of(other)));
@@ -222,14 +218,14 @@ final class VmStates {
           : sent(vm, halls, "", urgent, fleet);
     }
     // Its mates cannot join it in a hall that is all being emptied, so it does not wait there.
-    return night != null && !fleet.drains().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;
+    return night != null && !fleet.scopes().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;
   }
 
   private static boolean isFoundSplit(GroupState group) {
     return group.isSplit() && !group.mustGoOn();
   }
 
-  private static @Nullable HostDrain mostUrgent(List<Claim> claims, Fleet fleet) {
+  private static @Nullable Request mostUrgent(List<Claim> claims, Fleet fleet) {
     return claims.stream()
         .filter(Claim::active)
         .map(claim -> fleet.hostDrains().get(claim.drain()))
@@ -239,14 +235,12 @@ final class VmStates {
 
   /** With a goal that is no part of the evacuation. A group that is split may outlast its drain. */
   private static VmState sent(
-      VmState vm, List<String> halls, String home, @Nullable HostDrain drain, Fleet fleet) {
+      VmState vm, List<String> halls, String home, @Nullable Request drain, Fleet fleet) {
     VmRules listed = vm.listed().rules();
     GroupState group = fleet.groups().of(vm.group());
-    VmRules rules = vm.vm().rules().withEmptiedHosts(fleet.drains().closedIn(halls, fleet.files()));
+    VmRules rules = vm.vm().rules().withEmptiedHosts(fleet.scopes().closedIn(halls, fleet.files()));
     long fromMs =
-        drain != null
-            ? drain.getWindowsFromEpochMs()
-            : vm.request().getUndo().getWindowsFromEpochMs();
+        drain != null ? drain.getClock().getWindowsFromEpochMs() : vm.move().windowsFromEpochMs();
     if (fromMs != 0) {
       rules = rules.withWindow(listed.notBefore(), listed.notAfter());
       if (group.mustGoOn() && !halls.contains(vm.host().hall())) {
@@ -263,8 +257,7 @@ final class VmStates {
         }
       }
     }
-    var goal =
-        new Goal(halls, home, 0, null, drain == null ? Goal.MOVES : drain.getAsked().getName());
+    var goal = new Goal(halls, home, 0, null, drain == null ? Goal.MOVES : drain.getName());
     return vm.heading(vm.vm().withRules(rules), goal, null, true);
   }
 
@@ -287,18 +280,18 @@ final class VmStates {
               request.hasMaxDowntimeS() ? request.getMaxDowntimeS() : vm.maxDowntimeS(),
               request.hasMaxThrottle() ? request.getMaxThrottle() : vm.maxThrottle());
     }
-    Assignment assignment = request.getAssignment();
-    if (assignment.getWindowsFromEpochMs() != 0) {
-      vm = vm.withRules(vm.rules().onTheClock(assignment.getWindowsFromEpochMs()));
+    Membership member = request.getEvacuation();
+    if (member.getWindowsFromEpochMs() != 0) {
+      vm = vm.withRules(vm.rules().onTheClock(member.getWindowsFromEpochMs()));
     }
     if (source != Source.FILES) {
       vm = vm.withCompression(vm.compression().withoutRow());
     }
-    return vm.withOwnHosts(observed.getJourney().getHome(), assignment.getOriginalHost());
+    return vm.withOwnHosts(observed.getJourney().getHome(), member.getHome());
   }
 
   private static @Nullable Goal goal(
-      VmState vm, Drain drain, List<String> halls, GroupState group, Fleet fleet) {
+      VmState vm, Request drain, List<String> halls, GroupState group, Fleet fleet) {
     SiteIndex files = fleet.files();
     boolean paused = !fleet.evacuationPaused().isEmpty();
     if (group.retreatsTo() instanceof String hall) {
@@ -308,23 +301,23 @@ final class VmStates {
     } else if (!vm.pending()) {
       return null;
     }
-    Assignment assignment = vm.assignment();
+    Membership member = vm.evacuation();
     boolean outward = vm.askedHall().equals(files.toHall());
     boolean seenSplit = group.isSplit() && group.seenHalls().size() > 1;
-    boolean returns = returns(assignment, vm.askedHall(), files);
+    boolean returns = returns(member, vm.askedHall(), files);
     if ((outward || returns) && paused && !group.mustGoOn() && !seenSplit) {
       return null;
     }
-    String home = returns ? assignment.getOriginalHost() : vm.home();
+    String home = returns ? member.getHome() : vm.home();
     var goal = new Goal(halls, home, drain.getPriority(), null, Goal.EVACUATION);
-    return outward && assignment.hasPublished()
-        ? goal.like(assignment.getPublished().getHost(), assignment.getPublished().getSwitchS())
+    return outward && member.hasPublished()
+        ? goal.like(member.getPublished().getHost(), member.getPublished().getSwitchS())
         : goal;
   }
 
   /** A return from several halls leads into the hall that was emptied. */
-  private static boolean returns(Assignment assignment, String askedHall, SiteIndex files) {
-    return assignment.hasOriginalHost()
+  private static boolean returns(Membership member, String askedHall, SiteIndex files) {
+    return member.hasHome()
         && askedHall.equals(files.toHalls().size() == 1 ? files.toHall() : files.fromHall());
   }
 }

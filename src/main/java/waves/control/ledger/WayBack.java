@@ -51,7 +51,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
               && vm.leftHost().equals(vm.home())
               && vm.host().hall().equals(out.getToHall());
       // One that the last return asked for belongs where that took it.
-      if ((left || movedOut) && !vm.assignment().hasOriginalHost()) {
+      if ((left || movedOut) && !vm.evacuation().hasHome()) {
         hosts.put(vm.name(), vm.home());
         groups.add(vm.group());
       }

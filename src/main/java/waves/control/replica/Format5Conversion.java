@@ -25,11 +25,15 @@ final class Format5Conversion {
       var record = parse(past.getLedger(), waves.released.format5.proto.Snapshot.parser());
       past.setLedger(snapshot(record).toByteString());
     }
+    Format5Requests.convert(old, next);
     return next.setVersion(Ledger.FORMAT_VERSION).build();
   }
 
   static List<Attempt> attempts(List<waves.released.format5.proto.Attempt> old) {
-    return old.stream().map(attempt -> recast(attempt, Attempt.parser())).toList();
+    return old.stream()
+        .map(attempt ->
+            Format5Requests.renumber(recast(attempt, Attempt.parser()).toBuilder()).build())
+        .toList();
   }
 
   static List<EventRecord> events(List<waves.released.format5.proto.EventRecord> old) {

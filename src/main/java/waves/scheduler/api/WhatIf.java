@@ -22,7 +22,6 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.SeedRoom;
 import waves.control.ledger.WayBack;
 import waves.control.ledger.inventory.Inventories;
-import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
 import waves.control.proto.Command;
@@ -229,7 +228,7 @@ public record WhatIf(
       }
       return fleet.hostDrains().all().stream()
           .filter(drain -> drain.getEndedEpochMs() == 0)
-          .filter(drain -> HostDrains.inEffect(drain).getToHallsList().contains(hall))
+          .filter(drain -> drain.getToHallsList().contains(hall))
           .flatMap(
               drain -> Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream()))
           .flatMap(host -> fleet.allOn(host).stream())

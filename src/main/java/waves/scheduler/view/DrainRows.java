@@ -19,11 +19,11 @@ import waves.control.leader.poweroff.Evidence;
 import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.ProgramRuns;
+import waves.control.ledger.rows.Demand;
 import waves.control.ledger.rows.HostDrains;
-import waves.control.ledger.rows.Request;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.HostDrain;
 import waves.control.proto.ProgramRun;
+import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.planner.work.Goal;
 import waves.scheduler.api.Action;
@@ -53,7 +53,7 @@ final class DrainRows {
     drained.forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
   }
 
-  DrainStatus row(HostDrain drain) {
+  DrainStatus row(Request drain) {
     List<VmState> vms = wanted.get(drain.getId());
     List<VmState> stuck = vms.stream().filter(this::isStuck).toList();
     List<DrainedHost> out = drain.getOutList().stream().map(host -> judge(drain, host)).toList();
@@ -92,23 +92,23 @@ final class DrainRows {
             ? drain.getEmptiedEpochMs()
             : requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
     return new DrainStatus(
-        drain.getAsked().getName(),
+        drain.getName(),
         state,
         reason,
         drain.getMoved(),
         left,
         stuck.size(),
         drain.getVmsGivenUp(),
-        drain.getAsked().getPriority(),
-        drain.getAskedEpochMs(),
+        drain.getPriority(),
+        drain.getClock().getAskedEpochMs(),
         VmRows.orNull(drain.getFirstMoveEpochMs()),
         VmRows.orNull(drain.getLastSwitchEpochMs()),
         endMs == null ? null : VmRows.orNull(endMs),
         forecast,
         VmRows.orNull(deadline),
         deadline != 0 && (earliestEndMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
-        List.copyOf(drain.getAsked().getToHallsList()),
-        drain.getAsked().getAtOnce(),
+        List.copyOf(drain.getToHallsList()),
+        drain.getAtOnce(),
         Stream.of(at(Stage.BACK, back(drain)), out, at(Stage.WAITING, drain.getWaitingList()))
             .flatMap(List::stream)
             .map(host -> withProgram(host, drain))
@@ -116,7 +116,7 @@ final class DrainRows {
   }
 
   /** With the hosts that a program of an earlier drain of its name still keeps. */
-  private static List<String> back(HostDrain drain) {
+  private static List<String> back(Request drain) {
     Stream<String> kept =
         drain.getRunsList().stream()
             .map(ProgramRun::getHost)
@@ -125,7 +125,7 @@ final class DrainRows {
     return Stream.concat(drain.getBackList().stream(), kept).distinct().toList();
   }
 
-  private static DrainedHost withProgram(DrainedHost host, HostDrain drain) {
+  private static DrainedHost withProgram(DrainedHost host, Request drain) {
     String name = host.host();
     ProgramRun run = Iterables.find(drain.getRunsList(), one -> one.getHost().equals(name), null);
     return new DrainedHost(
@@ -137,13 +137,13 @@ final class DrainRows {
         Iterables.any(drain.getPausesList(), pause -> pause.getHost().equals(name)));
   }
 
-  private static @Nullable String givenUp(HostDrain drain) {
+  private static @Nullable String givenUp(Request drain) {
     int hosts = drain.getGivenUp() + (drain.getEndedEpochMs() == 0 ? drain.getDroppedCount() : 0);
     return hosts == 0 ? null : "it did not empty %,d of its hosts".formatted(hosts);
   }
 
   /** A guest that is booted on one of its hosts afterwards changes nothing. */
-  private static boolean hasEmptiedAll(HostDrain drain) {
+  private static boolean hasEmptiedAll(Request drain) {
     Set<String> emptied = Set.copyOf(drain.getEmptiedList());
     return drain.getWaitingCount() + drain.getGivenUp() == 0
         && emptied.containsAll(drain.getOutList())
@@ -151,7 +151,7 @@ final class DrainRows {
   }
 
   /** When its last host was found empty, or it was given up. */
-  private static @Nullable Long endEpochMs(HostDrain drain, int left) {
+  private static @Nullable Long endEpochMs(Request drain, int left) {
     if (drain.getEndedEpochMs() != 0 && drain.getGivenUp() > 0) {
       return drain.getEndedEpochMs();
     } else if (left == 0 && hasEmptiedAll(drain)) {
@@ -176,7 +176,7 @@ final class DrainRows {
     return names.stream().map(host -> new DrainedHost(host, stage, null, List.of())).toList();
   }
 
-  private DrainedHost judge(HostDrain drain, String name) {
+  private DrainedHost judge(Request drain, String name) {
     String reason = objection(drain, name);
     return new DrainedHost(
         name,
@@ -187,14 +187,14 @@ final class DrainRows {
             : facts.shutOffOnOutsiders().getOrDefault(name, List.of()));
   }
 
-  private @Nullable String objection(HostDrain drain, String name) {
+  private @Nullable String objection(Request drain, String name) {
     PowerOff.Verdict own = guests.getOrDefault(name, Evidence.NO_VMS);
-    return evidence(name).forDrain(own, drain.getAsked()).reason();
+    return evidence(name).forDrain(own, drain).reason();
   }
 
   /** What keeps the host from being empty, and needs a person. */
-  private @Nullable String risk(HostDrain drain, String name) {
-    Finding disks = evidence(name).disksAtRisk(drain.getAsked());
+  private @Nullable String risk(Request drain, String name) {
+    Finding disks = evidence(name).disksAtRisk(drain);
     return disks.isClear()
         ? hosts.containsKey(name) ? null : objection(drain, name)
         : disks.reason()
@@ -206,7 +206,7 @@ final class DrainRows {
     return facts.evidence().getOrDefault(host, Evidence.NONE);
   }
 
-  private @Nullable Long forecastEpochMs(HostDrain drain, List<VmState> vms) {
+  private @Nullable Long forecastEpochMs(Request drain, List<VmState> vms) {
     double leftS = 0;
     for (VmState vm : vms) {
       if (vm.goal() instanceof Goal goal && !isStuck(vm)) {
@@ -223,7 +223,8 @@ final class DrainRows {
       return null;
     }
     int begun = drain.getBackCount() + drain.getOutCount();
-    return emptyMs + (emptyMs - drain.getAskedEpochMs()) * drain.getWaitingCount() / begun;
+    return emptyMs
+        + (emptyMs - drain.getClock().getAskedEpochMs()) * drain.getWaitingCount() / begun;
   }
 
   /** The moves that undo those of host drains, while any is left. */
@@ -251,8 +252,7 @@ final class DrainRows {
                 null,
                 false,
                 vms.stream()
-                    .flatMap(
-                        vm -> requireNonNull(vm.first(Request.Kind.MOVE_BACK)).halls().stream())
+                    .flatMap(vm -> requireNonNull(vm.first(Demand.Kind.MOVE_BACK)).halls().stream())
                     .distinct()
                     .toList(),
                 0,

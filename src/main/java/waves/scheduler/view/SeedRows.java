@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.grants.IndexFacts;
 import waves.control.leader.seeds.SeedFacts;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.Journey;
@@ -219,7 +220,7 @@ final class SeedRows {
   private List<SeedStatus> vmRows() {
     List<SeedStatus> rows = new ArrayList<>();
     for (VmState vm : facts.vms()) {
-      if (row(vm, vm.journey().getDiskBytes() > 0 ? vm.journey() : vm.observed().getDrainJourney())
+      if (row(vm, vm.journey().getDiskBytes() > 0 ? vm.journey() : Journeys.latest(vm))
           instanceof SeedStatus row) {
         rows.add(row);
       }

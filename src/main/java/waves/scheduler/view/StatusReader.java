@@ -19,6 +19,7 @@ import waves.control.ledger.Census;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.FinishedTimes;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Snapshots;
@@ -28,9 +29,9 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
+import waves.control.proto.Request;
 import waves.control.proto.Snapshot;
 import waves.control.proto.SplitState;
 import waves.planner.api.Dispatcher;
@@ -128,12 +129,7 @@ public final class StatusReader {
 
     Fleet fleet = ledger.fleet();
     List<VmState> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
-    return rows(flights(name::equals), () -> group)
-        .row(
-            vm,
-            vm.journey().getAttempts() == 0 && !vm.due() && vm.observed().hasDrainJourney()
-                ? vm.observed().getDrainJourney()
-                : vm.journey());
+    return rows(flights(name::equals), () -> group).row(vm, Journeys.latest(vm));
   }
 
   /** The rest of the work, for another thread. */
@@ -312,7 +308,7 @@ public final class StatusReader {
         new Withheld(leaderFacts.withholding()),
         view.impediments(),
         leaderFacts.waits(),
-        Maps.uniqueIndex(ledger.fleet().hostDrains().all(), HostDrain::getId),
+        Maps.uniqueIndex(ledger.fleet().hostDrains().all(), Request::getId),
         new SeedRows(view.seeds().get(), leaderFacts.hosts()),
         ledger.fleet().evacuationPaused());
   }
@@ -405,8 +401,7 @@ public final class StatusReader {
   private List<Link> linksInUse() {
     Site site = ledger.fleet().site();
     boolean others =
-        ledger.fleet().hostDrains().all().stream()
-            .anyMatch(drain -> drain.getAsked().getToHallsCount() > 0);
+        ledger.fleet().hostDrains().all().stream().anyMatch(drain -> drain.getToHallsCount() > 0);
     return others || !site.hasEvacuation() ? site.links() : site.crossings();
   }
 

@@ -20,8 +20,8 @@ import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
+import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
 import waves.control.proto.Usage;
@@ -116,9 +116,9 @@ public final class StatusSnapshot {
 
   /** The report of one drain of hosts. */
   public Report reportOfDrain(String name) {
-    HostDrain drain =
+    Request drain =
         facts.rows().drains().values().stream()
-            .filter(one -> one.getAsked().getName().equals(name))
+            .filter(one -> one.getName().equals(name))
             .findAny()
             .orElseThrow(() ->
                 new BadInput(
@@ -126,7 +126,7 @@ public final class StatusSnapshot {
     List<Action> since =
         actions().stream()
             .filter(one ->
-                one.epochMs() >= drain.getAskedEpochMs()
+                one.epochMs() >= drain.getClock().getAskedEpochMs()
                     && (drain.getEndedEpochMs() == 0 || one.epochMs() <= drain.getEndedEpochMs()))
             .toList();
     return NightReport.ofDrain(
@@ -143,11 +143,11 @@ public final class StatusSnapshot {
   }
 
   /** A program keeps its host closed after its drain's end. */
-  private static boolean keepsHosts(HostDrain drain) {
+  private static boolean keepsHosts(Request drain) {
     return drain.getEndedEpochMs() == 0 || drain.getRunsCount() > 0;
   }
 
-  private Stream<VmStatus> vmsOf(HostDrain drain) {
+  private Stream<VmStatus> vmsOf(Request drain) {
     return index.of(drain, facts.vms()).stream().map(new DrainVms(drain, facts.rows())::row);
   }
 
@@ -195,14 +195,14 @@ public final class StatusSnapshot {
     List<Night.Point> usage = facts.usage().stream().map(ApiRecords::point).toList();
     long openedMs = facts.settings().getOpenedEpochMs();
     List<Action> own = actions().stream().filter(action -> action.epochMs() >= openedMs).toList();
-    List<HostDrain> ended =
+    List<Request> ended =
         facts.powerOff().closed()
             ? List.of()
             : facts.rows().drains().values().stream()
                 .filter(drain -> !keepsHosts(drain))
                 .collect(
                     Comparators.greatest(
-                        MOST_ENDED, Comparator.comparingLong(HostDrain::getEndedEpochMs)))
+                        MOST_ENDED, Comparator.comparingLong(Request::getEndedEpochMs)))
                 .reversed();
     return new Night(
         status(),
@@ -218,7 +218,7 @@ public final class StatusSnapshot {
   /**
    * As {@link Night#drained}. A VM of several drains has the row of one that has yet to move it.
    */
-  private List<VmStatus> drained(List<HostDrain> ended) {
+  private List<VmStatus> drained(List<Request> ended) {
     if (status().drains().isEmpty()) {
       return ended.isEmpty() ? List.of() : vmsOf(ended.getLast()).toList();
     }

@@ -5,7 +5,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -22,13 +21,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.poweroff.Evidence;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
-import waves.control.proto.DrainJourney;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Request;
 import waves.scheduler.api.VmStatus.State;
 import waves.site.Site;
 
@@ -134,11 +134,10 @@ final class VmIndex {
   /**
    * Those that it wants, will want, has tried to move or has given up, in the order of the table.
    */
-  synchronized List<VmState> of(HostDrain drain, VmTable latest) {
+  synchronized List<VmState> of(Request drain, VmTable latest) {
     follow(latest);
     return Streams.concat(
             byDrain.get(drain.getId()).stream(),
-            drain.getLeftList().stream().map(HostDrain.Left::getVm),
             drain.getWaitingList().stream()
                 .flatMap(host -> residents.get(host).stream())
                 .map(VmState::name))
@@ -149,12 +148,8 @@ final class VmIndex {
         .toList();
   }
 
-  private static Iterable<Long> drainsOf(VmState vm) {
-    return Iterables.concat(
-        vm.drains(),
-        vm.observed().getMovedForList(),
-        Iterables.concat(
-            Lists.transform(vm.observed().getEarlierDrainsList(), DrainJourney::getDrainsList)));
+  private static Stream<Long> drainsOf(VmState vm) {
+    return Stream.concat(vm.drains().stream(), Journeys.requests(vm));
   }
 
   synchronized HostRows.Sheet hosts(

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.rows.Request;
-import waves.control.ledger.rows.Request.Hold;
-import waves.control.ledger.rows.Request.Kind;
+import waves.control.ledger.rows.Demand;
+import waves.control.ledger.rows.Demand.Hold;
+import waves.control.ledger.rows.Demand.Kind;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.proto.GuestState;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Journey;
+import waves.control.proto.Request;
 import waves.control.proto.SplitState;
 import waves.control.proto.Step;
 import waves.planner.api.Waits;
@@ -49,7 +49,7 @@ record VmRows(
     Withheld withheld,
     Impediments impediments,
     Waits waits,
-    Map<Long, HostDrain> drains,
+    Map<Long, Request> drains,
     SeedRows seeds,
     String evacuationPaused) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
@@ -125,7 +125,7 @@ record VmRows(
     State state = state(vm);
     boolean drained = state == State.STAYING && logged.getSwitchedEpochMs() != 0;
     Reason reason = withheld.explain(vm, reason(vm, state));
-    if (ofDrains(vm).findFirst().orElse(null) instanceof Request drain) {
+    if (ofDrains(vm).findFirst().orElse(null) instanceof Demand drain) {
       reason =
           new Reason(
               "%s Drain %s is to move it.".formatted(reason.text(), nameOf(drain)),
@@ -218,12 +218,12 @@ record VmRows(
     return Shell.option("waves drain --retry", vm.name());
   }
 
-  private static Stream<Request> ofDrains(VmState vm) {
+  private static Stream<Demand> ofDrains(VmState vm) {
     return vm.besideEvacuation().stream().filter(request -> request.drain() != 0);
   }
 
-  private String nameOf(Request ofDrain) {
-    return requireNonNull(drains.get(ofDrain.drain())).getAsked().getName();
+  private String nameOf(Demand ofDrain) {
+    return requireNonNull(drains.get(ofDrain.drain())).getName();
   }
 
   /** An impediment counts at once, while the plan that takes it in is still being made. */
@@ -287,7 +287,7 @@ record VmRows(
     if (unheard != null) {
       return unheard;
     }
-    for (Request request : vm.goal() == null ? vm.requests() : List.<Request>of()) {
+    for (Demand request : vm.goal() == null ? vm.requests() : List.<Demand>of()) {
       if (request.isOpen() && request.holds().contains(Hold.PAUSE)) {
         return new Reason(
             "Its drain is paused.", Shell.option("waves drain --resume", nameOf(request)));

@@ -5,8 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.DeclaredVm;
-import waves.control.proto.Drain;
 import waves.control.proto.ObservedVm;
+import waves.control.proto.Request;
 import waves.control.proto.RequestedVm;
 import waves.site.Evacuation;
 import waves.site.Host;
@@ -30,8 +30,8 @@ public final class AskedVms {
     fleet.setFiles(new SiteIndex(site, 1));
     var request = RequestedVm.newBuilder();
     request
-        .getAssignmentBuilder()
-        .setDrain(fleet.drains().open(Drain.newBuilder().addToHalls("b")).getId());
+        .getEvacuationBuilder()
+        .setRequest(fleet.scopes().open(Request.newBuilder().addToHalls("b")).getId());
     return fleet.derive(
         DeclaredVm.newBuilder().setId(IDS.incrementAndGet()).build(),
         row,

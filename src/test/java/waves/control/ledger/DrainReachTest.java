@@ -17,8 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Entry;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
+import waves.control.proto.Request;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Moment;
@@ -42,7 +42,7 @@ class DrainReachTest {
     return new SafeRacks(log.ledger).objectionInLog("last");
   }
 
-  private HostDrain drain() {
+  private Request drain() {
     return log.ledger.fleet().hostDrains().all().getLast();
   }
 

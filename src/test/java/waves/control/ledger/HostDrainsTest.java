@@ -13,11 +13,11 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Outcome;
 import waves.control.proto.ProgramFailed;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.Reply;
+import waves.control.proto.Request;
 import waves.control.proto.SteerDrain;
 import waves.planner.work.Goal;
 import waves.site.Evacuation;
@@ -25,7 +25,7 @@ import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 
-/** Drains of hosts, beside each other and beside an evacuation, in three halls. */
+/** EvacuationScopes of hosts, beside each other and beside an evacuation, in three halls. */
 class HostDrainsTest {
   static final Site SITE =
       LedgerFixture.SITE
@@ -71,7 +71,7 @@ class HostDrainsTest {
     return log.command(Command.newBuilder().setSteerDrain(change));
   }
 
-  private HostDrain row(String name) {
+  private Request row(String name) {
     return requireNonNull(log.ledger.fleet().hostDrains().find(name));
   }
 

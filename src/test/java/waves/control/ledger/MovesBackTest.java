@@ -74,7 +74,11 @@ class MovesBackTest {
     assertThat(requireNonNull(log.get("lone").goal()))
         .returns("b", Goal::hall)
         .returns("b1", Goal::home);
-    assertThat(requireNonNull(DrainJourneys.of(log.get("lone"), 1)).getSwitchedTo())
+    assertThat(
+            requireNonNull(
+                    Journeys.of(
+                        log.get("lone"), log.ledger.fleet().hostDrains().all().getFirst().getId()))
+                .getSwitchedTo())
         .isEqualTo("b2");
   }
 

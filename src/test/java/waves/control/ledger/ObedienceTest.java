@@ -204,7 +204,7 @@ class ObedienceTest {
           fleet.all().stream()
               .filter(vm ->
                   request.getBack()
-                      ? vm.assignment().hasOriginalHost()
+                      ? vm.evacuation().hasHome()
                       : emptied.contains(vm.host().name()));
       ask(named.map(VmState::name), halls().getLast());
       // It is also the last word on the VMs that have left those hosts.

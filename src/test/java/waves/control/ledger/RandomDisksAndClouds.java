@@ -227,7 +227,7 @@ record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {
         entry.getCommandBuilder().setId("at" + entry.getEpochMs()).setUser("ops");
     List<String> drained =
         ledger.fleet().all().stream()
-            .filter(vm -> vm.observed().hasDrainJourney())
+            .filter(vm -> vm.observed().getJourneysCount() > 0)
             .map(VmState::name)
             .toList();
     List<String> out = List.copyOf(ledger.fleet().hostDrains().out());
@@ -249,11 +249,7 @@ record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {
   }
 
   private void program(SteerDrain.Builder steer, String host) {
-    ledger
-        .fleet()
-        .hostDrains()
-        .havingOut(host)
-        .forEach(drain -> steer.setName(drain.getAsked().getName()));
+    ledger.fleet().hostDrains().havingOut(host).forEach(drain -> steer.setName(drain.getName()));
     var run = ProgramRun.newBuilder().setHost(host).setId("run").setRunner("ann@one");
     if (dice.oneIn(3)) {
       steer.getProgramFailedBuilder().setHost(host).setStatus(1);

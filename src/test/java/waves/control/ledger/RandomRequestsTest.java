@@ -20,8 +20,8 @@ import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.DrainPause;
 import waves.control.proto.Entry;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Reply;
+import waves.control.proto.Request;
 import waves.control.proto.SplitState;
 import waves.control.proto.SteerDrain;
 import waves.planner.work.Goal;
@@ -193,7 +193,7 @@ class RandomRequestsTest {
         ledger -> {
           Fleet fleet = ledger.fleet();
           VmTable vms = fleet.copyOfAll();
-          List<HostDrain> drains = fleet.hostDrains().open();
+          List<Request> drains = fleet.hostDrains().open();
           String paused = fleet.evacuationPaused();
           return command -> {
             vms.stream()
@@ -226,31 +226,31 @@ class RandomRequestsTest {
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.find(was.name());
 
-    if (was.request().hasUndo()) {
-      assertThat(was.request().getUndo().getToHall())
+    if (was.request().hasMove()) {
+      assertThat(was.move().hall())
           .as("the move back of %s", was.name())
-          .isIn(requireNonNull(vm).host().hall(), vm.request().getUndo().getToHall());
+          .isIn(requireNonNull(vm).host().hall(), vm.move().hall());
     }
     if (vm == null || !vm.present() || vm.excluded() || fleet.isSplit(vm.group())) {
       return;
     }
     if (was.due()
-        && !was.assignment().getCancelled()
+        && !was.evacuation().getCancelled()
         && was.askedHall().equals(fleet.files().fromHall())
         && !fleet.isReturning()) {
       assertThat(was.askedHall())
           .as("the hall of %s", vm.name())
-          .isIn(vm.host().hall(), vm.goalHall(), vm.request().getUndo().getToHall());
+          .isIn(vm.host().hall(), vm.goalHall(), vm.move().hall());
     }
     if (was.due()
-        && !was.assignment().getCancelled()
+        && !was.evacuation().getCancelled()
         && was.group().equals(vm.group())
         && fleet.files().isBeingEmptied(was.host().name())
         && fleet.files().isBeingEmptied(vm.host().name())
         && !command.getSteerDrain().getEnd()) {
       assertThat(vm.hasOpenRequest()).as("a request for %s", vm.name()).isTrue();
     }
-    if (vm.request().hasUndo()
+    if (vm.hasMove()
         && !ledger.attempts().mayRevert(vm.name())
         && vm.heldBy() == null
         && vm.drains().isEmpty()) {
@@ -258,7 +258,7 @@ class RandomRequestsTest {
     }
   }
 
-  private static void checkKept(HostDrain was, HostDrain drain, SteerDrain steer) {
+  private static void checkKept(Request was, Request drain, SteerDrain steer) {
     if (!steer.getResume()) {
       assertThat(drain.getPausesList())
           .map(DrainPause::getOwner)
@@ -275,7 +275,7 @@ class RandomRequestsTest {
     }
   }
 
-  private static int hostCount(HostDrain drain) {
+  private static int hostCount(Request drain) {
     return drain.getWaitingCount()
         + drain.getOutCount()
         + drain.getBackCount()

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
-import waves.control.ledger.rows.Request;
-import waves.control.ledger.rows.Request.Kind;
+import waves.control.ledger.rows.Demand;
+import waves.control.ledger.rows.Demand.Kind;
 import waves.control.proto.Disks;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
@@ -46,7 +46,7 @@ class RankedRequestsTest {
         "drain { name: 'far' hosts: 'a1' to_halls: 'c' }",
         "move { vms: 'lone' }");
     assertThat(log.get("lone").requests())
-        .map(Request::kind)
+        .map(Demand::kind)
         .containsExactly(Kind.DRAIN_ACROSS, Kind.EVACUATION, Kind.DRAIN_WITHIN);
     assertThat(log.boundFor("lone")).containsExactly("c");
 
@@ -202,8 +202,6 @@ class RankedRequestsTest {
     drain("db1", "c1");
     log.list("a3", row("db2"));
     assertThat(log.boundFor("db2")).containsExactly("c");
-    log.list("c1");
-
     assertRefused(log.survey(without(SITE.withStaging(), "a3")), "a3");
   }
 
@@ -267,7 +265,7 @@ class RankedRequestsTest {
     long askedMs = log.nowMs();
     log.give("move { vms: 'lone' back: true }", "drain { hosts: 'b2' }");
 
-    assertThat(log.ledger.fleet().hostDrains().get(1).getWindowsFromEpochMs())
+    assertThat(log.ledger.fleet().hostDrains().all().getFirst().getClock().getWindowsFromEpochMs())
         .isGreaterThanOrEqualTo(askedMs);
   }
 
@@ -282,7 +280,7 @@ class RankedRequestsTest {
     long askedMs = log.nowMs();
     log.give("move { vms: 'lone' }", "drain { hosts: 'b2' }");
 
-    assertThat(log.ledger.fleet().hostDrains().get(1).getWindowsFromEpochMs())
+    assertThat(log.ledger.fleet().hostDrains().all().getFirst().getClock().getWindowsFromEpochMs())
         .isGreaterThanOrEqualTo(askedMs);
   }
 
@@ -294,7 +292,7 @@ class RankedRequestsTest {
     log.give(beforehand ? first : "evacuate {}", beforehand ? "evacuate {}" : first);
     log.give("drain { hosts: 'b2' }");
 
-    assertThat(log.ledger.fleet().hostDrains().get(1).getWindowsFromEpochMs())
+    assertThat(log.ledger.fleet().hostDrains().all().getFirst().getClock().getWindowsFromEpochMs())
         .isEqualTo(log.ledger.clock().acknowledgedEpochMs());
   }
 

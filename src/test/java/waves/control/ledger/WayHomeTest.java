@@ -23,7 +23,7 @@ class WayHomeTest {
   private void assertReturnsTo(String vm, String host) {
     assertAccepted(log.evacuate(Evacuate.newBuilder().setBack(true)));
     assertThat(log.get(vm).due()).isTrue();
-    assertThat(log.get(vm).assignment().getOriginalHost()).isEqualTo(host);
+    assertThat(log.get(vm).evacuation().getHome()).isEqualTo(host);
   }
 
   private void moveOut(String vm) {

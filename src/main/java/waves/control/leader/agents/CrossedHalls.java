@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Request;
 import waves.site.Host;
 
 /** The halls that VMs are to leave or enter. Traffic within any other is no link's chatter. */
@@ -44,9 +44,9 @@ public final class CrossedHalls {
   private static Set<String> find(Fleet fleet) {
     Set<String> halls = new HashSet<>(fleet.site().evacuation().targets());
     halls.add(fleet.site().evacuation().from());
-    for (HostDrain drain : fleet.hostDrains().all()) {
-      if (drain.getAsked().getToHallsCount() > 0) {
-        halls.addAll(drain.getAsked().getToHallsList());
+    for (Request drain : fleet.hostDrains().all()) {
+      if (drain.getToHallsCount() > 0) {
+        halls.addAll(drain.getToHallsList());
         Streams.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
             .map(fleet::findHost)
             .filter(Objects::nonNull)

@@ -14,7 +14,7 @@ import waves.control.ledger.PowerOff;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Findings;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Request;
 import waves.control.proto.SteerDrain;
 import waves.planner.work.Goal;
 import waves.site.Shell;
@@ -62,9 +62,9 @@ public final class EmptiedHosts {
       return false;
     }
     dueAtS = nowS + EVERY_S;
-    List<HostDrain> timed =
+    List<Request> timed =
         ledger.fleet().hostDrains().all().stream()
-            .filter(drain -> drain.getAsked().getWithinS() > 0)
+            .filter(drain -> drain.getClock().getWithinS() > 0)
             .toList();
     return news(timed, RackCheck.ANY_LISTING).getEmptiedCount() > 0;
   }
@@ -74,10 +74,10 @@ public final class EmptiedHosts {
     return news(ledger.fleet().hostDrains().all(), round).getEmptiedCount() > 0;
   }
 
-  private Findings.Builder news(List<HostDrain> drains, long round) {
+  private Findings.Builder news(List<Request> drains, long round) {
     Findings.Builder news = Findings.newBuilder();
     Witnesses witnesses = null;
-    for (HostDrain drain : drains) {
+    for (Request drain : drains) {
       Set<String> known = Set.copyOf(drain.getOutCount() == 0 ? List.of() : drain.getEmptiedList());
       List<String> hosts = new ArrayList<>();
       for (String name : drain.getOutList()) {
@@ -115,10 +115,10 @@ public final class EmptiedHosts {
       return;
     }
     String named = change.hasDone() ? change.getDone() : change.getSkip();
-    for (HostDrain drain : ledger.fleet().hostDrains().all()) {
+    for (Request drain : ledger.fleet().hostDrains().all()) {
       if (change.getName().isEmpty()
           ? drain.getOutList().contains(named)
-          : change.getName().equals(drain.getAsked().getName())) {
+          : change.getName().equals(drain.getName())) {
         Witnesses witnesses = check.witnesses(round);
         Set<String> emptied = Set.copyOf(drain.getEmptiedList());
         for (String host : Iterables.concat(drain.getOutList(), drain.getWaitingList())) {
@@ -139,8 +139,8 @@ public final class EmptiedHosts {
   private void checkStart(Entry.Builder entry, long round) {
     SteerDrain change = entry.getCommand().getSteerDrain();
     String host = change.getProgramStarts().getHost();
-    for (HostDrain drain : ledger.fleet().hostDrains().all()) {
-      if (drain.getAsked().getName().equals(change.getName())
+    for (Request drain : ledger.fleet().hostDrains().all()) {
+      if (drain.getName().equals(change.getName())
           && drain.getOutList().contains(host)
           && check.witnesses(round).forDrain(host, drain).reason() instanceof String why) {
         entry.setVeto("%s is not empty (%s)".formatted(host, why));
@@ -150,7 +150,7 @@ public final class EmptiedHosts {
 
   /** A host that was found empty need not answer now, but must not be seen to be in use again. */
   private @Nullable String objection(
-      Witnesses witnesses, HostDrain drain, String name, boolean emptied) {
+      Witnesses witnesses, Request drain, String name, boolean emptied) {
     PowerOff.Verdict verdict = witnesses.forDrain(name, drain);
     if (emptied) {
       return verdict.state() == PowerOff.State.OCCUPIED ? verdict.reason() : null;

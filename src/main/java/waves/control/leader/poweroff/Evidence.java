@@ -3,7 +3,7 @@ package waves.control.leader.poweroff;
 import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff.State;
 import waves.control.ledger.PowerOff.Verdict;
-import waves.control.proto.AskDrain;
+import waves.control.proto.Request;
 
 /**
  * What a leader's witnesses say of one host, and the one rule that weighs them. A host is safe or
@@ -32,12 +32,12 @@ public record Evidence(
   }
 
   /** Whether it is empty for a drain that has it out. */
-  public Verdict forDrain(Verdict guests, AskDrain drain) {
+  public Verdict forDrain(Verdict guests, Request drain) {
     return weigh(guests, disksAtRisk(drain));
   }
 
   /** The operator may have said that the storage survives the drain. */
-  public Finding disksAtRisk(AskDrain drain) {
+  public Finding disksAtRisk(Request drain) {
     return drain.getRedundantStorage() ? Finding.CLEAR : drainDisks;
   }
 

@@ -22,9 +22,9 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.SafeRacks;
 import waves.control.ledger.rows.HostDrains;
-import waves.control.proto.AskDrain;
-import waves.control.proto.HostDrain;
 import waves.control.proto.Listing;
+import waves.control.proto.Request;
+import waves.control.proto.Scope;
 import waves.site.Host;
 import waves.site.Shell;
 import waves.site.Store;
@@ -75,16 +75,17 @@ public final class Witnesses {
   }
 
   /** A store that stands beside none of the hosts that are out counts against them all. */
-  private void note(HostDrain drain) {
+  private void note(Request drain) {
     Fleet fleet = ledger.fleet();
-    AskDrain asked = HostDrains.inEffect(drain);
+    Scope asked = drain.getSubject();
+    int atOnce = HostDrains.atOnce(drain);
     Set<String> withRack =
         new HashSet<>(drain.getOutCount() == 0 ? List.of() : drain.getWithRackList());
-    if (asked.getAtOnce() == 0 && (asked.getRacksCount() > 0 || asked.getHostsCount() == 0)) {
+    if (atOnce == 0 && (asked.getRacksCount() > 0 || asked.getHostsCount() == 0)) {
       withRack.addAll(drain.getOutList());
     }
     outByRack.addAll(withRack);
-    if (asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() > 0) {
+    if (asked.getHostsCount() + asked.getRacksCount() + atOnce > 0) {
       outByOneRack.addAll(withRack);
     }
     for (Store store : fleet.site().stores()) {
@@ -246,10 +247,10 @@ public final class Witnesses {
     return of(host).forRack(guestsOf(host));
   }
 
-  PowerOff.Verdict forDrain(String name, HostDrain drain) {
+  PowerOff.Verdict forDrain(String name, Request drain) {
     PowerOff.Verdict guests =
         ledger.fleet().findHost(name) instanceof Host host ? guestsOf(host) : Evidence.NO_VMS;
-    return of(name).forDrain(guests, drain.getAsked());
+    return of(name).forDrain(guests, drain);
   }
 
   private PowerOff.Verdict guestsOf(Host host) {

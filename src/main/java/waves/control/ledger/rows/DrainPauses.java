@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import waves.control.proto.DrainPause;
 import waves.control.proto.DrainPause.Owner;
-import waves.control.proto.HostDrain;
 import waves.control.proto.ProgramFailed;
+import waves.control.proto.Request;
 
 /** Keeps one pause of a drain for each owner, so that none overwrites or lifts another's. */
 public final class DrainPauses {
@@ -40,11 +40,11 @@ public final class DrainPauses {
         .orElseGet(() -> by(Owner.OPERATOR, why));
   }
 
-  public static HostDrain.Builder add(HostDrain.Builder drain, DrainPause pause) {
+  public static Request.Builder add(Request.Builder drain, DrainPause pause) {
     return summed(lift(drain, pause.getOwner(), pause.getHost()).addPauses(pause));
   }
 
-  public static HostDrain.Builder lift(HostDrain.Builder drain, Owner owner, String host) {
+  public static Request.Builder lift(Request.Builder drain, Owner owner, String host) {
     int place =
         Iterables.indexOf(
             drain.getPausesList(),
@@ -52,7 +52,7 @@ public final class DrainPauses {
     return place < 0 ? drain : summed(drain.removePauses(place));
   }
 
-  private static HostDrain.Builder summed(HostDrain.Builder drain) {
+  private static Request.Builder summed(Request.Builder drain) {
     return drain.setPaused(
         drain.getPausesList().stream()
             .sorted(Comparator.comparing(DrainPause::getOwner))

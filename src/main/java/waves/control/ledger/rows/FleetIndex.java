@@ -97,10 +97,10 @@ public final class FleetIndex {
     }
     vmsLeft += change(old, next, VmState::due);
     drainedOnly += change(old, next, VmState::drainsOnly);
-    returning += change(old, next, vm -> vm.assignment().hasOriginalHost());
+    returning += change(old, next, vm -> vm.evacuation().hasHome());
     bytesLeft += dueBytes(next) - dueBytes(old);
     list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
-    list(undoing, name, next != null && next.request().hasUndo());
+    list(undoing, name, next != null && next.hasMove());
     list(withDisks, name, next != null && next.vm().disks().mayMove());
     list(declaredCold, name, next != null && next.listed().coldMoveReason() != null);
     list(offRow, name, next != null && isOffRow(next));

@@ -2,6 +2,7 @@ package waves.control.ledger.rows;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -23,19 +24,20 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.ledger.rows.Request.Hold;
+import waves.control.ledger.rows.Demand.Hold;
 import waves.control.proto.AskDrain;
-import waves.control.proto.Attempt;
-import waves.control.proto.HostDrain;
-import waves.control.proto.HostDrainOrBuilder;
 import waves.control.proto.ProgramRun;
+import waves.control.proto.Request;
+import waves.control.proto.RequestOrBuilder;
+import waves.control.proto.Scope;
 import waves.planner.work.Controls;
 import waves.planner.work.DrainTerms;
 import waves.site.Host;
 
 /**
- * The drains of hosts. Each claims the VMs that are on the hosts which it has out, so any number
- * may overlap each other and the evacuation, and to end one leaves the other requests as they were.
+ * Indexes the requests that have a name, and the hosts that they have out. A drain claims the VMs
+ * on those hosts, so any number may overlap each other and the evacuation, and to end one leaves
+ * the other requests as they were.
  */
 public final class HostDrains {
   private static final int MOST_ENDED = 100;
@@ -57,15 +59,16 @@ public final class HostDrains {
         Comparator.comparingInt(Urgency::priority).thenComparingLong(one -> -one.deadlineEpochMs);
 
     /** A drain with no deadline takes this one's, and so takes turns with it. */
-    Urgency of(HostDrain drain) {
+    Urgency of(Request drain) {
       long own = HostDrains.deadlineEpochMs(drain);
-      return new Urgency(drain.getAsked().getPriority(), own == 0 ? deadlineEpochMs : own);
+      return new Urgency(drain.getPriority(), own == 0 ? deadlineEpochMs : own);
     }
   }
 
-  private final Drains evacuation;
+  private final Requests requests;
+  private final EvacuationScopes evacuation;
 
-  private final NavigableMap<Long, HostDrain> byId = new TreeMap<>();
+  private final NavigableMap<Long, Request> byId = new TreeMap<>();
   private final Map<String, Long> byName = new HashMap<>();
   private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
   private final Map<String, ProgramRun> runs = new TreeMap<>();
@@ -77,7 +80,8 @@ public final class HostDrains {
   /** Whether the evacuation's start lay ahead at the last entry. */
   public boolean beforeStart;
 
-  public HostDrains(Drains evacuation) {
+  public HostDrains(Requests requests, EvacuationScopes evacuation) {
+    this.requests = requests;
     this.evacuation = evacuation;
   }
 
@@ -90,21 +94,21 @@ public final class HostDrains {
     return !asked.getName().isEmpty() ? asked.getName() : first + (more > 0 ? "+" + more : "");
   }
 
-  public static long deadlineEpochMs(HostDrain drain) {
-    double withinS = drain.getAsked().getWithinS();
-    return withinS == 0 ? 0 : drain.getAskedEpochMs() + Math.round(withinS * 1e3);
+  public static long deadlineEpochMs(Request drain) {
+    double withinS = drain.getClock().getWithinS();
+    return withinS == 0 ? 0 : drain.getClock().getAskedEpochMs() + Math.round(withinS * 1e3);
   }
 
   /** Oldest first, with the latest that have ended. */
-  public List<HostDrain> all() {
+  public List<Request> all() {
     return List.copyOf(byId.values());
   }
 
-  public List<HostDrain> open() {
+  public List<Request> open() {
     return byId.values().stream().filter(drain -> drain.getEndedEpochMs() == 0).toList();
   }
 
-  public HostDrain get(long id) {
+  public Request get(long id) {
     return requireNonNull(byId.get(id));
   }
 
@@ -112,7 +116,7 @@ public final class HostDrains {
     return byId.containsKey(id);
   }
 
-  public @Nullable HostDrain find(String name) {
+  public @Nullable Request find(String name) {
     return byId.get(byName.getOrDefault(name, 0L));
   }
 
@@ -133,7 +137,7 @@ public final class HostDrains {
     return runs.get(host);
   }
 
-  public List<HostDrain> havingOut(String host) {
+  public List<Request> havingOut(String host) {
     return byOutHost.get(host).stream().map(this::get).toList();
   }
 
@@ -164,15 +168,14 @@ public final class HostDrains {
   }
 
   /** Where the drain sends the guests of a hall. */
-  public List<String> halls(HostDrainOrBuilder drain, String hall) {
-    AskDrain asked = inEffect(drain);
+  public List<String> halls(RequestOrBuilder drain, String hall) {
     boolean isAllOut = hasAllOut(drain, hall);
     Stream<List<String>> others =
         byId.values().stream()
-            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(inEffect(other), hall))
-            .map(other -> other.getAsked().getToHallsList());
+            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(other, hall))
+            .map(other -> other.getToHallsList());
     return Stream.concat(
-            Stream.of(asked.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
+            Stream.of(drain.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
         .map(halls ->
             halls.stream()
                 .filter(to -> halls.size() == 1 || !to.equals(hall) || !isAllOut)
@@ -183,32 +186,32 @@ public final class HostDrains {
   }
 
   /** Whether it took the whole hall at once, and has given no host back. */
-  public boolean hasAllOut(HostDrainOrBuilder drain, String hall) {
-    return emptiesAll(inEffect(drain), hall) && drain.getBackCount() == 0;
+  public boolean hasAllOut(RequestOrBuilder drain, String hall) {
+    return emptiesAll(drain, hall) && drain.getBackCount() == 0;
   }
 
-  /** What was asked, without a limit on the hosts at once that held none back. */
-  public static AskDrain inEffect(HostDrainOrBuilder drain) {
-    return drain.getAllAtOnce()
-        ? drain.getAsked().toBuilder().clearAtOnce().build()
-        : drain.getAsked();
+  /** The most hosts that it has out at a time, or 0 if its limit held none back. */
+  public static int atOnce(RequestOrBuilder drain) {
+    return drain.getAllAtOnce() ? 0 : drain.getAtOnce();
   }
 
   /** The hosts of those racks that it names, and that it may have out whole. */
-  public static List<String> withRack(AskDrain asked, SiteIndex files) {
-    ListMultimap<String, Host> racks = Multimaps.index(files.hostsOf(asked.getHall()), Host::rack);
-    return asked.getRacksList().stream()
+  public static List<String> withRack(RequestOrBuilder drain, SiteIndex files) {
+    ListMultimap<String, Host> racks =
+        Multimaps.index(files.hostsOf(drain.getSubject().getHall()), Host::rack);
+    return drain.getSubject().getRacksList().stream()
         .distinct()
         .map(racks::get)
-        .filter(rack -> asked.getAtOnce() == 0 || rack.size() <= asked.getAtOnce())
+        .filter(rack -> drain.getAtOnce() == 0 || rack.size() <= drain.getAtOnce())
         .flatMap(List::stream)
         .map(Host::name)
         .toList();
   }
 
-  public static boolean emptiesAll(AskDrain asked, String hall) {
-    return asked.getHall().equals(hall)
-        && asked.getHostsCount() + asked.getRacksCount() + asked.getAtOnce() == 0;
+  /** Whether it takes all of that hall out at once. */
+  public static boolean emptiesAll(RequestOrBuilder drain, String hall) {
+    Scope subject = drain.getSubject();
+    return subject.getWholeHall() && subject.getHall().equals(hall) && atOnce(drain) == 0;
   }
 
   /** The name of a drain that may send guests into the hall that is being emptied, if any may. */
@@ -218,7 +221,7 @@ public final class HostDrains {
       filling =
           open().stream()
               .filter(drain -> mayFill(drain, files.fromHall(), files))
-              .map(drain -> drain.getAsked().getName())
+              .map(drain -> drain.getName())
               .findFirst()
               .orElse(null);
     }
@@ -233,14 +236,14 @@ public final class HostDrains {
   }
 
   /** Whether it came after such a night, and so takes its guests out of the hall. */
-  public boolean goesWithScheduledNight(HostDrain drain) {
+  public boolean goesWithScheduledNight(Request drain) {
     return evacuation.isOpenUntilStart()
         && drain.getId() > evacuation.openUntilStart()
-        && drain.getAsked().getToHallsCount() == 0;
+        && drain.getToHallsCount() == 0;
   }
 
-  public static boolean mayFill(HostDrain drain, String hall, SiteIndex files) {
-    List<String> halls = drain.getAsked().getToHallsList();
+  public static boolean mayFill(Request drain, String hall, SiteIndex files) {
+    List<String> halls = drain.getToHallsList();
     return halls.contains(hall)
         || (halls.isEmpty()
             && Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
@@ -262,52 +265,61 @@ public final class HostDrains {
             .toList();
     Map<String, DrainTerms> terms = new TreeMap<>();
     Set<String> later = new TreeSet<>();
-    for (HostDrain drain : open()) {
+    for (Request drain : open()) {
       int rank = ranks.indexOf(night.of(drain)) - ranks.indexOf(night);
-      terms.put(drain.getAsked().getName(), new DrainTerms(rank, 0, deadlineEpochMs(drain)));
+      terms.put(drain.getName(), new DrainTerms(rank, 0, deadlineEpochMs(drain)));
       later.addAll(drain.getWaitingList());
     }
     return controls.withDrains(terms, new TreeSet<>(out()), later);
   }
 
-  /** It takes the place of one with its id or its name. */
-  public void put(HostDrain drain) {
-    if (find(drain.getAsked().getName()) instanceof HostDrain old) {
-      remove(old);
+  /** Stores the request, in place of one with its id or its name. */
+  public void put(Request drain) {
+    if (find(drain.getName()) instanceof Request old && old.getId() != drain.getId()) {
+      requests.remove(old.getId());
     }
-    byId.put(drain.getId(), drain);
+    requests.put(drain);
+  }
+
+  /** Follows one request from a row to the next. Either is null if the table lacks it. */
+  void follow(@Nullable Request old, @Nullable Request next) {
+    if (old != null && !old.getName().isEmpty()) {
+      byId.remove(old.getId());
+      byName.remove(old.getName());
+    }
+    if (next != null && !next.getName().isEmpty()) {
+      byId.put(next.getId(), next);
+      byName.put(next.getName(), next.getId());
+    }
+    Request was = requireNonNullElse(old, Request.getDefaultInstance());
+    Request now = requireNonNullElse(next, Request.getDefaultInstance());
+    // Each move changes its request's totals, and must not cost a step for each of its hosts.
+    if (!was.getOutList().equals(now.getOutList())) {
+      was.getOutList().forEach(host -> byOutHost.remove(host, was.getId()));
+      now.getOutList().forEach(host -> byOutHost.put(host, now.getId()));
+    }
+    was.getRunsList().forEach(run -> runs.remove(run.getHost()));
+    now.getRunsList().forEach(run -> runs.put(run.getHost(), run));
     fillingIn = null;
-    byName.put(drain.getAsked().getName(), drain.getId());
-    drain.getOutList().forEach(host -> byOutHost.put(host, drain.getId()));
-    drain.getRunsList().forEach(run -> runs.put(run.getHost(), run));
   }
 
   /** Call it only once a drain has been opened, so that the highest id is kept. */
   public void forgetOldest() {
     all().stream()
         .filter(drain -> drain.getEndedEpochMs() != 0 && drain.getRunsCount() == 0)
-        .sorted(comparingLong(HostDrain::getEndedEpochMs).reversed())
+        .sorted(comparingLong(Request::getEndedEpochMs).reversed())
         .skip(MOST_ENDED)
-        .forEach(this::remove);
+        .forEach(drain -> requests.remove(drain.getId()));
   }
 
-  private void remove(HostDrain drain) {
-    byId.remove(drain.getId());
-    byName.remove(drain.getAsked().getName());
-    drain.getOutList().forEach(host -> byOutHost.remove(host, drain.getId()));
-    drain.getRunsList().forEach(run -> runs.remove(run.getHost()));
-  }
-
-  /** Changes the figures of the drains that the attempt serves. */
-  public void count(Attempt attempt, Consumer<HostDrain.Builder> change) {
-    for (long id : attempt.getDrainsList()) {
-      byId.computeIfPresent(
-          id,
-          (_, drain) -> {
-            HostDrain.Builder next = drain.toBuilder();
-            change.accept(next);
-            return next.build();
-          });
+  /** Changes the totals of those of these requests that are still on record. */
+  public void count(List<Long> ids, Consumer<Request.Builder> change) {
+    for (long id : ids) {
+      if (has(id)) {
+        Request.Builder next = get(id).toBuilder();
+        change.accept(next);
+        requests.put(next.build());
+      }
     }
   }
 }

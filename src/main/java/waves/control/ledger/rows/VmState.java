@@ -4,10 +4,10 @@ import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.control.proto.Assignment;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.DeclaredVm.Source;
 import waves.control.proto.Journey;
+import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.ObservedVm.Presence;
 import waves.control.proto.RequestedVm;
@@ -27,6 +27,7 @@ import waves.site.Vm;
  * @param inEitherHall whether that host is in one of the evacuation's halls, or of its group's
  *     split, or a return fetches it from there
  * @param askedHall the first hall to which the evacuation may send it, or empty
+ * @param move the move that it is to make apart from the evacuation and the drains, if any
  * @param requests all that stand for it, as {@link waves.control.ledger.RankedRequests} has them
  * @param goal where it has to go now, which is back if its group has turned
  * @param heldBy the absent member for which its group waits
@@ -43,7 +44,8 @@ public record VmState(
     boolean inEitherHall,
     Standing standing,
     String askedHall,
-    List<Request> requests,
+    OwnMove move,
+    List<Demand> requests,
     @Nullable Goal goal,
     @Nullable Absentee heldBy,
     List<Long> drains,
@@ -160,8 +162,11 @@ public record VmState(
 
   /** Its last switchover, whatever it served, or 0. */
   public long switchedEpochMs() {
-    return Math.max(
-        journey().getSwitchedEpochMs(), observed.getDrainJourney().getSwitchedEpochMs());
+    long lastMs = journey().getSwitchedEpochMs();
+    for (int i = 0; i < observed.getJourneysCount(); i++) {
+      lastMs = Math.max(lastMs, observed.getJourneys(i).getSwitchedEpochMs());
+    }
+    return lastMs;
   }
 
   /** Whether it may move within its hall, which it does apart from its group. */
@@ -181,6 +186,7 @@ public record VmState(
         inEitherHall,
         standing,
         askedHall,
+        move,
         requests,
         next,
         mate,
@@ -188,7 +194,7 @@ public record VmState(
         forDrains);
   }
 
-  public VmState withRequests(List<Request> ranked, List<Long> wanting) {
+  public VmState withRequests(List<Demand> ranked, List<Long> wanting) {
     return new VmState(
         declared,
         observed,
@@ -199,6 +205,7 @@ public record VmState(
         inEitherHall,
         standing,
         askedHall,
+        move,
         ranked,
         goal,
         heldBy,
@@ -208,28 +215,33 @@ public record VmState(
 
   /** Whether any request is still to move it, though it may be held, excluded or absent. */
   public boolean hasOpenRequest() {
-    return Iterables.any(requests, Request::isOpen);
+    return Iterables.any(requests, Demand::isOpen);
   }
 
   /**
    * The open requests of host drains, and the move back that undoes one, in the order in which they
    * would be served.
    */
-  public List<Request> besideEvacuation() {
+  public List<Demand> besideEvacuation() {
     return requests.stream()
-        .filter(one -> one.isOpen() && (one.drain() != 0 || one.kind() == Request.Kind.MOVE_BACK))
-        .sorted(Comparator.comparing(Request::state))
+        .filter(one -> one.isOpen() && (one.drain() != 0 || one.kind() == Demand.Kind.MOVE_BACK))
+        .sorted(Comparator.comparing(Demand::state))
         .toList();
   }
 
   /** Its first request of this kind, or null. */
-  public @Nullable Request first(Request.Kind kind) {
+  public @Nullable Demand first(Demand.Kind kind) {
     return Iterables.find(requests, one -> one.kind() == kind, null);
   }
 
-  /** Whether it has yet to go back to where a host drain took it from. */
+  /** Whether it has a move of its own, which may have to wait until the VM runs again. */
+  public boolean hasMove() {
+    return !move.hall().isEmpty();
+  }
+
+  /** Whether it has yet to make that move, and could make it from where it runs. */
   public boolean undoing() {
-    return present() && !excluded() && request.getUndo().getFromHost().equals(host.name());
+    return present() && !excluded() && move.fromHost().equals(host.name());
   }
 
   /** The host that a return takes it to. */
@@ -257,8 +269,8 @@ public record VmState(
     return journey().getSwitchedEpochMs() == 0 ? host.name() : home();
   }
 
-  public Assignment assignment() {
-    return request.getAssignment();
+  public Membership evacuation() {
+    return request.getEvacuation();
   }
 
   public boolean excluded() {

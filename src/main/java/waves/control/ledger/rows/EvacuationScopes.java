@@ -1,38 +1,34 @@
 package waves.control.ledger.rows;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.proto.Drain;
+import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.site.Host;
 
-/** The evacuation's requests. One is kept while it empties hosts or has a VM assigned to it. */
-public final class Drains {
+/**
+ * Indexes the hosts that `evacuate` requests empty, and keeps those that stay closed afterwards.
+ */
+public final class EvacuationScopes {
   /** A whole hall, a rack or a host that a scope names. The other two are empty. */
   private record Part(String hall, String rack, String host) {}
 
-  private final SortedMap<Long, Drain> byId = new TreeMap<>();
+  private final Requests requests;
   private final Map<Scope, Long> byScope = new HashMap<>();
   private final Map<Part, Long> latestByPart = new HashMap<>();
-  private final Multiset<Long> assigned = HashMultiset.create();
-  private final Set<Long> perhapsUnused = new HashSet<>();
+
   private final Map<Long, List<String>> emptiedAfter = new HashMap<>();
   private final SortedSet<String> keptEmpty = new TreeSet<>();
   private final Map<List<String>, List<String>> closedIn = new HashMap<>();
@@ -41,22 +37,11 @@ public final class Drains {
   /** The files for which {@link #emptiedAfter}, {@link #closedIn} and {@link #fillable} hold. */
   private @Nullable SiteIndex emptiedIn;
 
-  private long lastId;
   public String paused = "";
   private long openUntilStart;
 
-  /** With id 0, one that asks for nothing. */
-  public Drain get(long id) {
-    return id == 0 ? Drain.getDefaultInstance() : requireNonNull(byId.get(id));
-  }
-
-  /** Oldest first. */
-  public Collection<Drain> all() {
-    return Collections.unmodifiableCollection(byId.values());
-  }
-
-  public long lastId() {
-    return lastId;
+  EvacuationScopes(Requests requests) {
+    this.requests = requests;
   }
 
   /** The id of the latest drain that empties the host, or 0. */
@@ -79,7 +64,9 @@ public final class Drains {
 
   /** The same, for the guests of the host drain with this id. */
   List<String> waysOutOf(String hall, long hostDrain) {
-    return hostDrain <= openUntilStart ? List.of() : get(latest(hall, "", "")).getToHallsList();
+    return hostDrain <= openUntilStart
+        ? List.of()
+        : requests.get(latest(hall, "", "")).getToHallsList();
   }
 
   /** The hosts that later drains empty. The later request outranks the earlier. */
@@ -194,67 +181,53 @@ public final class Drains {
         .build();
   }
 
-  /** Gives the drain its id. It takes over from an earlier one with the same scope. */
-  public Drain open(Drain.Builder drain) {
-    Drain opened = drain.setId(++lastId).build();
-    put(opened);
-    return opened;
-  }
-
-  public void restore(List<Drain> drains, long lastGiven) {
-    drains.forEach(this::put);
-    lastId = lastGiven;
-  }
-
-  private void put(Drain drain) {
-    long id = drain.getId();
-    byId.put(id, drain);
-    perhapsUnused.add(id);
-    if (drain.hasEmpties()) {
-      Scope scope = drain.getEmpties();
-      if (byScope.put(scope, id) instanceof Long earlier) {
-        dropScope(earlier);
-      }
-      if (scope.getWholeHall()) {
-        latestByPart.put(new Part(scope.getHall(), "", ""), id);
-      }
-      scope.getRacksList().forEach(r -> latestByPart.put(new Part(scope.getHall(), r, ""), id));
-      scope.getHostsList().forEach(h -> latestByPart.put(new Part(scope.getHall(), "", h), id));
+  /** Follows one request from a row to the next. Either is null if the table lacks it. */
+  void follow(@Nullable Request old, @Nullable Request next) {
+    if (old != null && empties(old)) {
+      byScope.remove(old.getSubject(), old.getId());
+      parts(old.getSubject()).forEach(part -> latestByPart.remove(part, old.getId()));
       emptiedIn = null;
     }
+    if (next != null && empties(next)) {
+      byScope.merge(next.getSubject(), next.getId(), Math::max);
+      parts(next.getSubject()).forEach(part -> latestByPart.merge(part, next.getId(), Math::max));
+      emptiedIn = null;
+    } else if (next == null && old != null) {
+      emptiedAfter.remove(old.getId());
+    }
+  }
+
+  private static boolean empties(Request request) {
+    return request.getKind() == Request.Kind.EVACUATE && request.hasSubject();
+  }
+
+  private static Stream<Part> parts(Scope scope) {
+    String hall = scope.getHall();
+    return Streams.concat(
+        scope.getWholeHall() ? Stream.of(new Part(hall, "", "")) : Stream.empty(),
+        scope.getRacksList().stream().map(rack -> new Part(hall, rack, "")),
+        scope.getHostsList().stream().map(host -> new Part(hall, "", host)));
+  }
+
+  /** Opens a request of the evacuation. It takes over from an earlier one with the same subject. */
+  public Request open(Request.Builder asked) {
+    Long earlier = asked.hasSubject() ? byScope.get(asked.getSubject()) : null;
+    Request opened = requests.open(asked);
+    if (earlier != null) {
+      dropScope(earlier);
+    }
+    return opened;
   }
 
   /** No host is to be empty any longer. VMs stay assigned as they are. */
   public void stopEmptying() {
-    byScope.values().forEach(this::dropScope);
-    byScope.clear();
+    List.copyOf(byScope.values()).forEach(this::dropScope);
     openUntilStart = 0;
-    latestByPart.clear();
+
     emptiedIn = null;
   }
 
   private void dropScope(long id) {
-    byId.put(id, get(id).toBuilder().clearEmpties().build());
-    perhapsUnused.add(id);
-  }
-
-  /** Counts a VM's change of drain. Either id may be 0. */
-  public void reassigned(long from, long to) {
-    if (from != to && to != 0) {
-      assigned.add(to);
-    }
-    if (from != to && assigned.remove(from, 1) == 1) {
-      perhapsUnused.add(from);
-    }
-  }
-
-  public void dropUnused() {
-    for (long id : perhapsUnused) {
-      if (!assigned.contains(id) && !get(id).hasEmpties()) {
-        byId.remove(id);
-        emptiedAfter.remove(id);
-      }
-    }
-    perhapsUnused.clear();
+    requests.put(requests.get(id).toBuilder().clearSubject().build());
   }
 }

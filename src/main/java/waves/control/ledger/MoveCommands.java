@@ -10,27 +10,25 @@ import java.util.Set;
 import java.util.stream.Stream;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
-import waves.control.proto.Assignment;
 import waves.control.proto.Attempt;
 import waves.control.proto.Cancel;
-import waves.control.proto.Drain;
 import waves.control.proto.Exclude;
-import waves.control.proto.HostDrain;
+import waves.control.proto.Membership;
 import waves.control.proto.MoveVms;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
-import waves.control.proto.RequestedVm;
+import waves.control.proto.Request;
 import waves.control.proto.Scope;
 
 /** Applies the commands that ask for moves, or take them back. Each acts on whole groups. */
-record Requests(Ledger ledger, Fleet fleet, long epochMs) {
+record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
   private static final int MOST_NAMED = 1_000;
   private static final String NONE_DUE =
       "no move was called off, since none was due; what has crossed stays";
 
   /** A VM that runs in neither hall takes no request. It follows its group if it turns up. */
   static boolean isMovable(VmState vm) {
-    return vm.inPlay() || !vm.present() || vm.assignment().getFromAnyHall();
+    return vm.inPlay() || !vm.present() || vm.evacuation().getFromAnyHall();
   }
 
   /** The VMs to ask for, if these hosts are to be empty. */
@@ -64,20 +62,20 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
    */
   void liftCancels(Set<String> hosts) {
     for (VmState vm : fleet.copyOfAll()) {
-      if (!vm.assignment().getCancelled()) {
+      if (!vm.evacuation().getCancelled()) {
         continue;
       }
       List<VmState> group = fleet.withMates(List.of(vm));
       if (group.stream().anyMatch(one -> hasLeft(hosts, one))
           && group.stream().noneMatch(this::isCancelledInHall)) {
-        long drain = vm.cancelled() ? 0 : vm.assignment().getDrain();
-        fleet.assign(vm.name(), next -> next.clearCancelled().setDrain(drain));
+        long drain = vm.cancelled() ? 0 : vm.evacuation().getRequest();
+        fleet.assign(vm.name(), next -> next.clearCancelled().setRequest(drain));
       }
     }
   }
 
   private boolean isCancelledInHall(VmState vm) {
-    return vm.assignment().getCancelled() && vm.host().hall().equals(fleet.files().fromHall());
+    return vm.evacuation().getCancelled() && vm.host().hall().equals(fleet.files().fromHall());
   }
 
   private boolean hasLeft(Set<String> hosts, VmState vm) {
@@ -91,45 +89,39 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
    * Opens a drain, and assigns these VMs and their groups to it. The request of an excluded one
    * waits until it is included. Returns them as they then are.
    */
-  List<VmState> ask(List<VmState> vms, Drain.Builder asked) {
+  List<VmState> ask(List<VmState> vms, Request.Builder asked) {
 
-    Drain drain =
-        fleet
-            .drains()
-            .open(
-                asked
-                    .setEvacuates(asked.hasEmpties())
-                    .setAfterHostDrain(fleet.hostDrains().lastId()));
+    Request drain = fleet.scopes().open(asked);
     vms.stream()
         .map(VmState::group)
         .distinct()
         .forEach(group -> fleet.groups().reach(group, drain.getToHallsList(), epochMs));
     List<String> assigned = new ArrayList<>();
     for (VmState vm : fleet.withMates(vms)) {
-      if (vm.request().hasUndo()) {
-        fleet.request(vm.name(), RequestedVm.Builder::clearUndo);
-      }
+      new MovesBack(ledger).end(vm);
       if (hasOutlivedItsFetch(vm)) {
-        fleet.assign(vm.name(), Assignment.Builder::clearFromAnyHall);
+        fleet.assign(vm.name(), Membership.Builder::clearFromAnyHall);
       }
       if (!isMovable(vm)) {
-        fleet.assign(vm.name(), next -> next.clearDrain().clearCancelled());
+        fleet.assign(vm.name(), next -> next.clearRequest().clearCancelled());
         continue;
       }
       assigned.add(vm.name());
       boolean sameWay = vm.goalHall().equals(drain.getToHalls(0));
       if (!(sameWay && isAhead(vm, drain))) {
-        long windowsFromMs = sameWay ? vm.assignment().getWindowsFromEpochMs() : 0;
+        long windowsFromMs = sameWay ? vm.evacuation().getWindowsFromEpochMs() : 0;
         fleet.assign(
             vm.name(),
             next ->
-                next.setDrain(drain.getId()).clearCancelled().setWindowsFromEpochMs(windowsFromMs));
+                next.setRequest(drain.getId())
+                    .clearCancelled()
+                    .setWindowsFromEpochMs(windowsFromMs));
       }
     }
     fleet.reopen(host ->
         drain.getToHallsList().contains(host.hall())
             && fleet.files().toHalls().contains(host.hall()));
-    if (drain.hasEmpties()) {
+    if (drain.hasSubject()) {
       fleet.followScopes();
     }
     return fleet.get(assigned);
@@ -141,14 +133,14 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
   }
 
   static boolean isFetchedByAMove(VmState vm) {
-    return vm.assignment().getFromAnyHall() && !vm.assignment().hasOriginalHost();
+    return vm.evacuation().getFromAnyHall() && !vm.evacuation().hasHome();
   }
 
   /** A VM that was put first on its way out stays first. */
-  private boolean isAhead(VmState vm, Drain drain) {
-    return !vm.assignment().getCancelled()
+  private boolean isAhead(VmState vm, Request drain) {
+    return !vm.evacuation().getCancelled()
         && vm.askedHall().equals(fleet.files().toHall())
-        && fleet.drains().get(vm.assignment().getDrain()).getPriority() > drain.getPriority();
+        && fleet.requests().get(vm.evacuation().getRequest()).getPriority() > drain.getPriority();
   }
 
   Reply.Builder move(MoveVms request) throws Refusal {
@@ -189,8 +181,8 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     int priority = request.getFirst() ? ledger.settings().getLastPriority() + 1 : 0;
     ledger.changeSettings(s -> s.setLastPriority(Math.max(priority, s.getLastPriority())));
     named.forEach(vm -> fleet.groups().endRetreat(vm.group()));
-    Drain.Builder drain =
-        Drain.newBuilder()
+    Request.Builder drain =
+        Request.newBuilder()
             .addAllToHalls(halls)
             .setPriority(priority)
             .setBetweenNights(!isNightDue());
@@ -212,7 +204,7 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     List<VmState> named =
         request.getEverything()
             ? fleet.all().stream()
-                .filter(vm -> vm.standing() != Standing.UNASKED || vm.request().hasUndo())
+                .filter(vm -> vm.standing() != Standing.UNASKED || vm.hasMove())
                 .toList()
             : fleet.withMates(lookUp(namedBy(request)));
     return cancel(named, request.getEverything());
@@ -221,14 +213,13 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
   /** Calls off the evacuation, and leaves the moves that were asked for beside it. */
   Reply.Builder endEvacuation() throws Refusal {
     List<VmState> named = fleet.withMates(ofTheNight().toList());
-    Reply.Builder reply =
-        cancel(named.stream().filter(vm -> !vm.request().hasUndo()).toList(), true);
+    Reply.Builder reply = cancel(named.stream().filter(vm -> !vm.hasMove()).toList(), true);
     if (reply.getMessage().equals(NONE_DUE)) {
       reply.setMessage(
           "no move was called off, since none of the evacuation's was due; other moves go on");
     }
     for (VmState vm : named) {
-      if (vm.request().hasUndo()) {
+      if (vm.hasMove()) {
         fleet.assign(vm.name(), next -> next.setCancelled(true));
         fleet.groups().followRequests(vm.group());
       }
@@ -243,8 +234,8 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
 
   /** A VM that was put first keeps that request through a later {@code evacuate}. */
   private boolean isOnlyMoved(VmState vm) {
-    Drain drain = fleet.drains().get(vm.assignment().getDrain());
-    return drain.getBetweenNights() && fleet.drains().emptying(vm.host()) < drain.getId();
+    Request drain = fleet.requests().get(vm.evacuation().getRequest());
+    return drain.getBetweenNights() && fleet.scopes().emptying(vm.host()) < drain.getId();
   }
 
   /** The VMs that the evacuation itself asks for. */
@@ -255,8 +246,9 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
         .filter(vm ->
             vm.standing() != Standing.UNASKED && vm.askedHall().equals(fleet.evacuationHall()))
         .filter(vm ->
-            vm.assignment().hasOriginalHost()
-                || fleet.drains().get(vm.assignment().getDrain()).getEvacuates()
+            vm.evacuation().hasHome()
+                || fleet.requests().get(vm.evacuation().getRequest()).getKind()
+                    == Request.Kind.EVACUATE
                 || scope.getWholeHall()
                 || hosts.contains(vm.host().name())
                 || hosts.contains(vm.home()));
@@ -285,10 +277,10 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
     }
     if (ends) {
       fleet.keepEmptied();
-      fleet.drains().stopEmptying();
+      fleet.scopes().stopEmptying();
       fleet.followScopes();
     }
-    List<Long> open = fleet.hostDrains().open().stream().map(HostDrain::getId).toList();
+    List<Long> open = fleet.hostDrains().open().stream().map(Request::getId).toList();
     Set<String> arrived =
         ends
             ? Set.of()
@@ -298,15 +290,15 @@ record Requests(Ledger ledger, Fleet fleet, long epochMs) {
                 .filter(this::movesOnlyForDrains)
                 .collect(toSet());
     for (VmState vm : named) {
+      new MovesBack(ledger).end(vm);
       List<Long> held = ends ? vm.request().getCancelledDrainsList() : open;
       fleet.request(
           vm.name(),
           row ->
-              row.clearUndo()
-                  .clearCancelledDrains()
+              row.clearCancelledDrains()
                   .addAllCancelledDrains(held)
-                  .getAssignmentBuilder()
-                  .setCancelled(vm.assignment().getCancelled() || !arrived.contains(vm.group())));
+                  .getEvacuationBuilder()
+                  .setCancelled(vm.evacuation().getCancelled() || !arrived.contains(vm.group())));
     }
     named.stream().map(VmState::group).distinct().forEach(fleet.groups()::followRequests);
     return reply;

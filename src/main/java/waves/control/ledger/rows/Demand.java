@@ -11,10 +11,10 @@ import java.util.Set;
  * @param met the VM is there. The request stands for its mates, or in case it is found elsewhere
  * @param holds the commands that keep a host drain from moving the VM
  */
-public record Request(
+public record Demand(
     Kind kind, long drain, List<String> halls, boolean met, State state, Set<Hold> holds) {
   /** One that no host drain makes. */
-  public Request(Kind kind, List<String> halls, boolean met, State state) {
+  public Demand(Kind kind, List<String> halls, boolean met, State state) {
     this(kind, 0, halls, met, state, Set.of());
   }
 

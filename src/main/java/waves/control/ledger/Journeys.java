@@ -1,0 +1,165 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
+import waves.control.proto.Attempt;
+import waves.control.proto.Commit;
+import waves.control.proto.Journey;
+import waves.control.proto.Journey.Ending;
+import waves.control.proto.ObservedVm;
+import waves.control.proto.Request;
+
+/**
+ * Keeps each VM's part in the record of each request. Status, the page and the reports all read
+ * these rows, and only the moves that serve a request change its rows.
+ */
+public final class Journeys {
+  /** The key of the VM's last move that served neither the evacuation nor a named request. */
+  private static final long UNNAMED = 0;
+
+  private static final int MOST_STOPOVERS = 8;
+
+  private Journeys() {}
+
+  /** Null if the VM has no part in that request's record. */
+  public static @Nullable Journey of(VmState vm, long request) {
+    return Iterables.find(
+        vm.observed().getJourneysList(), one -> one.getRequest() == request, null);
+  }
+
+  /** One of the journeys that the attempt is part of. */
+  static Journey of(VmState vm, Attempt attempt) {
+    return attempt.getDrainsOnly()
+        ? requireNonNullElse(of(vm, keys(attempt).getLast()), Journey.getDefaultInstance())
+        : vm.journey();
+  }
+
+  /**
+   * The journey that the VM is on, or else the one with its last switchover or its last attempt.
+   */
+  public static Journey latest(VmState vm) {
+    if (vm.due() && !vm.drainsOnly()) {
+      return vm.journey();
+    } else if (!vm.drains().isEmpty() && of(vm, vm.drains().getLast()) instanceof Journey open) {
+      return open;
+    }
+    Journey latest = vm.journey();
+    for (Journey one : vm.observed().getJourneysList()) {
+      if (one.getSwitchedEpochMs() > latest.getSwitchedEpochMs()
+          || (latest.getSwitchedEpochMs() == 0
+              && one.getStartedEpochMs() > latest.getStartedEpochMs())) {
+        latest = one;
+      }
+    }
+    return latest;
+  }
+
+  /** The ids of the requests in whose records the VM has a part. */
+  public static Stream<Long> requests(VmState vm) {
+    return vm.observed().getJourneysList().stream().map(Journey::getRequest);
+  }
+
+  private static List<Long> keys(Attempt attempt) {
+    return keys(attempt.getDrainsList(), attempt.getDrainsOnly());
+  }
+
+  private static List<Long> keys(List<Long> named, boolean apartFromEvacuation) {
+    return named.isEmpty() && apartFromEvacuation ? List.of(UNNAMED) : named;
+  }
+
+  /** Before a move of the VM begins or commits: gives it a part in each record that it serves. */
+  static void begin(Fleet fleet, VmState vm) {
+    for (long id : keys(vm.drains(), vm.drainsOnly())) {
+      Journey old = of(vm, id);
+      if (old == null || (id == UNNAMED && old.getMoves() > 0)) {
+        put(fleet, vm.name(), Journey.newBuilder().setRequest(id).build());
+      } else if (old.getEnding() != Ending.NONE) {
+        fleet.hostDrains().count(List.of(id), request -> end(fleet, vm, request, Ending.NONE));
+      }
+    }
+  }
+
+  /** Notes that the request will not move the VM, unless it has moved it already. */
+  static void giveUp(Fleet fleet, VmState vm, Request.Builder request) {
+    if (!(of(vm, request.getId()) instanceof Journey old && old.getMoves() > 0)) {
+      end(fleet, vm, request, Ending.GIVEN_UP);
+    }
+  }
+
+  /** Sets how the request was through with the VM, and keeps the request's totals in step. */
+  static void end(Fleet fleet, VmState vm, Request.Builder request, Ending ending) {
+    Journey old = requireNonNullElse(of(vm, request.getId()), Journey.getDefaultInstance());
+    tally(request, old.getEnding(), -1);
+    tally(request, ending, 1);
+    Journey.Builder next = old.toBuilder().setRequest(request.getId()).setEnding(ending);
+    if (old.getMoves() == 0) {
+      next.setFirstHost(vm.host().name());
+    }
+    put(fleet, vm.name(), next.build());
+  }
+
+  private static void tally(Request.Builder request, Ending ending, int change) {
+    if (ending == Ending.GIVEN_UP) {
+      request.setVmsGivenUp(request.getVmsGivenUp() + change);
+    } else if (ending == Ending.LOST) {
+      request.setVmsLost(request.getVmsLost() + change);
+    }
+  }
+
+  /** Stores the journey, and drops the VM's part in the records that have been forgotten. */
+  private static void put(Fleet fleet, String vm, Journey journey) {
+    List<Journey> others =
+        fleet.get(vm).observed().getJourneysList().stream()
+            .filter(one -> one.getRequest() != journey.getRequest())
+            .filter(one -> one.getRequest() == UNNAMED || fleet.hostDrains().has(one.getRequest()))
+            .toList();
+    fleet.observe(vm, row -> row.clearJourneys().addAllJourneys(others).addJourneys(journey));
+  }
+
+  /** Changes each of those journeys that the attempt is part of. */
+  static void change(ObservedVm.Builder row, Attempt attempt, Consumer<Journey.Builder> change) {
+    for (Journey.Builder journey : row.getJourneysBuilderList()) {
+      if (keys(attempt).contains(journey.getRequest())) {
+        change.accept(journey);
+      }
+    }
+  }
+
+  /** Adds the attempt's switchover to a journey. */
+  static void switchOver(Journey.Builder journey, Attempt attempt, Commit commit, long epochMs) {
+    if (journey.getMoves() > 0 && journey.getViaCount() < MOST_STOPOVERS) {
+      journey.addVia(attempt.getSource());
+    }
+    journey
+        .setMoves(journey.getMoves() + 1)
+        .setMovedBytes(journey.getMovedBytes() + attempt.getMemoryBytes())
+        .setEarlierSwitchedEpochMs(journey.getSwitchedEpochMs())
+        .setSwitchedEpochMs(epochMs)
+        .setEarlierSwitchedTo(journey.getSwitchedTo())
+        .setSwitchedTo(attempt.getDestination())
+        .clearFinalCopyS();
+    if (commit.hasFinalCopyS()) {
+      journey.setFinalCopyS(commit.getFinalCopyS());
+    }
+  }
+
+  /** Takes that switchover out again. The totals may have been closed with an evacuation since. */
+  static Journey.Builder revert(Journey.Builder journey, Attempt attempt) {
+    int moves = Math.max(0, journey.getMoves() - 1);
+    List<String> via = journey.getViaList().stream().limit(Math.max(0, moves - 1)).toList();
+    return journey
+        .setMoves(moves)
+        .setMovedBytes(Math.max(0, journey.getMovedBytes() - attempt.getMemoryBytes()))
+        .clearVia()
+        .addAllVia(via)
+        .setSwitchedEpochMs(journey.getEarlierSwitchedEpochMs())
+        .setSwitchedTo(journey.getEarlierSwitchedTo())
+        .clearFinalCopyS();
+  }
+}
