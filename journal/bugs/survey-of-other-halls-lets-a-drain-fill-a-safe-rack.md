@@ -11,4 +11,5 @@
 
 **Cost.** A host that the files lacked when its hall was asked for stays closed to the drains that were open, until a new drain or `cordon --undo`.
 
-**Left.** An `evacuate`, `move` or `prepare` into such a hall still opens its racks, which is more than the promise allows. That has had no attempt, and has no test.
+**Later.** An `evacuate`, `move` or `prepare` into such a hall still opened its racks, which was more than the promise allows. Now [only a swap of the halls does](../one-request.md#closed-hosts),
+and the first test above is `filesWhoseTargetIsTheEmptiedHallOpenItToNoDiskAndNoGuest`.

@@ -97,7 +97,7 @@ class LayersTest {
   void theProductCallsTheFrozenReadersInOnePlace() {
     var product = resideOutsideOfPackages("waves.released..");
     var reader = name(StoredLedger.class.getName());
-    var conversion = nameMatching("waves.control.replica.Format5Conversion.*");
+    var conversion = nameMatching("waves.control.replica.Format5.*");
     noClasses()
         .that(product.and(not(reader)).and(not(conversion)))
         .should()

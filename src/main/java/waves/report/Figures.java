@@ -24,19 +24,24 @@ public final class Figures {
     double throttleS = 0;
     int throttled = 0;
     int retried = 0;
+    int moves = 0;
     for (VmRow vm : vms) {
-      movedBytes += Double.isFinite(vm.leftS()) ? vm.memoryBytes() : 0;
+      movedBytes += vm.movedBytes();
+      moves += vm.moves();
       sentBytes += Objects.requireNonNullElse(vm.sentBytes(), 0L);
       if (vm.throttleS() != null && vm.throttleS() > 0) {
         throttled++;
         throttleS += vm.throttleS();
       }
-      retried += vm.attempts() != null && vm.attempts() > 1 ? 1 : 0;
+      retried += vm.wasRetried() ? 1 : 0;
     }
     if (movedBytes == 0 && sentBytes == 0) {
       return List.of();
     }
     List<Figure> figures = new ArrayList<>();
+    if (vms.stream().anyMatch(vm -> vm.moves() > 1)) {
+      figures.add(new Figure("Moves", "%,d".formatted(moves)));
+    }
     figures.add(new Figure("Memory moved", memory(movedBytes)));
     figures.add(
         movedBytes > 0 ? sent(sentBytes, movedBytes) : new Figure("Sent", memory(sentBytes)));

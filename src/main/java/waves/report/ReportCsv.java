@@ -33,7 +33,8 @@ final class ReportCsv {
               "throttle_s",
               "reason",
               "wire_gib",
-              "unmeasured"),
+              "unmeasured",
+              "via"),
           List.of());
 
   /** The start of a formula, wherever a spreadsheet of any locale might begin a cell. */
@@ -66,7 +67,8 @@ final class ReportCsv {
                 scaled(vm.throttleS(), 1),
                 text(vm.reason()),
                 scaled(vm.wireBytes(), 1 / GIB),
-                vm.unmeasured()));
+                vm.unmeasured(),
+                text(vm.via())));
   }
 
   /** Text that no spreadsheet takes for a formula. */

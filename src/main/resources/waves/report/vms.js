@@ -39,6 +39,7 @@ function vmColumns(clock) {
     column("Group", "group"),
     column("Memory", "memory_bytes", "number", memory),
     column("From", "from"),
+    column("Via", "via"),
     column("To", "to"),
     column("Now on", "now_on"),
     column("Start", "start_s", "number", clock.exact),

@@ -467,7 +467,6 @@ class TrueStatusTest {
   }
 
   @Test
-  @KnownBug(value = "a-later-move-makes-a-punctual-return-late", failsWith = "the return is late")
   void norWhileThatVmIsAway() {
     assertThat(status(movingAfterAReturn()).late()).as("the return is late").isFalse();
   }

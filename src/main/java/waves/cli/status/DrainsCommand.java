@@ -50,7 +50,8 @@ public final class DrainsCommand extends ClientCommand {
     String blocked = drain.blocked() > 0 ? ", %,d of them BLOCKED".formatted(drain.blocked()) : "";
     return "%s: %s; %,d moved, %,d left%s"
             .formatted(drain.name(), drain.stateWords(), drain.moved(), drain.left(), blocked)
-        + (drain.givenUp() > 0 ? ", %,d given up".formatted(drain.givenUp()) : "");
+        + (drain.givenUp() > 0 ? ", %,d given up".formatted(drain.givenUp()) : "")
+        + (drain.lost() > 0 ? ", %,d LOST".formatted(drain.lost()) : "");
   }
 
   static String line(DrainStatus drain) {

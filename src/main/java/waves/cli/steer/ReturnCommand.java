@@ -1,14 +1,22 @@
 package waves.cli.steer;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.cli.common.When;
 import waves.cli.status.SteeringCommand;
+import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.Evacuate;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.Status;
+import waves.site.BadInput;
 
 @Command(
     name = "return",
@@ -29,8 +37,48 @@ final class ReturnCommand extends SteeringCommand {
       description = "Let a declared group cross in several commits, if it must.")
   boolean allowStaging;
 
+  @Option(
+      names = "--drain",
+      paramLabel = "NAME",
+      description =
+          "End this drain of a hall or of racks, and bring its VMs back. Default: the last drain of"
+              + " a whole hall, if no evacuation was asked for.")
+  @Nullable String drain;
+
+  /** The drain whose VMs are to return, or null for the evacuation's. */
+  private @Nullable String drainToUndo(ApiClient client) throws IOException {
+    if (drain != null) {
+      return drain;
+    }
+    Status status = client.status();
+    List<DrainStatus> drains = client.drains();
+    Set<String> names = drains.stream().map(DrainStatus::name).collect(toSet());
+    return status.acknowledgedEpochMs() != null
+        ? null
+        : drains.reversed().stream()
+            .filter(one -> one.hall() != null && !one.toHalls().isEmpty())
+            // Once a drain of the evacuation's own hall has ended, the halls can be swapped as
+            // usual.
+            .filter(one ->
+                one.state() != DrainStatus.State.ENDED
+                    || !status.fromHall().equals(one.hall())
+                    || names.contains(HostDrains.returnOf(one.name())))
+            .map(DrainStatus::name)
+            .findFirst()
+            .orElse(null);
+  }
+
   @Override
   public void ask(Builder command, ApiClient client) throws IOException {
+    if (drainToUndo(client) instanceof String name) {
+      if (start != null || allowStaging) {
+        throw new BadInput(
+            "The return of drain %s begins at once, and takes neither --start nor --allow-staging. Leave them out."
+                .formatted(name));
+      }
+      command.getSteerDrainBuilder().setName(name).setEnd(true).setSendBack(true);
+      return;
+    }
     Evacuate.Builder request =
         command.getEvacuateBuilder().setBack(true).setAnyway(anyway).setAllowStaging(allowStaging);
     if (start != null) {

@@ -137,7 +137,8 @@ public final class Backlogs {
             .filter(SplitState::getRetreating)
             .map(SplitState::getGroup)
             .collect(toSet());
-    Controls controls = withWaysBack(ledger, retreating);
+    Controls controls =
+        withWaysBack(ledger, retreating).withClosed(ledger.fleet().scopes().reopenable(files));
     Scope emptying = ledger.emptying();
     String evacuationHall = ledger.fleet().evacuationHall();
     Map<String, String> inFlight = new LinkedHashMap<>();

@@ -187,6 +187,12 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     return reply;
   }
 
+  /** The same for a request that has a clock of its own. */
+  private Reply.Builder withPause(Reply.Builder reply) {
+    addNote(reply, ledger.controls().paused() ? "nothing moves until `waves resume`" : "");
+    return reply;
+  }
+
   static void addNote(Reply.Builder reply, String note) {
     if (!note.isEmpty()) {
       reply.setMessage(reply.getMessage().isEmpty() ? note : reply.getMessage() + "; " + note);
@@ -254,9 +260,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           hosts.presences().confirmGone(requests().lookUp(command.getResolveGone()));
       case REVOKE -> revoke(command.getRevoke());
       case DRAIN -> {
-        Reply.Builder reply = drains.ask(command.getDrain());
-        addNote(reply, ledger.controls().paused() ? "nothing moves until `waves resume`" : "");
-        return reply;
+        return withPause(drains.ask(command.getDrain()));
       }
       case STEER_DRAIN -> {
         SteerDrain change = command.getSteerDrain();
@@ -271,6 +275,9 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           new ProgramRuns(ledger).end(change.getProgramEnded());
         } else if (change.hasRetry()) {
           drains.retry(requests().lookUp(change.getRetry()), change.getName());
+        } else if (change.getSendBack()) {
+          return withPause(
+              new DrainReturns(ledger, epochMs).ask(change, Set.copyOf(entry.getNotEmptyList())));
         } else {
           drains.steer(change, Set.copyOf(entry.getNotEmptyList()));
         }
@@ -356,7 +363,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     Set<String> cordoned = toggled(before, host, change.getCordoned());
     ledger.changeSettings(s -> s.clearCordoned().addAllCordoned(cordoned));
     if (!change.getCordoned() && ledger.fleet().scopes().keptEmpty().contains(host)) {
-      ledger.fleet().reopen(kept -> kept.name().equals(host));
+      ledger.fleet().reopen(host::equals);
       ledger.revise();
     }
   }

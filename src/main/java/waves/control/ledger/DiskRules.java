@@ -38,7 +38,7 @@ import waves.site.VmDisks;
  * @param evacuated the stores that stand in what the evacuation empties
  * @param drained the same for each drain of hosts, by its id
  * @param down by store, the name of a request that takes it down. No disk goes to such a store
- * @param keptIdle by store, a host beside it that is kept empty. Nor does a drain's go to these
+ * @param keptIdle by store, a host beside it that is kept empty. Nor does any go to these
  * @param filled by any other store, the name of a request that may send it disks, now or later
  * @param exposedRacks by rack of the hall that is being emptied, a store of it that gets no disks
  *     only until a command about some other rack
@@ -250,7 +250,7 @@ public record DiskRules(
       }
       sum = sum == null ? new DiskMove(0, "", "", null) : sum;
       Obstacle obstacle =
-          sum.obstacle() == null && store != null ? stranded(vm, store, leaving) : sum.obstacle();
+          sum.obstacle() == null && store != null ? stranded(store, leaving) : sum.obstacle();
       if (obstacle == null && !disk.getObstacle().isEmpty()) {
         obstacle =
             new Obstacle(
@@ -291,27 +291,19 @@ public record DiskRules(
         .orElse(null);
   }
 
-  private @Nullable Obstacle stranded(VmState vm, Store store, Set<String> leaving) {
+  private @Nullable Obstacle stranded(Store store, Set<String> leaving) {
     if (!leaving.contains(store.movesTo()) && down.get(store.movesTo()) instanceof String drain) {
       return new Obstacle(
           "its disks must go to store %s, which drain %s takes down. End that and its program once the store is to keep its power, or change the moves_to of %s in site.yaml"
               .formatted(store.movesTo(), drain, store.name()),
           Shell.option("waves drain --end", drain));
-    } else if (keptIdle.get(store.movesTo()) instanceof String host
-        && !isNightsTarget(vm, store.movesTo())) {
+    } else if (keptIdle.get(store.movesTo()) instanceof String host) {
       return new Obstacle(
           "its disks must go to store %s, whose rack was evacuated and may have lost its power. Open each host of that rack once it is to keep it"
               .formatted(store.movesTo()),
           Shell.command("waves cordon --undo", host));
     }
     return DiskMove.stranded(store, leaving);
-  }
-
-  /** A night, or its preparation, has asked for disks there after the rack was last called safe. */
-  private boolean isNightsTarget(VmState vm, String store) {
-    return !vm.drainsOnly()
-        && stores.get(store) instanceof Store known
-        && evacuation.targets().contains(known.hall());
   }
 
   /** Files stand for a listing that has yet to come. One that lacks the disks blocks their VM. */

@@ -69,13 +69,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setAskedEpochMs(epochMs)
         .setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs);
     put(drain, "asked for");
-    Request opened = drain.build();
-    Set<String> filled =
-        Set.copyOf(
-            Sets.filter(
-                fleet.site().halls(), hall -> HostDrains.mayFill(opened, hall, fleet.files())));
-    String left = drains().goesWithScheduledNight(opened) ? fleet.files().fromHall() : "";
-    fleet.reopen(host -> filled.contains(host.hall()) && !host.hall().equals(left));
+    ledger.reopenHalls(asked.getToHallsList()::contains);
     List<String> halls = drains().halls(drain, fleet.host(hosts.getFirst()).hall());
     Reply.Builder reply =
         reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
@@ -302,7 +296,10 @@ record DrainCommands(Ledger ledger, long epochMs) {
     } else if (drain.getEndedEpochMs() != 0) {
       throw new Refusal("drain %s has ended".formatted(change.getName()));
     }
-    Request.Builder next = drain.toBuilder();
+    if (change.getEnd()) {
+      new DrainReturns(ledger, epochMs).members(drain).forEach(new MovesBack(ledger)::end);
+    }
+    Request.Builder next = drains().get(drain.getId()).toBuilder();
     if (change.getEnd()) {
       next.setGivenUp(
           drain.getGivenUp() + drain.getWaitingCount() + occupied(drain.getOutList(), notEmpty));
@@ -374,7 +371,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     }
   }
 
-  private Request lookUp(String name, String host) throws Refusal {
+  Request lookUp(String name, String host) throws Refusal {
     List<Request> having = drains().havingOut(host);
     if (drains().find(name) instanceof Request named) {
       return named;
@@ -413,7 +410,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   String followFiles() {
     SiteIndex files = ledger.fleet().files();
     String note = "";
-    for (Request drain : drains().open()) {
+    for (Request drain : Iterables.filter(drains().open(), Request::hasSubject)) {
       Request.Builder next = drain.toBuilder();
       Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getSubject()));
       List<String> owed =
@@ -442,7 +439,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   /** Stores the drain, with as many hosts out as it may have. With none left, it ends. */
-  private void put(Request.Builder next, String news) {
+  void put(Request.Builder next, String news) {
     String name = next.getName();
     List<String> waiting = List.copyOf(next.getWaitingList());
     int free = next.getAtOnce() == 0 ? waiting.size() : next.getAtOnce() - next.getOutCount();
@@ -453,7 +450,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     next.addAllOut(waiting.subList(0, going))
         .clearWaiting()
         .addAllWaiting(waiting.subList(going, waiting.size()));
-    boolean ends = next.getOutCount() + next.getWaitingCount() == 0;
+    boolean ends =
+        next.getOutCount() + next.getWaitingCount() == 0
+            && !ledger.fleet().requests().hasMembers(next.getId());
     if (ends) {
       next.setGivenUp(next.getGivenUp() + next.getDroppedCount());
     }
@@ -471,6 +470,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
         && HostDrains.emptiesAll(next, next.getSubject().getHall())) {
       // Its guests may now stay in that hall, or other drains' no longer follow them.
       ledger.fleet().refreshOn(drains().out());
+    }
+    if (!next.hasSubject()) {
+      ledger.fleet().followScopes();
     }
     var told = new EventRecords(ledger, epochMs);
     Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, name, host, ""));

@@ -19,6 +19,7 @@ import waves.control.proto.Reply;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
+import waves.control.proto.Settings.Halls;
 import waves.site.Evacuation;
 import waves.site.Vm;
 
@@ -64,6 +65,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
     if (empties.getWholeHall()) {
       leaveOpenUntil(start != null ? start : ledger.clock().startEpochMs());
     }
+    reopenIfSwapped(next);
     List<VmState> leaving = requests.onOrBoundFor(scope);
     Request.Builder drain =
         Request.newBuilder()
@@ -82,6 +84,22 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
     setClock(leaving, start, adds, idle);
     renewStaging(request, adds, idle && adds);
     return reply;
+  }
+
+  /**
+   * Opens the closed hosts of a target hall only if this evacuation goes the way back of the one
+   * that emptied them. Any other may find them powered off.
+   */
+  private void reopenIfSwapped(SiteIndex files) {
+    ledger.reopenHalls(hall ->
+        files.toHalls().contains(hall)
+            && ledger
+                .settings()
+                .getEvacuatedIntoOrDefault(hall, Halls.getDefaultInstance())
+                .getNamesList()
+                .contains(files.fromHall()));
+    Halls targets = Halls.newBuilder().addAllNames(files.toHalls()).build();
+    ledger.changeSettings(next -> next.putEvacuatedInto(files.fromHall(), targets));
   }
 
   /** To schedule the night does not send an open drain's guests out of the hall ahead of it. */
@@ -244,7 +262,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
                 .addToHalls(ledger.fleet().evacuationHall()));
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
-    ledger.fleet().reopen(host -> host.hall().equals(ledger.fleet().evacuationHall()));
+    ledger.reopenHalls(ledger.fleet().evacuationHall()::equals);
     List<String> displaced =
         returning().stream()
             .filter(vm -> vm.due() && !isOpen(vm.evacuation().getHome()))

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.Collection;
 import java.util.Collections;
@@ -56,6 +57,9 @@ public final class Fleet {
 
   private SiteIndex files = SiteIndex.NONE;
   private long lastId;
+
+  /** The closed hosts of the target halls, as the VMs' states were last derived with them. */
+  private List<String> closedTargets = List.of();
 
   /** The latest files. New files make a new one. */
   public SiteIndex files() {
@@ -261,6 +265,30 @@ public final class Fleet {
     return blocked;
   }
 
+  /** These obstacles by VM, and one for each member that waits for a blocked mate to join it. */
+  public Map<String, Obstacle> withWaitingMates(Map<String, Obstacle> blocked) {
+    Map<String, Obstacle> waiting = new TreeMap<>();
+    for (SplitState split : blocked.isEmpty() ? List.<SplitState>of() : splits()) {
+      List<String> members = members(split.getGroup());
+      String stuck = Iterables.find(members, blocked::containsKey, null);
+      if (stuck != null && blocked.get(stuck) instanceof Obstacle own) {
+        var obstacle =
+            new Obstacle(
+                "it waits for %s of group %s, which is blocked: %s"
+                    .formatted(stuck, split.getGroup(), own.reason()),
+                own.fix());
+        get(members).stream()
+            .filter(VmState::awaitsMates)
+            .forEach(vm -> waiting.put(vm.name(), obstacle));
+      }
+    }
+    if (waiting.isEmpty()) {
+      return blocked;
+    }
+    waiting.putAll(blocked);
+    return waiting;
+  }
+
   /** Whether an entry of that time would end the wait for a VM. */
   public boolean hasSpentWait(long epochMs) {
     return !index.awaited.isEmpty() && index.awaited.keySet().first() <= epochMs;
@@ -308,7 +336,8 @@ public final class Fleet {
 
   /** Whether the VM has a move ahead of it, now or once its group has turned back. */
   public boolean isToMove(String vm) {
-    return find(vm) instanceof VmState known && (known.due() || known.goal() != null);
+    return find(vm) instanceof VmState known
+        && (known.due() || known.goal() != null || known.awaitsMates());
   }
 
   long lastId() {
@@ -389,8 +418,18 @@ public final class Fleet {
     return next;
   }
 
+  /** The hosts of the evacuation's target halls that take no guests until a command opens them. */
+  List<String> closedTargets() {
+    return closedTargets;
+  }
+
   /** After a change of the hosts that the evacuation empties, which other moves keep off. */
   void followScopes() {
+    List<String> closed = scopes.closedIn(files.toHalls(), files);
+    if (!closed.equals(closedTargets)) {
+      closedTargets = closed;
+      copyOfAll().forEach(this::refresh);
+    }
     get(index.askedBack).forEach(this::refresh);
     splits.open().forEach(split -> get(members(split.getGroup())).forEach(this::refresh));
     get(index.undoing).forEach(this::refresh);
@@ -398,8 +437,8 @@ public final class Fleet {
   }
 
   /**
-   * Before the evacuation may cease to empty some hosts. Those that are empty stay closed to
-   * earlier drains.
+   * Before the evacuation may cease to empty some hosts. Those that are empty stay closed to other
+   * moves.
    */
   void keepEmptied() {
     scopes.keepEmpty(
@@ -418,9 +457,9 @@ public final class Fleet {
     followScopes();
   }
 
-  /** For a command that asks for guests on these hosts. */
-  void reopen(Predicate<Host> hosts) {
-    if (scopes.reopen(name -> findHost(name) instanceof Host host && hosts.test(host))) {
+  /** Only for a command that names these hosts or their hall, or that swaps the halls. */
+  void reopen(Predicate<String> hosts) {
+    if (scopes.reopen(hosts)) {
       followScopes();
     }
   }

@@ -221,7 +221,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     Newcomers.takeIn(ledger.fleet(), vms);
     var movesBack = new MovesBack(ledger);
     vms.forEach(movesBack::follow);
-    vms.forEach(vm -> movesBack.rejoin(vm, presences.epochMs()));
+    vms.forEach(vm -> movesBack.rejoin(ledger.fleet().get(vm).group(), presences.epochMs()));
     ledger.fleet().get(vms).stream()
         .map(VmState::group)
         .distinct()

@@ -77,11 +77,15 @@ final class InventoryChange {
     }
     declare(before);
     List<String> newcomers = new ArrayList<>();
+    List<String> joined = new ArrayList<>();
     Set<String> groups = new TreeSet<>();
     before.forEach((name, old) -> {
       old.ifPresent(vm -> groups.add(vm.group()));
       if (fleet.find(name) instanceof VmState vm) {
         groups.add(vm.group());
+        if (!vm.group().equals(old.map(VmState::group).orElse(""))) {
+          joined.add(name);
+        }
         if (goesOn ? settleIn(old.orElse(null), vm) : sharesRequests(old.orElse(null), vm)) {
           newcomers.add(name);
         }
@@ -94,7 +98,12 @@ final class InventoryChange {
       fleet.groups().review(group, epochMs);
     }
     fleet.followScopes();
+    var movesBack = new MovesBack(ledger);
+    movesBack.noteJoined(joined);
     hosts.takeIn(newcomers);
+    groups.stream()
+        .filter(fleet.groups()::isFollowing)
+        .forEach(group -> movesBack.rejoin(group, epochMs));
     before.forEach((name, old) -> told.ofFiles(old.orElse(null), fleet.find(name)));
     return note;
   }

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ public final class Journeys {
   private static final long UNNAMED = 0;
 
   private static final int MOST_STOPOVERS = 8;
+  private static final int MOST_NAMED_LOST = 10;
 
   private Journeys() {}
 
@@ -92,13 +94,24 @@ public final class Journeys {
     }
   }
 
+  /** Notes that the VM has died while these requests had yet to move it, or were moving it. */
+  static void lose(Fleet fleet, String vm, List<Long> requests) {
+    fleet.hostDrains().count(requests, request -> end(fleet, fleet.get(vm), request, Ending.LOST));
+  }
+
   /** Sets how the request was through with the VM, and keeps the request's totals in step. */
-  static void end(Fleet fleet, VmState vm, Request.Builder request, Ending ending) {
+  private static void end(Fleet fleet, VmState vm, Request.Builder request, Ending ending) {
     Journey old = requireNonNullElse(of(vm, request.getId()), Journey.getDefaultInstance());
     tally(request, old.getEnding(), -1);
     tally(request, ending, 1);
+    List<String> lost = new ArrayList<>(request.getFirstLostList());
+    lost.remove(vm.name());
+    if (ending == Ending.LOST && lost.size() < MOST_NAMED_LOST) {
+      lost.add(vm.name());
+    }
+    request.clearFirstLost().addAllFirstLost(lost);
     Journey.Builder next = old.toBuilder().setRequest(request.getId()).setEnding(ending);
-    if (old.getMoves() == 0) {
+    if (old.getFirstHost().isEmpty() || (old.getMoves() == 0 && ending == Ending.NONE)) {
       next.setFirstHost(vm.host().name());
     }
     put(fleet, vm.name(), next.build());

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.history.EventHistory;
@@ -180,7 +181,7 @@ public final class Ledger {
       case HOST_KEY -> hostKeys.offered(entry.getHostKey(), settings);
       case RULING -> moves.rule(entry.getRuling());
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
-      case RETREAT -> moves.retreat(entry.getRetreat());
+      case RETREAT -> moves.retreat(entry.getRetreat(), entry.getWaysBackList());
       case ADVANCE -> moves.advance(entry.getAdvance());
       case CLOUD -> new CloudRecords(this, moves, presences).apply(entry.getCloud());
       case USAGE -> history.add(entry.getUsage());
@@ -211,6 +212,7 @@ public final class Ledger {
     if (rankedForMs != nightDeadlineEpochMs() && !controls.drains().isEmpty()) {
       followDrains();
     }
+    new DrainReturns(this, epochMs).endFinished();
     changed.forEach(copies::follow);
     changed.forEach(booked::follow);
     fleet.requests().dropUnused();
@@ -283,6 +285,19 @@ public final class Ledger {
 
   public EvacuationClock clock() {
     return EvacuationClock.of(settings);
+  }
+
+  /** The host as the files have it. One that they have dropped stands where it stood. */
+  @Nullable Host lastKnown(String host) {
+    AgentState agent = agent(host);
+    return fleet.findHost(host) == null && !agent.getLastHall().isEmpty()
+        ? new Host(host, agent.getLastHall(), agent.getLastRack(), 0, 0, 0)
+        : fleet.findHost(host);
+  }
+
+  /** Opens the closed hosts of the halls that a command names, or swaps for the emptied one. */
+  void reopenHalls(Predicate<String> halls) {
+    fleet.reopen(name -> lastKnown(name) instanceof Host host && halls.test(host.hall()));
   }
 
   /** Whether leave that is given now is meant for the next evacuation. */
@@ -461,7 +476,8 @@ public final class Ledger {
             settings.getAcknowledgedEpochMs(),
             controls.drains(),
             controls.emptied(),
-            controls.emptiedLater());
+            controls.emptiedLater(),
+            controls.closed());
     revision++;
   }
 

@@ -115,12 +115,10 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
             next ->
                 next.setRequest(drain.getId())
                     .clearCancelled()
+                    .clearFromHost()
                     .setWindowsFromEpochMs(windowsFromMs));
       }
     }
-    fleet.reopen(host ->
-        drain.getToHallsList().contains(host.hall())
-            && fleet.files().toHalls().contains(host.hall()));
     if (drain.hasSubject()) {
       fleet.followScopes();
     }
@@ -290,6 +288,9 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
                 .filter(this::movesOnlyForDrains)
                 .collect(toSet());
     for (VmState vm : named) {
+      if (vm.hasMove() && !vm.request().hasMove()) {
+        fleet.observe(vm.name(), row -> row.setLeftApart(true));
+      }
       new MovesBack(ledger).end(vm);
       List<Long> held = ends ? vm.request().getCancelledDrainsList() : open;
       fleet.request(

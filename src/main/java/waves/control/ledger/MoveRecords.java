@@ -495,6 +495,7 @@ record MoveRecords(
     VmState vm = ledger.fleet().get(attempt.getVm());
     String host = attempt.getDestination();
     new Presences(ledger, told, epochMs).lose(vm, Presence.LOST, !ledger.agent(host).getOff());
+    Journeys.lose(ledger.fleet(), vm.name(), attempt.getDrainsList());
     told.ofVm(Kind.GONE, vm.name(), "%s; its newest disks are on %s".formatted(reason, host));
     review(vm.group(), attempt);
     ledger.revise();
@@ -525,6 +526,9 @@ record MoveRecords(
     fleet
         .hostDrains()
         .count(attempt.getDrainsList(), drain -> drain.setMoved(drain.getMoved() - 1));
+    if (noCopy || off) {
+      Journeys.lose(fleet, attempt.getVm(), attempt.getDrainsList());
+    }
     told.ofMove(Kind.REVERTED, attempt, reason);
     new MovesBack(ledger).follow(attempt.getVm());
     review(fleet.get(attempt.getVm()).group(), attempt);
@@ -538,8 +542,13 @@ record MoveRecords(
     tellIfDoubtedAbort(attempt);
   }
 
-  void retreat(String group) {
-    if (ledger.fleet().groups().retreat(group)) {
+  /** Turns a split group back, if these hosts can take its members that have none kept for them. */
+  void retreat(String group, List<String> hosts) {
+    if (WaysBack.find(ledger, group, host -> hosts.isEmpty() || hosts.contains(host))
+        instanceof Map<String, String> reserved) {
+      reserved.forEach(
+          (vm, host) -> ledger.fleet().changeJourney(vm, journey -> journey.setLeftHost(host)));
+      ledger.fleet().groups().retreat(group);
       ledger.revise();
       abortUnwanted("its group is moving back, having stalled while split");
     }

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,7 +17,6 @@ import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Crossing;
 import waves.control.proto.DrainedFrom;
@@ -49,7 +49,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (sharedBy(fleet.withMates(List.of(vm))) instanceof OwnMove standing) {
       return standing.hall();
     } else if (group.drainedTo() != null) {
-      String own = requireNonNullElse(lastKnown(vm.leftHost()), vm.host()).hall();
+      String own = requireNonNullElse(ledger.lastKnown(vm.leftHost()), vm.host()).hall();
       return group.retreatsTo() == null && group.isBehindIn(own)
           ? own
           : requireNonNull(group.split()).getFromHall();
@@ -61,7 +61,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
         || (vm.pending() && vm.evacuation().getRequest() > origin.getDrain())) {
       return null;
     }
-    Host left = requireNonNullElse(lastKnown(origin.getHost()), vm.host());
+    Host left = requireNonNullElse(ledger.lastKnown(origin.getHost()), vm.host());
     // Only the evacuation's own move back outranks an earlier evacuate.
     boolean evacuated = fleet.scopes().emptying(left) != 0;
     return evacuated && vm.inEitherHall() && !left.hall().equals(vm.host().hall())
@@ -78,20 +78,13 @@ record MovesBack(Ledger ledger, Fleet fleet) {
             .filter(mate -> mate.host().hall().equals(here))
             .map(this::origin)
             .filter(origin ->
-                lastKnown(origin.getHost()) instanceof Host left && !left.hall().equals(here))
+                ledger.lastKnown(origin.getHost()) instanceof Host left
+                    && !left.hall().equals(here))
             .findFirst()
             .orElse(origin(vm));
   }
 
-  /** A host that files have dropped stands where it stood. */
-  private @Nullable Host lastKnown(String host) {
-    AgentState agent = ledger.agent(host);
-    return fleet.findHost(host) == null && !agent.getLastHall().isEmpty()
-        ? new Host(host, agent.getLastHall(), agent.getLastRack(), 0, 0, 0)
-        : fleet.findHost(host);
-  }
-
-  private boolean isEvacuated(String hall) {
+  boolean isEvacuated(String hall) {
     return hall.equals(fleet.files().fromHall())
         && fleet.scopes().emptiedAfter(0, fleet.files()).size() == fleet.racksToEmpty().size();
   }
@@ -109,12 +102,15 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (!attempt.getDrainsOnly() || meets(attempt)) {
       return DrainedFrom.getDefaultInstance();
     }
+    DrainedFrom earlier = fleet.get(attempt.getVm()).observed().getDrainedFrom();
     HostDrains drains = fleet.hostDrains();
     // A group that is split moves on after its drain has ended.
     long drain =
         attempt.getDrainsCount() == 0 ? drains.lastId() : attempt.getDrainsList().getLast();
+    // A rolling drain may move a VM several times, and a move back undoes them all.
+    boolean movedBefore = attempt.getDrainsList().contains(earlier.getDrain());
     return DrainedFrom.newBuilder()
-        .setHost(attempt.getSource())
+        .setHost(movedBefore ? earlier.getHost() : attempt.getSource())
         .setDrain(drain)
         .setWindowsFromEpochMs(
             drains.has(drain) ? drains.get(drain).getClock().getWindowsFromEpochMs() : 0)
@@ -130,6 +126,13 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   /** Sends each VM back. To another hall, its group goes too. */
   Reply.Builder ask(List<VmState> named) throws Refusal {
     Map<String, OwnMove> moves = undos(named);
+    if (moves.isEmpty()) {
+      VmState first = named.getFirst();
+      return Reply.newBuilder()
+          .setMessage(
+              "%s is on %s, where it ran before the drain, so nothing moves"
+                  .formatted(first.name(), first.host().name()));
+    }
     Map<String, Request> byHall = new TreeMap<>();
     moves.forEach((vm, move) -> {
       Request request =
@@ -139,12 +142,18 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                   fleet
                       .requests()
                       .open(Request.newBuilder().setKind(Request.Kind.MOVE_BACK).addToHalls(hall)));
-      fleet.request(vm, row -> row.setMove(move.asMemberOf(request.getId())));
+      // A repeat for a member of a return is another try, and leaves it in that return's record.
+      VmState member = fleet.get(vm);
+      if (!(move.equals(member.move())
+          && member.request().hasMove()
+          && fleet.hostDrains().has(move.request()))) {
+        fleet.request(vm, row -> row.setMove(move.asMemberOf(request.getId())));
+      }
     });
     moves.keySet().forEach(vm -> turnGroup(fleet.get(vm)));
-    fleet.reopen(host -> byHall.containsKey(host.hall()));
-    boolean closed =
-        moves.values().stream().map(OwnMove::home).anyMatch(fleet.hostDrains().out()::contains);
+    Set<String> homes = moves.values().stream().map(OwnMove::home).collect(toSet());
+    fleet.reopen(homes::contains);
+    boolean closed = homes.stream().anyMatch(fleet.hostDrains().out()::contains);
     return Reply.newBuilder()
         .setVms(moves.size())
         .setMessage(
@@ -157,6 +166,9 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   /** Calls off the VM's own move, for a command that names it or its group. */
   void end(VmState vm) {
     if (vm.request().hasMove()) {
+      fleet
+          .hostDrains()
+          .count(List.of(vm.move().request()), named -> Journeys.giveUp(fleet, vm, named));
       fleet.request(vm.name(), RequestedVm.Builder::clearMove);
     }
     fleet.groups().stopFollowing(vm.group());
@@ -203,7 +215,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
         OwnMove own = one.move();
         if (own.hall().equals(hall)) {
           undos.put(one.name(), own);
-        } else if (!crosses) {
+        } else if (!crosses && !origin(one).getHost().equals(one.host().name())) {
           undos.putIfAbsent(one.name(), undo(one, hall, origin(one).getHost(), fromMs));
         } else if (!hall.equals(one.host().hall())) {
           undos.put(one.name(), undo(one, hall, origin(one).getHost(), fromMs));
@@ -238,7 +250,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     }
   }
 
-  private static OwnMove undo(VmState vm, String hall, String host, long windowsFromEpochMs) {
+  static OwnMove undo(VmState vm, String hall, String host, long windowsFromEpochMs) {
     return new OwnMove(0, hall, host, vm.host().name(), windowsFromEpochMs);
   }
 
@@ -286,6 +298,9 @@ record MovesBack(Ledger ledger, Fleet fleet) {
                   .setToHall(fleet.host(attempt.getDestination()).hall())
                   .setEpochMs(epochMs)
                   .setDrainsOnly(attempt.getDrainsOnly()));
+      fleet.withMates(List.of(fleet.get(name))).stream()
+          .filter(mate -> mate.observed().getLeftApart())
+          .forEach(mate -> fleet.observe(mate.name(), ObservedVm.Builder::clearLeftApart));
       String left = fleet.host(attempt.getSource()).hall();
       if (attempt.getDrainsOnly()
           && !fleet.get(name).observed().getCrossing().getDrainedOutOfList().contains(left)) {
@@ -348,11 +363,28 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   }
 
   /**
-   * Sends a group after those of its members that a drain has taken to another hall, if the rest
-   * turn up behind them. Call it once the VM has been given any other request.
+   * Notes that files have put these VMs in their groups. A drain that moved a member before that
+   * did not ask for the others, and files ask for nothing.
    */
-  void rejoin(String name, long epochMs) {
-    String group = fleet.get(name).group();
+  void noteJoined(List<String> vms) {
+    Set<String> moved =
+        fleet.get(vms).stream()
+            .map(VmState::group)
+            .distinct()
+            .filter(group ->
+                fleet.get(fleet.members(group)).stream()
+                    .anyMatch(vm -> vm.observed().hasCrossing() || vm.observed().hasDrainedFrom()))
+            .collect(toSet());
+    vms.stream()
+        .filter(vm -> moved.contains(fleet.get(vm).group()))
+        .forEach(vm -> fleet.observe(vm, row -> row.setLeftApart(true)));
+  }
+
+  /**
+   * Decides afresh whether a group follows those of its members that a drain has taken to another
+   * hall, as it does if the rest turn up behind them. Call it once they have any other request.
+   */
+  void rejoin(String group, long epochMs) {
     GroupState state = fleet.groups().of(group);
     if (state.halls().size() != 2 || state.isCrossing()) {
       return;
@@ -362,13 +394,16 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     VmState ahead =
         members.stream()
             .filter(vm ->
-                lastKnown(origin(vm).getHost()) instanceof Host left
+                ledger.lastKnown(origin(vm).getHost()) instanceof Host left
                     && state.halls().contains(left.hall())
                     && !left.hall().equals(vm.host().hall()))
             .max(Comparator.comparingLong(vm -> origin(vm).getDrain()))
             .orElse(lastDrainedAcross(members));
     if (ahead == null
-        || sharedBy(members) != null
+        || !Splits.spansHalls(members.stream().filter(vm -> !vm.observed().getLeftApart()))) {
+      fleet.groups().stopFollowing(group);
+      return;
+    } else if (sharedBy(members) != null
         || members.stream().anyMatch(vm -> vm.due() && vm.goal() != null && fleet.isSplit(group))) {
       return;
     }

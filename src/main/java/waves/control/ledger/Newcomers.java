@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -54,8 +56,10 @@ record Newcomers(Fleet fleet, Set<String> names) {
     if (before != null) {
       noteColdMove(fleet, before, host);
     }
-    if (before != null && endsMoveBack(fleet, before, host)) {
-      fleet.assign(name, Membership.Builder::clearRequest);
+    if (before != null
+        && before.standing() == Standing.MET
+        && before.askedHall().equals(fleet.files().fromHall())) {
+      followMoveBack(fleet, before, host);
     }
   }
 
@@ -71,7 +75,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
           before.name(),
           row -> {
             if (now.getStoppedForHallsList().contains(host.hall()) && !before.pending()) {
-              row.setDrainedFrom(now.getStoppedFor());
+              row.setDrainedFrom(now.getStoppedFor()).clearLeftApart();
             }
             row.clearStoppedFor().clearStoppedForHalls();
           });
@@ -96,15 +100,19 @@ record Newcomers(Fleet fleet, Set<String> names) {
   }
 
   /**
-   * A move back that is over does not fetch its VM again. It shelters the VM only from the drain
-   * that it overruled by landing where it did.
+   * Follows a VM that a move back had brought into the evacuated hall, and that has turned up on
+   * this host. That command overrules each earlier {@code evacuate} that covers the host on which
+   * it was met. It shelters the VM from no other, and does not fetch it from another hall again.
    */
-  private static boolean endsMoveBack(Fleet fleet, VmState before, Host host) {
-    String hall = fleet.files().fromHall();
-    return before.standing() == Standing.MET
-        && before.askedHall().equals(hall)
-        && (!host.hall().equals(hall)
-            || fleet.scopes().emptying(host) != fleet.scopes().emptying(before.host()));
+  private static void followMoveBack(Fleet fleet, VmState before, Host host) {
+    Host met = requireNonNullElse(fleet.findHost(before.evacuation().getFromHost()), before.host());
+    boolean sheltered =
+        host.hall().equals(fleet.files().fromHall()) && !fleet.scopes().emptiesWithout(host, met);
+    fleet.assign(
+        before.name(),
+        sheltered
+            ? next -> next.setFromHost(met.name())
+            : next -> next.clearRequest().clearFromHost());
   }
 
   static void takeIn(Fleet fleet, Collection<String> vms) {
@@ -191,7 +199,8 @@ record Newcomers(Fleet fleet, Set<String> names) {
       Membership now = vm.evacuation();
       if (MoveCommands.isMovable(vm)
           && (now.getRequest() != drain || now.getCancelled() != cancelled)) {
-        fleet.assign(vm.name(), next -> next.setRequest(drain).setCancelled(cancelled));
+        fleet.assign(
+            vm.name(), next -> next.setRequest(drain).setCancelled(cancelled).clearFromHost());
       }
     }
     if (cancelled) {

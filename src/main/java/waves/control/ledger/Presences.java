@@ -3,6 +3,7 @@ package waves.control.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.rows.GroupState;
@@ -48,6 +49,9 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     long switchedMs = vm.switchedEpochMs();
     boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
     boolean lost = justMoved || vm.unwatched();
+    if (vm.unwatched()) {
+      noteDeath(vm);
+    }
     lose(vm, lost ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
     told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
     ledger.fleet().groups().review(vm.group(), epochMs);
@@ -73,11 +77,25 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
 
   /** The operator says that its host is off. */
   void poweredOff(VmState vm) {
+    if (vm.present()) {
+      noteDeath(vm);
+    }
     lose(vm, vm.present() || vm.missing() ? Presence.LOST : vm.observed().getPresence(), false);
     if (vm.present()) {
       told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " was declared off");
     }
     ledger.fleet().groups().review(vm.group(), epochMs);
+  }
+
+  /** Puts a VM that has died with its host in the record of each drain that was to move it. */
+  private void noteDeath(VmState vm) {
+    Fleet fleet = ledger.fleet();
+    Journeys.lose(
+        fleet,
+        vm.name(),
+        Stream.concat(vm.drains().stream(), fleet.hostDrains().awaiting(vm.host().name()).stream())
+            .distinct()
+            .toList());
   }
 
   /** A crossing group counts the VM where it last ran for the rest of {@code max_split_s}, too. */

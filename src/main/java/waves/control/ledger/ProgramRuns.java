@@ -68,6 +68,9 @@ public record ProgramRuns(Ledger ledger) {
     } else if (Iterables.any(
         drain.getPausesList(), pause -> pause.getOwner() != DrainPause.Owner.PROGRAM)) {
       throw new Refusal("drain %s is paused: %s".formatted(name, drain.getPaused()));
+    } else if (ledger.controls().paused()) {
+      throw new Refusal(
+          "the cluster is paused, so no program starts on %s until `waves resume`".formatted(host));
     }
     drains().put(drain.toBuilder().addRuns(run).build());
   }

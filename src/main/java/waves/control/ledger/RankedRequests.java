@@ -1,9 +1,10 @@
 package waves.control.ledger;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.Demand;
 import waves.control.ledger.rows.Demand.Hold;
 import waves.control.ledger.rows.Demand.Kind;
@@ -13,6 +14,7 @@ import waves.control.ledger.rows.HostDrains.Claim;
 import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
+import waves.control.proto.Request;
 
 /**
  * Gathers a VM's requests from its row, the host drains and its group, and ranks them.
@@ -82,7 +84,22 @@ record RankedRequests(
 
   private Demand moveBack(OwnMove undo) {
     boolean active = vm.undoing() && !group.mustGoOn() && !yieldsToADrain(undo);
-    return new Demand(Kind.MOVE_BACK, List.of(undo.hall()), false, activeIf(active));
+    Request named = named();
+    boolean paused = named != null && !named.getPaused().isEmpty();
+    return new Demand(
+        Kind.MOVE_BACK,
+        named == null ? 0 : named.getId(),
+        List.of(undo.hall()),
+        false,
+        activeIf(active && !paused),
+        paused ? Set.of(Hold.PAUSE) : Set.of());
+  }
+
+  /** The request for the VM's own move, if that has a name and so a record. */
+  @Nullable Request named() {
+    return vm.request().hasMove() && fleet.hostDrains().has(vm.move().request())
+        ? fleet.hostDrains().get(vm.move().request())
+        : null;
   }
 
   /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
@@ -93,14 +110,18 @@ record RankedRequests(
             claim -> claim.drain() > undo.request() && !claim.halls().equals(List.of(undo.hall())));
   }
 
-  /** The host drains that have yet to move the VM, oldest first. */
+  /** The requests with a name that have yet to move the VM, oldest first. */
   List<Long> drains() {
+    List<Long> named =
+        vm.undoing() && named() instanceof Request own ? List.of(own.getId()) : List.of();
     return claims.isEmpty()
-        ? List.of()
-        : Stream.concat(
-                own.stream(),
-                claims.stream().filter(claim -> claim.crosses() && !across(claim).met()))
-            .map(Claim::drain)
+        ? named
+        : Streams.concat(
+                named.stream(),
+                own.stream().map(Claim::drain),
+                claims.stream()
+                    .filter(claim -> claim.crosses() && !across(claim).met())
+                    .map(Claim::drain))
             .distinct()
             .sorted()
             .toList();

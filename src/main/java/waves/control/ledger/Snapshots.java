@@ -141,6 +141,7 @@ public final class Snapshots {
     fleet.scopes().paused = requests.getEvacuationPaused();
     fleet.scopes().keepEmpty(requests.getKeptEmptyList());
     fleet.scopes().setOpenUntilStart(requests.getOpenUntilStart());
+    fleet.followScopes();
     fleet.setLastId(in.getDeclared().getLastVmId());
     var observed = Maps.uniqueIndex(in.getObserved().getVmsList(), ObservedVm::getId);
     var requested = Maps.uniqueIndex(requests.getVmsList(), RequestedVm::getId);

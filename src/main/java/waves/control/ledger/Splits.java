@@ -233,6 +233,10 @@ final class Splits {
     }
   }
 
+  boolean isFollowing(String group) {
+    return of(group).split() instanceof SplitState split && split.hasFollowing();
+  }
+
   void stopFollowing(String group) {
     if (of(group).split() instanceof SplitState split && split.hasFollowing()) {
       update(group, split.toBuilder().clearFollowing().build());
@@ -245,8 +249,8 @@ final class Splits {
         .forEach(vm -> fleet.changeJourney(vm.name(), Journey.Builder::clearLeftHost));
   }
 
-  /** Turns a split group back, unless it is on its way nowhere. Says whether it did. */
-  boolean retreat(String group) {
+  /** The hall to which a split group would turn back, or null if it may not or is on no way. */
+  @Nullable String hallToTurnTo(String group) {
     Optional<VmState> due =
         takingPart(group)
             .filter(of(group).drainedTo() == null ? VmState::due : vm -> vm.goal() != null)
@@ -255,12 +259,16 @@ final class Splits {
     if (!fleet.mayRetreat(group)
         || due.isEmpty()
         || (due.get().drainsOnly() && of(group).retreatsTo() != null)) {
-      return false;
+      return null;
     }
     // A later request may have changed the hall that it is to leave.
+    return due.get().host().hall();
+  }
+
+  void retreat(String group) {
     SplitState.Builder split = requireNonNull(of(group).split()).toBuilder();
-    update(group, split.setFromHall(due.get().host().hall()).setRetreating(true).build());
-    return true;
+    update(
+        group, split.setFromHall(requireNonNull(hallToTurnTo(group))).setRetreating(true).build());
   }
 
   /** Sends a group that a drain has split on or back, whichever leads to that hall. */
@@ -334,6 +342,10 @@ final class Splits {
         kept,
         isSplit,
         isCrossing,
+        isSplit
+            && !spansHalls(
+                takingPart(group, split)
+                    .filter(vm -> vm.present() && !vm.observed().getPresumed())),
         List.copyOf(absentees.values()),
         halls.size() > 1 ? halls : Set.of(),
         halls.size() > 1 ? seenHalls : Set.of(),

@@ -84,6 +84,8 @@ final class VmStates {
       vm =
           vm.withRules(
               vm.rules().withEmptiedHosts(fleet.scopes().emptiedAfter(drain.getId(), files)));
+    } else if (!fleet.closedTargets().isEmpty()) {
+      vm = vm.withRules(vm.rules().withEmptiedHosts(fleet.closedTargets()));
     }
     boolean present = observed.getPresence() == Presence.PRESENT;
     List<Claim> own =
@@ -197,7 +199,7 @@ final class VmStates {
       return vm.heading(vm.vm(), null, mate, false);
     }
     Request served = mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
-    return sent(vm, back, vm.move().home(), served, fleet);
+    return sent(vm, back, vm.move().home(), served != null ? served : ranked.named(), fleet);
   }
 
   /** Null if the VM is where the drain takes its group, and its next request may move it. */

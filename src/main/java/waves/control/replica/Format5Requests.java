@@ -10,8 +10,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import waves.control.proto.Attempt;
 import waves.control.proto.DrainPause;
@@ -24,11 +26,14 @@ import waves.control.proto.Request;
 import waves.control.proto.RequestedTable;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.Scope;
+import waves.control.proto.Settings;
+import waves.control.proto.Settings.Halls;
 import waves.control.proto.Snapshot;
 import waves.released.format5.proto.AskDrain;
 import waves.released.format5.proto.Drain;
 import waves.released.format5.proto.DrainJourney;
 import waves.released.format5.proto.HostDrain;
+import waves.released.format5.proto.Outcome;
 import waves.released.format5.proto.Undo;
 
 /**
@@ -96,6 +101,36 @@ final class Format5Requests {
         .addAllRequests(requests)
         .setLastRequestId(requests.isEmpty() ? 0 : requests.getLast().getId())
         .setOpenUntilStart(drainId(oldTable.getOpenUntilStart()));
+    convertClosedHosts(table);
+  }
+
+  /**
+   * Format 5 did not note where a hall was evacuated into, so the present files stand for that. It
+   * also let the evacuation fill a closed host, and a move that is under way to one goes on.
+   */
+  private void convertClosedHosts(RequestedTable.Builder table) {
+    var files = old.getDeclared().getInventory();
+    Set<String> closed = new TreeSet<>(table.getKeptEmptyList());
+    old.getAttemptsList().stream()
+        .filter(attempt -> attempt.getOutcome() == Outcome.UNDECIDED)
+        .map(attempt -> attempt.getDestination())
+        .filter(host ->
+            files.getHostsList().stream()
+                .anyMatch(one ->
+                    one.getName().equals(host) && !one.getHall().equals(files.getFromHall())))
+        .forEach(closed::remove);
+    table.clearKeptEmpty().addAllKeptEmpty(closed);
+    if (!files.getFromHall().isEmpty()) {
+      Halls targets =
+          Halls.newBuilder()
+              .addNames(files.getToHall())
+              .addAllNames(files.getMoreToHallsList())
+              .build();
+      Settings.Builder settings =
+          table.getSettingsBuilder().putEvacuatedInto(files.getFromHall(), targets);
+      Halls source = Halls.newBuilder().addNames(files.getFromHall()).build();
+      targets.getNamesList().forEach(hall -> settings.putEvacuatedInto(hall, source));
+    }
   }
 
   private void addOfEvacuation(Drain drain) {

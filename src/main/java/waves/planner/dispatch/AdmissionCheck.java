@@ -28,6 +28,9 @@ final class AdmissionCheck {
   /** A destination gets this long to come back before its VM is sent elsewhere. */
   private static final double HOMELESS_S = 2;
 
+  /** A VM that no destination has taken for so long is blocked, since the wait may never end. */
+  private static final double STRANDED_S = 60;
+
   /** The members that can start, each with its destination. */
   record Start(List<Member> members, boolean staged) {}
 
@@ -277,6 +280,14 @@ final class AdmissionCheck {
     } else if (to != null && cluster.streamMismatch(vm.host(), to.name()) instanceof String why) {
       entry.mismatch = nowS - entry.homelessSinceS >= patienceS(entry, vm, book) ? why : null;
       return why;
+    }
+    if (nowS - entry.homelessSinceS > STRANDED_S) {
+      entry.blocked =
+          new Obstacle(
+              "no host has been able to take %s for over a minute; make room, or open a host that is cordoned or drained"
+                  .formatted(vm.name()),
+              null);
+      return entry.blocked.words();
     }
     return "no destination can take %s just now".formatted(vm.name());
   }

@@ -34,12 +34,14 @@ public final class NoRoom {
     }
   }
 
+  private static final int MOST_NAMED = 5;
   private final Map<Map.Entry<String, Shape>, Hosts> byShape = new HashMap<>();
   private final Backlog backlog;
   private final Destinations book;
   private final List<Host> cordoned;
   private final List<Host> failing;
   private final List<Host> drained;
+  private final List<Host> closed;
   private final ListMultimap<String, Vm> stoppedByGroup;
 
   public NoRoom(Backlog backlog, Destinations book) {
@@ -50,6 +52,10 @@ public final class NoRoom {
     drained =
         backlog.site().hosts().stream()
             .filter(host -> backlog.controls().emptied().contains(host.name()))
+            .toList();
+    closed =
+        backlog.site().hosts().stream()
+            .filter(host -> backlog.controls().closed().contains(host.name()))
             .toList();
     stoppedByGroup =
         Multimaps.index(Iterables.filter(backlog.site().vms(), Vm::takesNoRoom), Vm::spreadGroup);
@@ -73,6 +79,25 @@ public final class NoRoom {
         return new Obstacle(
             reason + "; or lift a cordon", Shell.command("waves cordon --undo", host.name()));
       }
+    }
+    Vm unbarred = misfit.withRules(misfit.rules().withEmptiedHosts(List.of()));
+    List<String> shut =
+        closed.stream()
+            .filter(host ->
+                job.halls.contains(host.hall())
+                    && misfit.rules().emptiedHosts().contains(host.name()))
+            .filter(host -> !host.name().equals(misfit.host()) && couldHold(host, unbarred))
+            .map(Host::name)
+            .toList();
+    if (!shut.isEmpty()) {
+      return new Obstacle(
+          "no open host can take it. A closed one could (%s), but its rack was evacuated and may have lost its power. Open each host that is to take guests"
+              .formatted(
+                  String.join(", ", Iterables.limit(shut, MOST_NAMED))
+                      + (shut.size() > MOST_NAMED
+                          ? " and %,d more".formatted(shut.size() - MOST_NAMED)
+                          : "")),
+          Shell.command("waves cordon --undo", shut.getFirst()));
     }
     for (Host host : drained) {
       if (job.halls.contains(host.hall())

@@ -20,6 +20,8 @@ import waves.site.Site;
  * @param emptied hosts that a drain is emptying or keeps empty, which take no VMs
  * @param emptiedLater hosts that a drain has yet to begin on, which take only what fits nowhere
  *     else
+ * @param closed hosts that an earlier evacuation emptied, and that the operator could open. Each
+ *     VM's own rules keep it off them
  */
 public record Controls(
     boolean paused,
@@ -33,7 +35,8 @@ public record Controls(
     long acknowledgedEpochMs,
     Map<String, DrainTerms> drains,
     Set<String> emptied,
-    Set<String> emptiedLater) {
+    Set<String> emptiedLater,
+    Set<String> closed) {
 
   public static final Controls NONE = new Controls(false, 0, 0, Map.of(), Set.of(), Set.of());
 
@@ -59,6 +62,7 @@ public record Controls(
         stagingAll,
         acknowledgedEpochMs,
         Map.of(),
+        Set.of(),
         Set.of(),
         Set.of());
   }
@@ -96,7 +100,8 @@ public record Controls(
         acknowledgedEpochMs,
         drains,
         emptied,
-        emptiedLater);
+        emptiedLater,
+        closed);
   }
 
   public Controls withDrains(Map<String, DrainTerms> byName, Set<String> now, Set<String> later) {
@@ -112,7 +117,25 @@ public record Controls(
         acknowledgedEpochMs,
         byName,
         now,
-        later);
+        later,
+        closed);
+  }
+
+  public Controls withClosed(Set<String> hosts) {
+    return new Controls(
+        paused,
+        startEpochMs,
+        deadlineEpochMs,
+        budgets,
+        cordoned,
+        stagingGroups,
+        off,
+        stagingAll,
+        acknowledgedEpochMs,
+        drains,
+        emptied,
+        emptiedLater,
+        hosts);
   }
 
   public DrainTerms termsOf(Goal goal) {

@@ -140,6 +140,15 @@ public final class ApiClient implements AutoCloseable {
     return List.of(get("/v1/racks", RackStatus[].class));
   }
 
+  /**
+   * Those of a hall that the evacuation or a drain empties. An earlier release ignores the name.
+   */
+  public List<RackStatus> racks(String hall) throws IOException {
+    return Stream.of(get("/v1/racks?hall=" + URLEncoder.encode(hall, UTF_8), RackStatus[].class))
+        .filter(rack -> rack.hosts().getFirst().hall().equals(hall))
+        .toList();
+  }
+
   public List<DrainStatus> drains() throws IOException {
     return List.of(get("/v1/drains", DrainStatus[].class));
   }

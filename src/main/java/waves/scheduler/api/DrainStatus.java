@@ -16,7 +16,8 @@ import waves.report.Notice;
  * @param moved its switchovers that stand
  * @param left the VMs that it has yet to move
  * @param blocked those of them that cannot move as things are
- * @param givenUp the VMs that it had yet to move when it gave their hosts back
+ * @param givenUp the VMs that it had never moved when it gave their hosts back
+ * @param lost the VMs that died with their host or in a switchover before it had moved them
  * @param endEpochMs when its last host was found empty, or it was given up. Only a drain of hosts
  *     has one
  * @param firstMoveEpochMs when its first move was admitted
@@ -25,6 +26,7 @@ import waves.report.Notice;
  * @param late its deadline is missed, or will be as things stand
  * @param toHalls empty if each guest stays in its hall
  * @param atOnce the most hosts that it has out, or 0 for all
+ * @param hall the hall that it empties whole and at once, if it does
  */
 public record DrainStatus(
     String name,
@@ -34,6 +36,7 @@ public record DrainStatus(
     int left,
     int blocked,
     int givenUp,
+    int lost,
     int priority,
     long askedEpochMs,
     @Nullable Long firstMoveEpochMs,
@@ -44,6 +47,7 @@ public record DrainStatus(
     boolean late,
     List<String> toHalls,
     int atOnce,
+    @Nullable String hall,
     List<DrainedHost> hosts) {
 
   /** The reason of a drain that only the whole cluster's pause holds. */
@@ -104,10 +108,11 @@ public record DrainStatus(
     BACK
   }
 
-  /** Whether it has work left, and will not finish that in time by itself. */
+  /** Whether it will not finish its work in time by itself, or is open and has lost a VM. */
   public boolean needsAttention() {
     return state == State.PAUSED
         || state == State.BLOCKED
+        || (lost > 0 && state != State.ENDED)
         || hosts.stream().anyMatch(one -> one.stage() == Stage.BACK && one.programRun() != null)
         || (state == State.RUNNING && (late || blocked > 0));
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param closed a later one has begun, so no host is known to be empty any longer
  * @param endedDrains the latest drains of hosts that have ended, the last one last
  * @param drained the VMs of {@link #currentDrains}, with the figures of their moves for those
+ * @param intoHall it is a return from several halls, whose VMs go into the hall that was emptied
  */
 public record Night(
     Status status,
@@ -20,7 +21,8 @@ public record Night(
     List<Action> actions,
     boolean closed,
     List<DrainStatus> endedDrains,
-    List<VmStatus> drained) {
+    List<VmStatus> drained,
+    boolean intoHall) {
 
   public Night {
     endedDrains = requireNonNullElse(endedDrains, List.of());

@@ -1,6 +1,9 @@
 package waves.scheduler.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param home where it was before its first move
  * @param group its declared group, or empty
  * @param dueIn the hall that it was asked to be in
+ * @param moves its switchovers that stand, and {@code movedBytes} the sum of its memory in them
+ * @param via the first hosts at which it stopped over between two of those
  * @param switchedTo where that switchover took it. Another drain may have taken it on since
  * @param sentBytes memory, over all its attempts that have ended
  * @param wireBytes what that came to on the links
@@ -36,6 +41,9 @@ public record VmStatus(
     double vcpus,
     @Nullable String dueIn,
     int attempts,
+    int moves,
+    long movedBytes,
+    List<String> via,
     @Nullable Long startedEpochMs,
     @Nullable Long switchedEpochMs,
     @Nullable String switchedTo,
@@ -56,6 +64,9 @@ public record VmStatus(
     @Nullable Integer wave,
     DiskStatus.@Nullable SeedStatus disks,
     DiskStatus.@Nullable IndexStatus index) {
+  public VmStatus {
+    via = requireNonNullElse(via, List.of());
+  }
 
   /**
    * Why a VM has to be shut down and started elsewhere, unless the cause is removed.

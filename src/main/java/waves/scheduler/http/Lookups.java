@@ -6,6 +6,7 @@ import java.util.List;
 import waves.control.proto.PastEvacuation;
 import waves.report.Report;
 import waves.scheduler.api.Night;
+import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.PastNights;
 import waves.scheduler.view.StatusSnapshot;
@@ -43,6 +44,13 @@ final class Lookups {
       }
     }
     throw new BadInput("The states are " + Arrays.toString(VmStatus.State.values()) + ".");
+  }
+
+  List<RackStatus> racks(Context context) {
+    StatusSnapshot snapshot = leader.snapshotOfRacksAndDisks();
+    return context.queryParam("hall") instanceof String hall
+        ? snapshot.racks(hall)
+        : snapshot.racks();
   }
 
   Night night(Context context) {

@@ -105,10 +105,12 @@ final class Routes {
             _ -> leader.found()),
         read(
             "/v1/racks",
-            "The racks of the hall, and which are safe to power off.",
+            "The racks of the evacuation's hall, or of one that a drain empties, and which are safe"
+                + " to power off.",
             reads,
             RackStatus[].class,
-            _ -> leader.snapshotOfRacksAndDisks().racks()),
+            lookups::racks,
+            new Parameter("hall", String.class, false)),
         read(
             "/v1/drains",
             "The evacuation, the open drains of hosts and the latest that have ended.",

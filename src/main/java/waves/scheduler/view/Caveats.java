@@ -73,7 +73,9 @@ final class Caveats {
     }
     List<String> ailing =
         drains.stream().filter(DrainStatus::needsAttention).map(DrainStatus::name).toList();
-    add(Kind.DRAINS, ailing.size(), "drain", "paused, blocked or late", false, ailing);
+    boolean anyLost = drains.stream().anyMatch(drain -> drain.needsAttention() && drain.lost() > 0);
+    String trouble = anyLost ? "in trouble, with VMs lost" : "paused, blocked or late";
+    add(Kind.DRAINS, ailing.size(), "drain", trouble, false, ailing);
     List<String> brokenSpreads = index.brokenSpreads(facts.vms());
     add(Kind.BROKEN_SPREADS, brokenSpreads.size(), "spread rule", "broken", false, brokenSpreads);
     ofHosts();

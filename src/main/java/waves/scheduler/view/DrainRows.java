@@ -26,6 +26,8 @@ import waves.control.proto.ProgramRun;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.planner.work.Goal;
+import waves.report.Figures;
+import waves.report.Notice;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.DrainStatus.DrainedHost;
@@ -71,11 +73,13 @@ final class DrainRows {
     boolean rolls = drain.getWaitingCount() > 0;
     String reason =
         stuck.isEmpty() ? Iterables.getFirst(risks, null) : words(rows.row(stuck.getFirst()));
+    // A pause of the whole cluster also holds the programs that its empty hosts await.
+    boolean hasWork = rolls || left > 0 || !drain.getRunner().isEmpty();
     State state = State.RUNNING;
     if (drain.getEndedEpochMs() != 0) {
       state = State.ENDED;
       reason = givenUp(drain);
-    } else if (!drain.getPaused().isEmpty() || (rows.controls().paused() && (rolls || left > 0))) {
+    } else if (!drain.getPaused().isEmpty() || (rows.controls().paused() && hasWork)) {
       state = State.PAUSED;
       reason = drain.getPaused().isEmpty() ? DrainStatus.ALL_PAUSED : drain.getPaused();
     } else if (left == 0 && !rolls && empty == out.size()) {
@@ -83,6 +87,9 @@ final class DrainRows {
       reason = givenUp(drain);
     } else if (reason != null && stuck.size() == vms.size() && !(rolls && empty > 0)) {
       state = State.BLOCKED;
+    }
+    if (drain.getVmsLost() > 0 && state != State.PAUSED) {
+      reason = (reason == null ? "" : reason + "; ") + lost(drain);
     }
     Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
     long deadline = HostDrains.deadlineEpochMs(drain);
@@ -99,6 +106,7 @@ final class DrainRows {
         left,
         stuck.size(),
         drain.getVmsGivenUp(),
+        drain.getVmsLost(),
         drain.getPriority(),
         drain.getClock().getAskedEpochMs(),
         VmRows.orNull(drain.getFirstMoveEpochMs()),
@@ -109,6 +117,9 @@ final class DrainRows {
         deadline != 0 && (earliestEndMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
         List.copyOf(drain.getToHallsList()),
         drain.getAtOnce(),
+        HostDrains.emptiesAll(drain, drain.getSubject().getHall())
+            ? drain.getSubject().getHall()
+            : null,
         Stream.of(at(Stage.BACK, back(drain)), out, at(Stage.WAITING, drain.getWaitingList()))
             .flatMap(List::stream)
             .map(host -> withProgram(host, drain))
@@ -138,8 +149,19 @@ final class DrainRows {
   }
 
   private static @Nullable String givenUp(Request drain) {
+    if (!drain.hasSubject() && drain.getVmsGivenUp() > 0) {
+      return "it did not bring back %s".formatted(Figures.count(drain.getVmsGivenUp()));
+    }
     int hosts = drain.getGivenUp() + (drain.getEndedEpochMs() == 0 ? drain.getDroppedCount() : 0);
     return hosts == 0 ? null : "it did not empty %,d of its hosts".formatted(hosts);
+  }
+
+  private static String lost(Request drain) {
+    return "%s died before the drain had moved %s: %s. See `waves status`"
+        .formatted(
+            Figures.count(drain.getVmsLost()),
+            drain.getVmsLost() == 1 ? "it" : "them",
+            Notice.names(drain.getFirstLostList(), drain.getVmsLost()));
   }
 
   /** A guest that is booted on one of its hosts afterwards changes nothing. */
@@ -152,7 +174,7 @@ final class DrainRows {
 
   /** When its last host was found empty, or it was given up. */
   private static @Nullable Long endEpochMs(Request drain, int left) {
-    if (drain.getEndedEpochMs() != 0 && drain.getGivenUp() > 0) {
+    if (drain.getEndedEpochMs() != 0 && (drain.getGivenUp() > 0 || !drain.hasSubject())) {
       return drain.getEndedEpochMs();
     } else if (left == 0 && hasEmptiedAll(drain)) {
       return drain.getEmptiedEpochMs();
@@ -222,14 +244,14 @@ final class DrainRows {
       // Nothing yet says how long the operator keeps a host.
       return null;
     }
-    int begun = drain.getBackCount() + drain.getOutCount();
+    int begun = Math.max(1, drain.getBackCount() + drain.getOutCount());
     return emptyMs
         + (emptyMs - drain.getClock().getAskedEpochMs()) * drain.getWaitingCount() / begun;
   }
 
   /** The moves that undo those of host drains, while any is left. */
   Stream<DrainStatus> movesBack() {
-    List<VmState> vms = drained.stream().filter(VmState::undoing).toList();
+    List<VmState> vms = drained.stream().filter(VmState::undoingUnnamed).toList();
     List<VmState> stuck = vms.stream().filter(this::isStuck).toList();
     State going = stuck.size() == vms.size() ? State.BLOCKED : State.RUNNING;
     return vms.isEmpty()
@@ -244,6 +266,7 @@ final class DrainRows {
                 stuck.size(),
                 0,
                 0,
+                0,
                 lastMoveEpochMs(),
                 null,
                 null,
@@ -256,6 +279,7 @@ final class DrainRows {
                     .distinct()
                     .toList(),
                 0,
+                null,
                 List.of()));
   }
 
@@ -272,7 +296,7 @@ final class DrainRows {
         boolean isOwn =
             asked
                 && vm.goalHall().equals(rows.fromHall()) == back
-                && (back || Errand.isOf(named, vm));
+                && (back || Errand.isOf(named, facts.isOnlyAReturn(), vm));
         (isOwn ? own : others).add(vm);
       }
     }
@@ -321,6 +345,7 @@ final class DrainRows {
         left,
         counts.blocked(),
         isNight ? status.givenUp() : 0,
+        isNight ? status.vms().lost() : 0,
         0,
         isNight ? facts.settings().getAcknowledgedEpochMs() : lastMoveEpochMs(),
         VmRows.orNull(firstMs),
@@ -333,6 +358,7 @@ final class DrainRows {
             ? requireNonNull(facts.site()).evacuation().targets()
             : vms.stream().map(VmState::goalHall).distinct().toList(),
         0,
+        null,
         List.of());
   }
 

@@ -9,10 +9,15 @@ import waves.control.proto.Journey;
 import waves.control.proto.Request;
 import waves.scheduler.api.VmStatus;
 
-/** The VMs of one drain of hosts. The row of one that the drain is through with never changes. */
+/**
+ * The VMs of one drain of hosts. Once the drain is through with a VM, no later move changes its
+ * row.
+ */
 final class DrainVms {
   private static final Reason GIVEN_UP =
       new Reason("The drain did not move it, and no longer will.");
+  private static final Reason LOST =
+      new Reason("It died with its host, or in its switchover, before the drain had moved it.");
   private static final Reason LATER = new Reason("Its host's turn has not come.");
 
   private final Request drain;
@@ -35,6 +40,10 @@ final class DrainVms {
 
     if (vm.drains().contains(drain.getId()) || isLanding(vm)) {
       return rows.row(vm, journey);
+    } else if (journey.getEnding() == Journey.Ending.LOST) {
+      return rows.pastRow(vm, journey, VmStatus.State.GONE, LOST);
+    } else if (!vm.present() && journey.getEnding() != Journey.Ending.GIVEN_UP) {
+      return rows.absentRow(vm, journey);
     } else if (awaitsTurn(vm)) {
       return rows.pastRow(vm, journey, VmStatus.State.WAITING, LATER);
     }

@@ -29,8 +29,16 @@ record Errand(
     int coldMoves,
     boolean blocked,
     boolean unheard) {
+  /**
+   * With {@code returns}, it counts only the VMs of a return, and no others that go the same way.
+   */
   static Errand of(
-      Settings settings, Scope emptying, Supplier<List<VmState>> vms, VmRows rows, VmCounts tally) {
+      Settings settings,
+      Scope emptying,
+      boolean returns,
+      Supplier<List<VmState>> vms,
+      VmRows rows,
+      VmCounts tally) {
     boolean asked = settings.getAcknowledgedEpochMs() != 0;
     Set<String> hosts = emptying.getWholeHall() ? Set.of() : Set.copyOf(emptying.getHostsList());
     int cold = 0;
@@ -41,8 +49,9 @@ record Errand(
     }
     Status.Counts counts = tally.counts();
     Predicate<VmState> own =
-        vm -> isOf(hosts, vm) && !rows.isAside(vm) && !vm.goalHall().equals(rows.fromHall());
-    boolean all = hosts.isEmpty() && counts.returning() == 0;
+        vm ->
+            isOf(hosts, returns, vm) && !rows.isAside(vm) && !vm.goalHall().equals(rows.fromHall());
+    boolean all = hosts.isEmpty() && !returns && counts.returning() == 0;
     boolean blocked =
         counts.blocked() > 0
             && (all
@@ -54,7 +63,7 @@ record Errand(
                     .filter(own)
                     .anyMatch(vm -> rows.state(vm).underWay() && rows.unheard(vm) != null));
     int stranded = asked ? tally.strandedVms : 0;
-    if (hosts.isEmpty()) {
+    if (hosts.isEmpty() && !returns) {
       return new Errand(
           counts.due() - counts.moved() - counts.returning(),
           tally.lastLeftEpochMs,
@@ -68,7 +77,7 @@ record Errand(
     long lastSwitchEpochMs = 0;
     int givenUp = 0;
     for (VmState vm : vms.get()) {
-      if (isOf(hosts, vm)) {
+      if (isOf(hosts, returns, vm)) {
         State state = rows.isAside(vm) ? VmRows.atRest(vm) : rows.state(vm);
         boolean inHall = vm.host().hall().equals(rows.fromHall());
         left += state.underWay() && !vm.goalHall().equals(rows.fromHall()) ? 1 : 0;
@@ -111,7 +120,9 @@ record Errand(
     return Math.max(vm.journey().getSwitchedEpochMs(), vm.journey().getDrainedOutEpochMs());
   }
 
-  static boolean isOf(Set<String> hosts, VmState vm) {
-    return hosts.isEmpty() || hosts.contains(vm.host().name()) || hosts.contains(vm.home());
+  static boolean isOf(Set<String> hosts, boolean returns, VmState vm) {
+    return hosts.isEmpty()
+        ? !returns || vm.isReturning()
+        : hosts.contains(vm.host().name()) || hosts.contains(vm.home());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -87,11 +88,11 @@ public final class NightReport {
   }
 
   /** The report of one drain of hosts, from a record that has only its VMs. */
-  static Report ofDrain(DrainStatus drain, Night own) {
-    return new NightReport(own, drain.askedEpochMs()).reportOf(drain);
+  static Report ofDrain(DrainStatus drain, List<RackStatus> racks, Night own) {
+    return new NightReport(own, drain.askedEpochMs()).reportOf(drain, racks);
   }
 
-  private Report reportOf(DrainStatus drain) {
+  private Report reportOf(DrainStatus drain, List<RackStatus> racks) {
     List<VmRow> vms = night.drained().stream().map(vm -> row(vm, "", false)).toList();
     Report.Drain line = line(drain);
     Count count = count(List.of(drain));
@@ -119,10 +120,12 @@ public final class NightReport {
         costs(vms),
         List.of(),
         StatusNotices.of(drain),
+        drain.hall() == null ? List.of() : BurnDown.of(vms),
         List.of(),
-        List.of(),
-        List.of(),
-        List.of(),
+        racks(racks, vms),
+        drain.hall() == null
+            ? List.of()
+            : Wave.asRun(vms, since(requireNonNullElse(drain.endEpochMs(), status.epochMs()))),
         copies(night.drained()),
         log(),
         vms,
@@ -137,11 +140,13 @@ public final class NightReport {
     int moved = drains.stream().mapToInt(DrainStatus::moved).sum();
     int due = moved + drains.stream().mapToInt(DrainStatus::left).sum();
     List<VmStatus> rows = night.drained();
-    if (rows.size() < due && drains.stream().anyMatch(one -> one.atOnce() > 0)) {
-      long through = rows.stream().filter(vm -> vm.state() == VmStatus.State.MOVED).count();
+    if ((rows.size() < due || rows.stream().anyMatch(vm -> vm.moves() > 1))
+        && drains.stream().anyMatch(one -> one.atOnce() > 0)) {
+      long through = rows.stream().filter(vm -> vm.moves() > 0).count();
       return new Count((int) through, rows.size());
     }
-    return new Count(moved, due + drains.stream().mapToInt(DrainStatus::givenUp).sum());
+    return new Count(
+        moved, due + drains.stream().mapToInt(one -> one.givenUp() + one.lost()).sum());
   }
 
   private static String targets(List<DrainStatus> drains) {
@@ -161,7 +166,7 @@ public final class NightReport {
         drain.stateWords(),
         drain.needsAttention() ? Tone.WARNING : calm,
         drain.moved(),
-        drain.left() + drain.givenUp(),
+        drain.left() + drain.givenUp() + drain.lost(),
         sinceOrNull(finishEpochMs(drain)),
         sinceOrNull(drain.deadlineEpochMs()),
         drain.hostWords() + (drain.reason() == null ? "" : ". " + drain.reason()));
@@ -234,17 +239,21 @@ public final class NightReport {
       }
     }
     List<VmStatus> all = List.copyOf(shown.values());
+    List<RackStatus> racks =
+        status.fromHall().isEmpty()
+            ? DrainedRacks.ofLast(status.drains(), night.hosts())
+            : RackStatus.ofHall(status.fromHall(), night.hosts());
     long endMs = requireNonNullElse(status.finishEpochMs(), status.epochMs());
     return new Report(
         showsDrains() ? headingOfDrains(rows) : heading(ownRows),
         figures(showsDrains() ? rows : ownRows),
         List.of(),
-        StatusNotices.of(status, night.vms(), night.drained()),
+        StatusNotices.of(night),
         burnDown(),
         links(),
-        racks(ownRows),
+        racks(racks, showsDrains() ? rows : ownRows),
         Wave.asRun(ownRows, since(endMs)),
-        copies(all),
+        copies(StatusNotices.atWork(night)),
         log(),
         rows,
         Stream.concat(status.drains().stream(), night.endedDrains().reversed().stream())
@@ -348,8 +357,8 @@ public final class NightReport {
     Verdict verdict = status.verdict();
     return new Heading(
         Source.CLUSTER,
-        status.fromHall(),
-        status.toHall(),
+        night.intoHall() ? status.toHall() : status.fromHall(),
+        night.intoHall() ? status.fromHall() : status.toHall(),
         verdict.tone(),
         verdict.headline() + verdict.caveatWords(),
         status.epochMs(),
@@ -410,7 +419,10 @@ public final class NightReport {
         arrived ? "" : vm.reason() + (vm.fix() == null ? "" : " Run: " + vm.fix()),
         vm.hall().equals(fromHall) && !vm.host().equals(vm.home()) ? vm.host() : null,
         live && !vm.host().equals(last) ? vm.host() : null,
-        unmeasured(vm));
+        unmeasured(vm),
+        vm.moves(),
+        vm.movedBytes(),
+        String.join(", ", vm.via()));
   }
 
   private static String unmeasured(VmStatus vm) {
@@ -472,11 +484,9 @@ public final class NightReport {
         .toList();
   }
 
-  private List<Rack> racks(List<VmRow> vms) {
+  private List<Rack> racks(List<RackStatus> racks, List<VmRow> vms) {
     Map<String, List<VmRow>> byHome = Rack.byHome(vms);
-    return RackStatus.ofHall(status.fromHall(), night.hosts()).stream()
-        .map(rack -> rack(rack, byHome))
-        .toList();
+    return racks.stream().map(rack -> rack(rack, byHome)).toList();
   }
 
   private Rack rack(RackStatus rack, Map<String, List<VmRow>> byHome) {
@@ -502,7 +512,7 @@ public final class NightReport {
             : List.of(PowerOff.onWord(rack.hostsTakenOnWord())));
   }
 
-  private static List<Copying> copies(List<VmStatus> vms) {
+  private static List<Copying> copies(Collection<VmStatus> vms) {
     List<Copying> copies = new ArrayList<>();
     for (VmStatus vm : vms) {
       VmStatus.Copy copy = vm.copy();

@@ -16,6 +16,7 @@ import waves.report.Notice;
 import waves.report.Report.Tone;
 import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.Night;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
@@ -28,12 +29,23 @@ final class StatusNotices {
 
   private StatusNotices() {}
 
-  /** {@code drained} are the VMs that only drains move. */
-  static List<Notice> of(Status status, List<VmStatus> vms, List<VmStatus> drained) {
-    Collection<VmStatus> all =
-        Stream.concat(vms.stream(), drained.stream())
-            .collect(toMap(VmStatus::vm, vm -> vm, (first, _) -> first, LinkedHashMap::new))
-            .values();
+  /** Each VM once, as a drain has it if that is to move it, and else as the evacuation has it. */
+  static Collection<VmStatus> atWork(Night night) {
+    return Stream.concat(night.vms().stream(), night.drained().stream())
+        .collect(
+            toMap(
+                VmStatus::vm,
+                vm -> vm,
+                (own, drained) ->
+                    !own.state().underWay() && drained.state().underWay() ? drained : own,
+                LinkedHashMap::new))
+        .values();
+  }
+
+  static List<Notice> of(Night night) {
+    Status status = night.status();
+    List<VmStatus> vms = night.vms();
+    Collection<VmStatus> all = atWork(night);
     var attention = new StatusNotices();
     attention.guests(status);
     status.warnings().forEach(text -> attention.warn("held up", "", text, null));
@@ -45,7 +57,7 @@ final class StatusNotices {
         all.stream().filter(vm -> vm.coldMove() == null).toList(), VmStatus.State.BLOCKED);
     attention.vms(vms, VmStatus.State.UNKNOWN);
     attention.vms(status.gone(), VmStatus.State.GONE);
-    attention.leftBehind(status, vms);
+    attention.leftBehind(status, night.intoHall() ? List.of() : vms);
     attention.caveat(status, Verdict.Kind.UNCHECKED_VMS, "unchecked");
     attention.caveat(status, Verdict.Kind.BROKEN_SPREADS, "too near");
     attention.racks(status);

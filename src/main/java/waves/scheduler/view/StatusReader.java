@@ -19,7 +19,6 @@ import waves.control.ledger.Census;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.FinishedTimes;
 import waves.control.ledger.Fleet;
-import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Snapshots;
@@ -97,6 +96,7 @@ public final class StatusReader {
             stocked ? ledger.fleet().site() : null,
             FinishedTimes.shown(ledger.settings()),
             ledger.emptying(),
+            ledger.fleet().isReturning(),
             ledger.fleet().returnsUnswapped(),
             vms,
             rows(flights(_ -> true), () -> index.involved(vms, hall)),
@@ -129,7 +129,7 @@ public final class StatusReader {
 
     Fleet fleet = ledger.fleet();
     List<VmState> group = fleet.members(vm.group()).stream().map(fleet::get).toList();
-    return rows(flights(name::equals), () -> group).row(vm, Journeys.latest(vm));
+    return rows(flights(name::equals), () -> group).now(vm);
   }
 
   /** The rest of the work, for another thread. */
@@ -301,7 +301,7 @@ public final class StatusReader {
         hall,
         ledger.controls(),
         flights,
-        outlook.blocked(),
+        ledger.fleet().withWaitingMates(outlook.blocked()),
         splits,
         splitVms,
         new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms, leaderFacts.hosts()),
@@ -309,8 +309,17 @@ public final class StatusReader {
         view.impediments(),
         leaderFacts.waits(),
         Maps.uniqueIndex(ledger.fleet().hostDrains().all(), Request::getId),
+        awaitedBy(),
         new SeedRows(view.seeds().get(), leaderFacts.hosts()),
         ledger.fleet().evacuationPaused());
+  }
+
+  private Map<String, String> awaitedBy() {
+    Map<String, String> drains = new HashMap<>();
+    for (Request drain : ledger.fleet().hostDrains().all()) {
+      drain.getWaitingList().forEach(host -> drains.putIfAbsent(host, drain.getName()));
+    }
+    return drains;
   }
 
   /** By VM. An attempt that still holds its guest outranks a later one. */

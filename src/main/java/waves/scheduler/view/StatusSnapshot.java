@@ -57,6 +57,7 @@ public final class StatusSnapshot {
       @Nullable Site site,
       Settings settings,
       Scope emptying,
+      boolean isReturning,
       boolean returnsUnswapped,
       VmTable vms,
       VmRows rows,
@@ -74,7 +75,12 @@ public final class StatusSnapshot {
       boolean assumesMtu,
       Outlook outlook,
       List<waves.control.proto.Action> actions,
-      List<Usage> usage) {}
+      List<Usage> usage) {
+    /** Whether the evacuation is a return to which no {@code evacuate} has added hosts. */
+    boolean isOnlyAReturn() {
+      return isReturning && !emptying.getWholeHall() && emptying.getHostsCount() == 0;
+    }
+  }
 
   private static final int MOST_ENDED = 10;
 
@@ -131,6 +137,9 @@ public final class StatusSnapshot {
             .toList();
     return NightReport.ofDrain(
         drainRows.get().row(drain),
+        drain.getEndedEpochMs() == 0 && drain.getSubject().getWholeHall()
+            ? racks(drain.getSubject().getHall())
+            : List.of(),
         new Night(
             status(),
             List.of(),
@@ -139,7 +148,8 @@ public final class StatusSnapshot {
             since,
             false,
             List.of(),
-            vmsOf(drain).toList()));
+            vmsOf(drain).toList(),
+            false));
   }
 
   /** A program keeps its host closed after its drain's end. */
@@ -164,18 +174,27 @@ public final class StatusSnapshot {
         .orElse(Map.of());
   }
 
-  /** Those of the hall that is being emptied. */
+  /** Those of the evacuation's hall. A site that has none has those of its last drain of a hall. */
   public List<RackStatus> racks() {
-    return hosts.get().racks();
+    return facts.rows().fromHall().isEmpty()
+        ? DrainedRacks.ofLast(status().drains(), hosts())
+        : hosts.get().racks();
+  }
+
+  /** Those of a hall that the evacuation or an open drain empties, or else none. */
+  public List<RackStatus> racks(String hall) {
+    return hall.equals(facts.rows().fromHall())
+        ? hosts.get().racks()
+        : DrainedRacks.of(hall, status().drains(), hosts());
   }
 
   public List<VmStatus> vms() {
-    return facts.vms().stream().map(facts.rows()::row).toList();
+    return facts.vms().stream().map(facts.rows()::now).toList();
   }
 
   public List<VmStatus> vms(VmStatus.State state) {
     VmRows rows = facts.rows();
-    return facts.vms().stream().filter(vm -> rows.state(vm) == state).map(rows::row).toList();
+    return facts.vms().stream().filter(vm -> rows.stateNow(vm) == state).map(rows::now).toList();
   }
 
   public List<VmStatus> coldMoves() {
@@ -206,13 +225,14 @@ public final class StatusSnapshot {
                 .reversed();
     return new Night(
         status(),
-        vms.stream().map(facts.rows()::row).toList(),
+        vms.stream().map(facts.rows()::ofEvacuation).toList(),
         hosts(),
         usage,
         own,
         facts.powerOff().closed(),
         ended.stream().map(drainRows.get()::row).toList(),
-        drained(ended));
+        drained(ended),
+        facts.returnsUnswapped());
   }
 
   /**
@@ -228,7 +248,7 @@ public final class StatusSnapshot {
                 .filter(StatusSnapshot::keepsHosts)
                 .flatMap(this::vmsOf),
             index.drained(facts.vms()).stream()
-                .filter(VmState::undoing)
+                .filter(VmState::undoingUnnamed)
                 .map(vm -> facts.rows().row(vm, Journey.getDefaultInstance())))
         .forEach(row ->
             rows.merge(
@@ -268,7 +288,8 @@ public final class StatusSnapshot {
     Errand errand =
         facts.returnsUnswapped()
             ? Errand.ofReturn(involved(), rows)
-            : Errand.of(settings, facts.emptying(), this::involved, rows, tally);
+            : Errand.of(
+                settings, facts.emptying(), facts.isOnlyAReturn(), this::involved, rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
     Long finish = state != State.DONE && needsSilentAgent(counts) ? null : earliest;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.rows.Demand;
 import waves.control.ledger.rows.Demand.Hold;
 import waves.control.ledger.rows.Demand.Kind;
@@ -36,6 +37,7 @@ import waves.site.Times;
  * @param blocked by VM, the dispatcher's reason
  * @param splitVms the members of the groups that are split
  * @param drains by id, oldest first
+ * @param awaitedBy by host, the name of a drain that has yet to begin on it
  */
 record VmRows(
     long epochMs,
@@ -50,6 +52,7 @@ record VmRows(
     Impediments impediments,
     Waits waits,
     Map<Long, Request> drains,
+    Map<String, String> awaitedBy,
     SeedRows seeds,
     String evacuationPaused) {
   private static final Reason PAUSED = new Reason("The evacuation is paused.", "waves resume");
@@ -98,7 +101,11 @@ record VmRows(
     } else if (flight != null && flight.undecided()) {
       // A copy that is parked may be blocked, and keep its attempt for what it has sent.
       return blocked.containsKey(vm.name()) ? State.BLOCKED : State.MOVING;
-    } else if (vm.due() || vm.drainsOnly() || vm.heldBy() != null || isRetreating(vm)) {
+    } else if (vm.due()
+        || vm.drainsOnly()
+        || vm.heldBy() != null
+        || vm.awaitsMates()
+        || isRetreating(vm)) {
       return obstacle(vm) != null ? State.BLOCKED : State.WAITING;
     } else if (!vm.drains().isEmpty() && !vm.excluded()) {
       return ofDrains(vm).allMatch(request -> request.holds().contains(Hold.CANCEL))
@@ -120,10 +127,50 @@ record VmRows(
     return row(vm, vm.journey());
   }
 
+  /** The VM as {@code status} and {@code why} show it: whatever request moves it, or last did. */
+  VmStatus now(VmState vm) {
+    Journey latest = Journeys.latest(vm);
+    return awaitsTurn(vm)
+        ? row(vm, latest, State.WAITING, turnHasNotCome(vm), true)
+        : row(vm, latest);
+  }
+
+  /** The state of {@link #now}. */
+  State stateNow(VmState vm) {
+    return awaitsTurn(vm) ? State.WAITING : withMove(state(vm), Journeys.latest(vm));
+  }
+
+  private boolean awaitsTurn(VmState vm) {
+    return awaitedBy.containsKey(vm.host().name())
+        && (state(vm) == State.STAYING || state(vm) == State.MOVED);
+  }
+
+  private Reason turnHasNotCome(VmState vm) {
+    String host = vm.host().name();
+    return Reason.routine(
+        "Its host's turn has not come. Drain %s is to move it.".formatted(awaitedBy.get(host)));
+  }
+
+  private static State withMove(State state, Journey logged) {
+    return state == State.STAYING && logged.getSwitchedEpochMs() != 0 ? State.MOVED : state;
+  }
+
+  /** The VM in the evacuation's record, which a later drain of its new host does not change. */
+  VmStatus ofEvacuation(VmState vm) {
+    return isAside(vm) && atRest(vm) == State.MOVED
+        ? pastRow(vm, vm.journey(), State.MOVED, settled(vm, State.MOVED))
+        : row(vm);
+  }
+
+  /** The row of a VM that no longer runs, with the figures of this journey of it. */
+  VmStatus absentRow(VmState vm, Journey logged) {
+    return pastRow(vm, logged, atRest(vm), reason(vm, atRest(vm)));
+  }
+
   /** With the figures of this journey of it. */
   VmStatus row(VmState vm, Journey logged) {
     State state = state(vm);
-    boolean drained = state == State.STAYING && logged.getSwitchedEpochMs() != 0;
+
     Reason reason = withheld.explain(vm, reason(vm, state));
     if (ofDrains(vm).findFirst().orElse(null) instanceof Demand drain) {
       reason =
@@ -146,7 +193,7 @@ record VmRows(
                   .formatted(reason.text(), other),
               reason.fix());
     }
-    return row(vm, logged, drained ? State.MOVED : state, reason, true);
+    return row(vm, logged, withMove(state, logged), reason, true);
   }
 
   /** With nothing of what other requests are doing with the VM. */
@@ -173,6 +220,9 @@ record VmRows(
         vm.vm().vcpus(),
         vm.requested() ? (vm.due() ? vm.goalHall() : vm.host().hall()) : null,
         logged.getAttempts(),
+        logged.getMoves(),
+        logged.getMovedBytes(),
+        List.copyOf(logged.getViaList()),
         orNull(logged.getStartedEpochMs()),
         orNull(logged.getSwitchedEpochMs()),
         Strings.emptyToNull(logged.getSwitchedTo()),
@@ -399,7 +449,10 @@ record VmRows(
       case EXCLUDED ->
           new Reason("It is excluded.", Shell.command("waves exclude --undo", vm.name()));
       case CANCELLED -> new Reason("Its move was cancelled.", move);
-      case MOVED -> inHall ? new Reason("It was moved back.", move) : ARRIVED;
+      case MOVED ->
+          inHall && !(vm.isReturning() && vm.askedHall().equals(fromHall))
+              ? new Reason("It was moved back.", move)
+              : ARRIVED;
       default ->
           new Reason(
               vm.switchedEpochMs() != 0

@@ -65,12 +65,13 @@ class DrainReachTest {
     log.give(
         "steer_drain { name: 'a1' resume: true }",
         "drain { hosts: 'a1' }",
+        "drain { hosts: 'a2' }",
         "drain { hosts: 'b1' }");
     assertThat(objection()).isNull();
     assertThat(log.get("lone").vm().rules().emptiedHosts()).containsExactly("a3");
     assertThat(log.admit("lone", "a3", false)).isZero();
 
-    log.give(ending.isEmpty() ? "cordon { host: 'a3' }" : "drain { hosts: 'a2' }");
+    log.give(ending.isEmpty() ? "cordon { host: 'a3' }" : "drain { hosts: 'b2' to_halls: 'a' }");
     assertThat(objection()).contains("may send guests");
     assertThat(log.admit("lone", "a3", false)).isPositive();
   }
@@ -268,7 +269,7 @@ class DrainReachTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"b", "c"})
-  void filesWhoseTargetIsTheEmptiedHallOpenItOnlyToTheirOwnNight(String from) {
+  void filesWhoseTargetIsTheEmptiedHallOpenItToNoDiskAndNoGuest(String from) {
     Site site =
         RACKS
             .withVms(
@@ -288,9 +289,14 @@ class DrainReachTest {
     assertAccepted(log.survey(site.withEvacuation(new Evacuation(from, "a", 3600.0, null))));
     log.give("set_preparing: true");
     assertThat(log.admit("spare", "a3", false)).isZero();
-    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNull();
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNotNull();
 
     log.give("evacuate { hosts: '%s2' }".formatted(from));
+    if (from.equals("c")) {
+      assertThat(log.admit("spare", "a3", false)).isZero();
+      log.give("cordon { host: 'a3' }");
+    }
+    assertThat(requireNonNull(log.ledger.diskRules().move(log.get("lone"))).obstacle()).isNull();
     log.cross("spare", "a3", false);
   }
 

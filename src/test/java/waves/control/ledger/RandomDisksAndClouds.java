@@ -17,6 +17,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.Inventory;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.Reconcile;
+import waves.control.proto.Request;
 import waves.control.proto.Seeding;
 import waves.control.proto.SteerDrain;
 import waves.control.proto.Transfer;
@@ -231,12 +232,16 @@ record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {
             .map(VmState::name)
             .toList();
     List<String> out = List.copyOf(ledger.fleet().hostDrains().out());
+    List<String> named = ledger.fleet().hostDrains().all().stream().map(Request::getName).toList();
     if (!drained.isEmpty() && dice.oneIn(2)) {
       command.getMoveBuilder().addVms(dice.any(drained)).setBack(true);
     } else if (!out.isEmpty() && dice.oneIn(4)) {
       command.getSteerDrainBuilder().setDone(dice.any(out));
     } else if (!out.isEmpty() && dice.oneIn(4)) {
       program(command.getSteerDrainBuilder(), dice.any(out));
+    } else if (!named.isEmpty() && dice.oneIn(3)) {
+      SteerDrain.Builder steer = command.getSteerDrainBuilder().setName(dice.any(named));
+      steer.setEnd(true).setSendBack(!steer.getName().startsWith("return-"));
     } else if (dice.oneIn(3)) {
       command.getSteerDrainBuilder().setRetry(dice.any(VMS));
     } else if (dice.oneIn(2)) {

@@ -175,9 +175,9 @@ class RandomRequestsTest {
     private static boolean asksFor(Host host, Command command, Fleet fleet, long lastDrain) {
       long drain = fleet.hostDrains().lastId();
       return command.getMove().getBack()
+          || command.getSteerDrain().getSendBack()
           || command.getEvacuate().getBack()
-          || ((command.hasEvacuate() || command.hasMove())
-              && fleet.files().toHalls().contains(host.hall()))
+          || (command.hasEvacuate() && fleet.files().toHalls().contains(host.hall()))
           || (command.hasExclude() && !command.getExclude().getExcluded())
           || (!command.getCordon().getCordoned()
               && fleet.findHost(command.getCordon().getHost()) instanceof Host opened
@@ -212,6 +212,9 @@ class RandomRequestsTest {
   private static boolean mayEnd(Command command, VmState vm, VmTable all) {
     Cancel cancel = command.getCancel();
     return command.hasEvacuate()
+        || command.getSteerDrain().getSendBack()
+        || (command.getSteerDrain().getEnd()
+            && command.getSteerDrain().getName().startsWith("return-"))
         || cancel.getEverything()
         || cancel.getGroupsList().contains(vm.group())
         || all.stream()
@@ -295,7 +298,7 @@ class RandomRequestsTest {
                         .toList();
                 // After a restore, a member may turn out to have crossed before its group was
                 // excluded.
-                if (fleet.isCrossing(split.getGroup())
+                if (fleet.groups().of(split.getGroup()).mustGoOn()
                     && !members.stream().allMatch(VmState::excluded)) {
                   assertThat(fleet.site().halls())
                       .as("a hall in which %s can be whole", split.getGroup())

@@ -146,7 +146,8 @@ class TurningBackTest {
 
   @Test
   void aMemberThatRunsAgainHasNoClaimOnAHostThatItLeftBeforeThisSplit() {
-    log.survey(with(with(SITE, host("a3", "old")), vm("lone", "a3", "db", "")));
+    Site roomy = with(SITE, host("a2", "old").withMemory(16 * GIB));
+    log.survey(with(with(roomy, host("a3", "old")), vm("lone", "a3", "db", "")));
     log.restart("a3");
     log.evacuate(Evacuate.newBuilder().setAllowStaging(true));
     log.cross("lone", "b1", true);

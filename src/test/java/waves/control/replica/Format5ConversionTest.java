@@ -38,6 +38,12 @@ class Format5ConversionTest {
           assertThat(now.fleet().all()).as(where).hasSameSizeAs(then.fleet().all());
           for (var old : then.fleet().all()) {
             var vm = now.fleet().get(old.name());
+            // A member that only files say runs again no longer takes its group through a cancel.
+            boolean held =
+                vm.cancelled()
+                    && vm.goal() == null
+                    && now.fleet().members(vm.group()).stream()
+                        .anyMatch(mate -> now.fleet().get(mate).observed().getPresumed());
             assertThat(
                     List.of(
                         vm.host().name(),
@@ -50,7 +56,7 @@ class Format5ConversionTest {
                         old.host().name(),
                         old.present(),
                         old.excluded(),
-                        old.goal() == null ? List.of() : old.goal().halls()));
+                        old.goal() == null || held ? List.of() : old.goal().halls()));
           }
           assertThat(now.archive().records()).hasSameSizeAs(then.archive().records());
           now.archive().records().forEach(Archive::open);

@@ -251,6 +251,7 @@ class VmRowsTest {
         Impediments.NONE,
         waits,
         Map.of(),
+        Map.of(),
         new SeedRows(SeedFacts.of(new Ledger()), List.of()),
         "");
   }

@@ -2,6 +2,7 @@ package waves.control.leader.moves;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import waves.control.SchedulerEffects;
@@ -11,6 +12,7 @@ import waves.control.leader.leases.Flight;
 import waves.control.leader.leases.Session;
 import waves.control.leader.log.Outbox;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.WaysBack;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Admit;
 import waves.control.proto.Admitted;
@@ -71,10 +73,14 @@ public final class Steering {
     admit(directives.admissions);
     directives.samples.forEach(this::sample);
     directives.compressionSamples.forEach(this::sampleCompression);
-    directives.retreats.stream()
-        .filter(ledger.fleet()::mayRetreat)
-        .forEach(group -> turn(group, Entry.newBuilder().setRetreat(group)));
+    directives.retreats.forEach(this::retreat);
     directives.advances.forEach(group -> turn(group, Entry.newBuilder().setAdvance(group)));
+  }
+
+  private void retreat(String group) {
+    if (WaysBack.find(ledger, group, registry::reachable) instanceof Map<String, String> hosts) {
+      turn(group, Entry.newBuilder().setRetreat(group).addAllWaysBack(hosts.values()));
+    }
   }
 
   private void turn(String group, Entry.Builder entry) {

@@ -190,7 +190,8 @@ public final class Announcer {
 
   /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */
   private Map<String, Obstacle> blocked(Dispatcher dispatcher, double nowS) {
-    Map<String, Obstacle> blocked = new TreeMap<>(dispatcher.outlook(nowS).blocked());
+    Map<String, Obstacle> blocked =
+        new TreeMap<>(ledger.fleet().withWaitingMates(dispatcher.outlook(nowS).blocked()));
     blocked.putAll(ledger.fleet().blockedByMates());
     Impediments impediments = registry.impediments.current();
     for (String vm : impediments.guests().keySet()) {

@@ -138,7 +138,7 @@ public final class Details {
   private static String steer(SteerDrain asked) {
     String name = asked.getName();
     return switch (asked.getChangeCase()) {
-      case END -> "drain --end " + name;
+      case END -> (asked.getSendBack() ? "return --drain " : "drain --end ") + name;
       case DONE -> "drain --done " + asked.getDone() + only(!name.isEmpty(), " --name " + name);
       case SKIP -> "drain --skip " + asked.getSkip() + only(!name.isEmpty(), " --name " + name);
       case PAUSE, PROGRAM_FAILED -> "drain --pause " + name;

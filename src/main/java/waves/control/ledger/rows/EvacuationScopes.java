@@ -110,6 +110,13 @@ public final class EvacuationScopes {
                 .toList());
   }
 
+  /** The hosts that are kept empty, and that {@code cordon --undo} would open. */
+  public Set<String> reopenable(SiteIndex files) {
+    return keptEmpty.stream()
+        .filter(name -> files.findHost(name) instanceof Host host && !isEvacuating(host))
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
   /** The other hosts of the hall that is being emptied. Any thread may read them. */
   public Set<String> fillable(SiteIndex files) {
     follow(files);
@@ -217,6 +224,19 @@ public final class EvacuationScopes {
       dropScope(earlier);
     }
     return opened;
+  }
+
+  /** Whether some request empties the first host and not the second. */
+  public boolean emptiesWithout(Host host, Host other) {
+    return byScope.keySet().stream()
+        .anyMatch(scope -> covers(scope, host) && !covers(scope, other));
+  }
+
+  private static boolean covers(Scope scope, Host host) {
+    return scope.getHall().equals(host.hall())
+        && (scope.getWholeHall()
+            || scope.getRacksList().contains(host.rack())
+            || scope.getHostsList().contains(host.name()));
   }
 
   /** No host is to be empty any longer. VMs stay assigned as they are. */

@@ -16,6 +16,7 @@ import waves.site.VmRules;
  * @param split its record, while it is split or would be if its awaited members ran
  * @param isSplit it has members that run in each hall
  * @param isCrossing moves have left it split, or would have if its awaited members ran
+ * @param isPresumed it is split only by members that had ended, and that only files say run again
  * @param absentees the first in each hall
  * @param halls those in which its members run, if they are several
  * @param seenHalls those of them in which more than files say so
@@ -27,6 +28,7 @@ public record GroupState(
     @Nullable SplitState split,
     boolean isSplit,
     boolean isCrossing,
+    boolean isPresumed,
     List<Absentee> absentees,
     Set<String> halls,
     Set<String> seenHalls,
@@ -36,14 +38,14 @@ public record GroupState(
   /** That of a group that runs whole in one hall, and of a lone VM. */
   public static final GroupState WHOLE =
       new GroupState(
-          null, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
+          null, false, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
-   * only by an awaited member, the cancel holds, since that member may never return.
+   * only by an awaited or presumed member, the cancel holds, since that member may never return.
    */
   public boolean mustGoOn() {
-    return isSplit && isCrossing;
+    return isSplit && isCrossing && !isPresumed;
   }
 
   /** Whether it is on no way of its own, so that a host drain may take it to another hall. */

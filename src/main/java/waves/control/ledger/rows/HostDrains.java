@@ -94,6 +94,11 @@ public final class HostDrains {
     return !asked.getName().isEmpty() ? asked.getName() : first + (more > 0 ? "+" + more : "");
   }
 
+  /** The name of the request that brings this drain's VMs back. */
+  public static String returnOf(String drain) {
+    return "return-" + drain;
+  }
+
   public static long deadlineEpochMs(Request drain) {
     double withinS = drain.getClock().getWithinS();
     return withinS == 0 ? 0 : drain.getClock().getAskedEpochMs() + Math.round(withinS * 1e3);
@@ -164,6 +169,14 @@ public final class HostDrains {
           }
           return new Claim(drain.getId(), halls, !halls.contains(host.hall()), holds);
         })
+        .toList();
+  }
+
+  /** The ids of the open drains that have yet to begin on the host. */
+  public List<Long> awaiting(String host) {
+    return open().stream()
+        .filter(drain -> drain.getWaitingList().contains(host))
+        .map(Request::getId)
         .toList();
   }
 

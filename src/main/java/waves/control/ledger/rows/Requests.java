@@ -92,6 +92,19 @@ public final class Requests {
     }
   }
 
+  public boolean hasMembers(long id) {
+    return members.contains(id);
+  }
+
+  /** The open requests with a name that have no hosts, and have just lost their last member. */
+  public List<Request> finished() {
+    return perhapsUnused.stream()
+        .filter(id -> named.has(id) && !members.contains(id))
+        .map(this::get)
+        .filter(request -> !request.hasSubject() && request.getEndedEpochMs() == 0)
+        .toList();
+  }
+
   /** Forgets the requests that have no name, no hosts to empty and no member left. */
   public void dropUnused() {
     for (long id : perhapsUnused) {

@@ -213,6 +213,15 @@ public record VmState(
         drainsOnly);
   }
 
+  /**
+   * Whether a request would move it now, were the rest of its group not coming to its hall first.
+   */
+  public boolean awaitsMates() {
+    return goal == null
+        && heldBy == null
+        && Iterables.any(requests, one -> one.state() == Demand.State.ACTIVE && !one.met());
+  }
+
   /** Whether any request is still to move it, though it may be held, excluded or absent. */
   public boolean hasOpenRequest() {
     return Iterables.any(requests, Demand::isOpen);
@@ -239,9 +248,19 @@ public record VmState(
     return !move.hall().isEmpty();
   }
 
+  /** Whether it has yet to make such a move for a request that has no name, and so no record. */
+  public boolean undoingUnnamed() {
+    return undoing() && first(Demand.Kind.MOVE_BACK) instanceof Demand back && back.drain() == 0;
+  }
+
   /** Whether it has yet to make that move, and could make it from where it runs. */
   public boolean undoing() {
     return present() && !excluded() && move.fromHost().equals(host.name());
+  }
+
+  /** Whether the present evacuation is a return that has asked for it. */
+  public boolean isReturning() {
+    return evacuation().hasHome();
   }
 
   /** The host that a return takes it to. */

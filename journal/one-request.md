@@ -1,0 +1,60 @@
+# One kind of request
+
+## The problem
+
+A request was stored in three ways. The evacuation had `Drain` rows and an `Assignment` for each VM, a drain of hosts had a `HostDrain`, and a move back had
+an `Undo` in its VM's row. Two sequences of ids were ordered against each other by noting the last drain in every other request. A VM's moves were recorded
+in four fields, and a drain's given-up VMs in a fifth. Events could write all of these, and three of the failing fault trials were events that had made or erased a request.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| option | outcome |
+| --- | --- |
+| Every request claims the VMs on its hosts, as a drain does | An evacuation follows a VM that reboots elsewhere, and `move` has no hosts. Both are documented. |
+| Every request lists its VMs | [Tried on paper before](drains.md#which-drain-has-a-vm): each landing and boot would have to keep each drain's list right. |
+| `drain --hall` rewrites the files' `evacuate`, as `return` does | It would give the drain the evacuation's status at once. But the files' halls say which way the links' counters count, the next `survey` would end the drain, and two halls could not be emptied together. |
+| **One row, `Request`, with two ways of having VMs** | Chosen. A request has its members, or the VMs on the hosts that it has out. |
+
+The table is keyed by id, and `Requests.put` and `remove` are its only writers, so an applier of logged rows needs nothing else. `EvacuationScopes` and `HostDrains` are indexes over it.
+A request with a name is listed, steered and reported by itself. `return --drain` was the test of the design: it is a named request with members, and it got
+`drains`, `--pause`, `--end`, a forecast and a report from the drains' code, for about 130 lines. `move --to` and `drain --put-back` can be the same kind of row.
+
+Format 5's two sequences become one by putting a drain's number in the upper half of the id. A table of new numbers was the first idea, but a follower converts attempts without a ledger.
+
+### What is still apart
+
+- The evacuation's requests share one clock and one pause, which are in the settings, and one record. `schedule` sets them before any request exists.
+- A VM has two memberships at most, and they are named fields, not a list. Its part in the evacuation holds a cancel and a published move even when no request names it.
+- The rules that rank requests are as they were. The audit holds the product to them case by case, and no simpler order was tried.
+- A drained hall has racks, a report and a return, but no `RACK_SAFE` event, start time or record of the links, and `status` does not give it the evacuation's verdict.
+
+## Only a command creates or ends a request
+
+| trial | cause | rule now |
+| --- | --- | --- |
+| mixed 9500596 | Files grouped cancelled VMs with a drained one. Each got an `Undo`, and one kept it after leaving the group. | That a group follows is a mark on its split. Who follows is derived from the present members. A member that files added after the drain's move, or that a cancel stopped, starts no following. |
+| mixed 9500770 | A reboot on another host erased a move back, since a different `evacuate` was the latest to cover that host. | A move back overrules every earlier `evacuate` that covers the host on which it was met. |
+| cached 77000072 | Files revived lost members on a host that was off, and the group went on through a cancel. | A group goes on through a cancel only if it is split without its presumed members. |
+
+Deriving has one cost. A follower whose mates ahead have all stopped now stays, where its stored request took it to an empty hall.
+
+## Closed hosts
+
+Any `evacuate`, `move` or new drain used to open the closed hosts of the halls that it might fill. Now `cordon --undo` opens a host, and a swap of the halls or `drain --to` a hall.
+A swap is known by where that hall's last `evacuate` sent its guests. `drain --to` was kept since it names the hall, and the promise lists it.
+The price is that a trial `move` or a `prepare` under swapped files needs a `cordon --undo` for each host first. The blocked VM's reason names them.
+
+## A group turns with a host for every member
+
+In drains 9500164 the dispatcher asked of each member whether some host could take it. That host's last guest left a second later, which closed it. One member went back and the other waited for good.
+The leader now places all such members together, and the entry that turns the group stores each host as the one that the member left. That field already keeps room, reserves the rack and refuses a cordon.
+A group that was only found split reserves nothing, since that would make it count as crossing and override a cancel.
+
+Two waits could last for good without being called blocked. A VM that no host takes for a minute is now blocked. So is one that waits for blocked mates to join it (disks 9500700).
+
+## Records
+
+A report summed the memory of the rows whose state was `moved` at that moment. So a later drain, a deletion or a second hop changed it. A journey now counts its switchovers and their memory,
+and notes if its VM was given up or died. A row's state may still turn to `gone`, and its figures stay.

@@ -1,0 +1,268 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.proto.Command;
+import waves.control.proto.Reply;
+import waves.report.Notice;
+import waves.report.Report;
+import waves.report.VmRow;
+import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.RackStatus;
+import waves.scheduler.api.VmStatus;
+import waves.site.Evacuation;
+import waves.site.Site;
+import waves.site.SiteReader;
+import waves.world.Fault;
+import waves.world.World;
+
+/** A request's record is made of the moves that happened, and every view reads the same one. */
+class RequestRecordsTest {
+  private Drill drill = new Drill(Drill.hall(1));
+
+  private void survey(World world) {
+    drill = new Drill(world);
+    drill.simulation.begin(Command.newBuilder().setSurvey(Inventories.encode(world.site())));
+    drill.pass(5);
+  }
+
+  /** Gives a command in protobuf's text format, and lets half a minute pass. */
+  private Reply give(String text) throws IOException {
+    Reply reply = drill.ask(TextFormat.parse(text, Command.class).toBuilder());
+    assertThat(reply.getResult()).as(reply.getMessage()).isEqualTo(Reply.Result.ACCEPTED);
+    drill.pass(30);
+    return reply;
+  }
+
+  private Report report(String drain) {
+    return drill.lookAtRacks().reportOfDrain(drain);
+  }
+
+  private DrainStatus drain(String name) {
+    return drill.lookAtRacks().drains().stream()
+        .filter(one -> one.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private VmStatus vm(String name) {
+    return drill.look(reader -> reader.vm(name));
+  }
+
+  private static String figure(Report report, String label) {
+    return report.figures().stream()
+        .filter(one -> one.label().equals(label))
+        .findAny()
+        .orElseThrow()
+        .value();
+  }
+
+  /** Two hosts with a VM of 4 GiB each. The drain has emptied the first onto the second. */
+  private void rollHalfWay() throws IOException {
+    World world = Drill.hall(2);
+    Site site = world.site();
+    survey(
+        world.withSite(
+            site.withHosts(site.hosts().subList(0, 2))
+                .withLinks(List.of())
+                .withEvacuation(Evacuation.NONE)));
+    give("drain { name: 'roll' hosts: ['a0', 'a1'] at_once: 1 }");
+  }
+
+  @Test
+  void aVmThatARollingDrainHasMovedOnceCountsAsMoved() throws IOException {
+    rollHalfWay();
+    assertThat(report("roll").heading())
+        .returns(1, Report.Heading::movedVms)
+        .returns(2, Report.Heading::dueVms);
+    assertThat(figure(report("roll"), "Memory moved")).isEqualTo("4.0 GiB");
+
+    give("steer_drain { name: 'roll' end: true }");
+    assertThat(report("roll").heading())
+        .returns(1, Report.Heading::movedVms)
+        .returns(2, Report.Heading::dueVms);
+    assertThat(report("roll").vms()).map(VmRow::state).containsExactly("moved", "cancelled");
+  }
+
+  @Test
+  void aVmWhoseHostAwaitsItsTurnIsWaitingInEveryView() throws IOException {
+    rollHalfWay();
+
+    assertThat(List.of(vm("vm0"), vm("vm1")))
+        .allSatisfy(vm -> {
+          assertThat(vm.state()).isEqualTo(VmStatus.State.WAITING);
+          assertThat(vm.reason()).contains("turn has not come", "roll");
+        });
+    assertThat(drill.lookAtRacks().vms(VmStatus.State.WAITING)).hasSize(2);
+    assertThat(report("roll").vms()).map(VmRow::state).containsOnly("waiting");
+  }
+
+  @Test
+  void aSecondMoveIsCountedAndIsNoRetry() throws IOException {
+    rollHalfWay();
+    give("steer_drain { done: 'a0' }");
+    Report report = report("roll");
+
+    assertThat(List.of("Moves", "Memory moved", "Tried again"))
+        .map(label -> figure(report, label))
+        .containsExactly("3", "12.0 GiB", "none");
+    assertThat(report.vms().getFirst())
+        .extracting(VmRow::from, VmRow::via, VmRow::to)
+        .containsExactly("a0", "a1", "a0");
+  }
+
+  @Test
+  void aMoveBackUndoesAllOfARollingDrainsMoves() throws IOException {
+    rollHalfWay();
+    give("steer_drain { done: 'a0' }");
+    give("steer_drain { done: 'a1' }");
+
+    assertThat(give("move { vms: 'vm0' back: true }").getMessage()).contains("nothing moves");
+    give("move { vms: 'vm1' back: true }");
+    assertThat(drill.runs("vm0")).containsExactly("a0", "a1", "a0");
+    assertThat(drill.runs("vm1")).containsExactly("a1", "a0", "a1");
+  }
+
+  @Test
+  void anEvacuationsFiguresOutlastABlockedDrainAndADeletion() throws IOException {
+    drill = new Drill(Drill.hall(2)).evacuate().pass(60);
+    Report before = drill.lookAtRacks().report();
+    String host = drill.runs("vm0").getLast();
+    for (String other : List.of("b0", "b1", "b2")) {
+      give("cordon { host: '%s' cordoned: true }".formatted(other));
+    }
+    give("drain { hosts: '%s' }".formatted(host));
+    Report drained = drill.lookAtRacks().report();
+    assertThat(drained.vms()).isEqualTo(before.vms());
+    assertThat(drained.notices()).map(Notice::label).contains("blocked");
+
+    drill.simulation.halls.host(host).shutDown("vm0");
+    assertThat(drill.pass(30).lookAtRacks().report().figures()).isEqualTo(before.figures());
+  }
+
+  @Test
+  void aReturnFromTwoHallsIsShownAsTheWayBack() throws IOException {
+    drill = new Drill(World.asGuessed(SiteReader.read(Path.of("examples/drains"), _ -> {})));
+    Report out = drill.evacuate().pass(120).lookAtRacks().report();
+    give("evacuate { back: true }");
+    Report back = drill.pass(120).lookAtRacks().report();
+
+    assertThat(back.heading())
+        .returns(out.heading().toHall(), Report.Heading::fromHall)
+        .returns("hall-a", Report.Heading::toHall);
+    assertThat(figure(back, "Memory moved")).isEqualTo(figure(out, "Memory moved"));
+    assertThat(back.notices()).isEmpty();
+    assertThat(vm("mail").fix()).isNull();
+  }
+
+  @Test
+  void aDrainedVmThatWasDeletedIsGoneAndKeepsItsFigures() throws IOException {
+    survey(Drill.hall(1));
+    give("drain { hosts: 'a0' }");
+    List<Report.Figure> figures = report("a0").figures();
+    drill.simulation.halls.host(drill.runs("vm0").getLast()).shutDown("vm0");
+    drill.pass(30);
+    give("resolve_gone: 'vm0'");
+
+    assertThat(report("a0").vms()).map(VmRow::state).containsExactly("gone");
+    assertThat(report("a0").figures()).isEqualTo(figures);
+    assertThat(drain("a0").reason()).isNull();
+  }
+
+  @Test
+  void aVmsStatusHasItsLatestSwitchover() throws IOException {
+    drill.evacuate().pass(60);
+    give("drain { name: 'later' hosts: '%s' }".formatted(drill.runs("vm0").getLast()));
+
+    assertThat(vm("vm0"))
+        .returns(drill.runs("vm0").getLast(), VmStatus::switchedTo)
+        .returns(drain("later").lastSwitchoverEpochMs(), VmStatus::switchedEpochMs);
+  }
+
+  @Test
+  void aDrainNamesTheGuestsThatDiedWithItsHost() throws IOException {
+    survey(Drill.hall(2, vm -> vm.on("a0")));
+    give("set_paused: true");
+    give("drain { name: 'sick' hosts: 'a0' }");
+    drill.fault(Fault.Action.KILL, "a0", 600).pass(30);
+    give("resolve_host_off: 'a0' anyway: true");
+    give("set_paused: false");
+
+    assertThat(drain("sick").lost()).isEqualTo(2);
+    assertThat(drain("sick").reason()).contains("vm0", "vm1");
+    assertThat(drain("sick").needsAttention()).isTrue();
+    assertThat(report("sick").vms()).map(VmRow::state).containsExactly("gone", "gone");
+  }
+
+  @Test
+  void aDrainWhoseEmptyHostAwaitsItsProgramIsPausedWithTheCluster() throws IOException {
+    survey(Drill.hall(1));
+    give("drain { hosts: 'a1' runner: 'ann@one' }");
+    give("set_paused: true");
+
+    assertThat(drain("a1").state()).isEqualTo(DrainStatus.State.PAUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainedHallHasRacksAndAReturn(boolean siteHasEvacuation) throws IOException {
+    World world = Drill.hall(2);
+    survey(
+        siteHasEvacuation ? world : world.withSite(world.site().withEvacuation(Evacuation.NONE)));
+    give("drain { hall: 'a' to_halls: 'b' }");
+    assertThat(drill.lookAtRacksAndDisks().racks())
+        .hasSize(3)
+        .map(RackStatus::state)
+        .containsOnly(HostStatus.State.EMPTY);
+    assertThat(report("a").racks()).hasSize(3);
+    assertThat(drill.lookAtRacks().report().racks()).hasSize(3);
+
+    assertThat(give("steer_drain { name: 'a' end: true send_back: true }").getVms()).isEqualTo(2);
+    assertThat(List.of("vm0", "vm1"))
+        .map(vm -> drill.runs(vm).getLast())
+        .containsExactly("a0", "a1");
+    assertThat(drain("return-a"))
+        .returns(DrainStatus.State.ENDED, DrainStatus::state)
+        .returns(2, DrainStatus::moved)
+        .returns(null, DrainStatus::reason);
+    assertThat(report("return-a").vms()).map(VmRow::to).containsExactly("a0", "a1");
+    assertThat(give("steer_drain { name: 'a' end: true send_back: true }").getVms()).isZero();
+  }
+
+  @Test
+  void aRackOfADrainedHallIsNotSafeOnceAHostOfItIsGivenBack() throws IOException {
+    survey(Drill.hall(1));
+    give("drain { hall: 'b' to_halls: 'a' }");
+    give("steer_drain { done: 'b0' }");
+
+    assertThat(drill.lookAtRacksAndDisks().racks("b"))
+        .map(RackStatus::state)
+        .containsExactly(HostStatus.State.RESERVED, HostStatus.State.EMPTY);
+  }
+
+  @Test
+  void theReturnOfADrainIsPausedAndEndedAsADrainIs() throws IOException {
+    survey(Drill.hall(1));
+    give("drain { hall: 'a' to_halls: 'b' }");
+    give("set_paused: true");
+    give("steer_drain { name: 'a' end: true send_back: true }");
+    give("steer_drain { name: 'return-a' pause: 'wait' }");
+    give("set_paused: false");
+    assertThat(vm("vm0").fix()).isEqualTo("waves drain --resume return-a");
+
+    give("steer_drain { name: 'return-a' end: true }");
+    assertThat(drill.runs("vm0")).hasSize(2);
+    assertThat(drain("return-a"))
+        .returns(DrainStatus.State.ENDED, DrainStatus::state)
+        .returns(1, DrainStatus::givenUp);
+  }
+}
