@@ -20,6 +20,7 @@ between, or that no such queue shows, as on SATA.
 | --- | --- |
 | see the stall in `query-blockstats`, `query-block` or the block graph | Each answer was the same as with no request. |
 | keep one export, and refill its bitmap for each round | QEMU refuses to change a bitmap that it serves. |
+| refuse to seed beside any other disk, with a waiver | Not built. It would block every guest with a SATA disk or a loaded CD, to avoid a stall that loses nothing and needs stalled storage. |
 | read each controller's registers | Not built. It needs code for each kind, and a mere look has [stopped a disk](seed-stops-a-vhost-user-disk-for-good.md) before. |
 
 `SeedHazardsIT.aSeedDoesNotStopQemuForAStallThatNoVirtioQueueShows` is expected to fail.

@@ -1,6 +1,6 @@
 # Somebody's write just after a move's last one passes for the move's own
 
-**Found by** reading the [pulse](returning-destination-deletes-a-running-guests-disk.md) that was to mend it.
+**Partly open. Found by** reading the [pulse](returning-destination-deletes-a-running-guests-disk.md) that was to mend it.
 
 **Cause.** A restarted agent knows only to within 5 s when its stream last wrote a copy, and `cp -p` sets a file's time back. A copy that was written in those 5 s is taken for a seed,
 and deleted with it. One that `cp -p` wrote later is set aside. A source sets its image aside in both cases. A file that is open is left.
@@ -16,5 +16,9 @@ Any other is set aside as *kept*. It is listed so, `--delete-all` leaves it, and
 the busy ones too, but would overwrite what the rule is there to keep.
 
 **Cost.** A destination whose agent dies in mid-write of an attempt copies that disk again, beside the kept one. A seed that no attempt has lent has no guest's name, and goes on as before.
+
+**Left.** An agent that lives, and whose stream is writing, still takes any write in a stall of under 30 s for its own, and one within 5 s of its last for the store's correction of that time.
+A shorter limit would cost a busy disk its seed at each stall of its store. The cure may be to give a copy the guest's name only while QEMU opens it, and again in the pause, so that
+a `cp` makes a file of its own. That adds a sync of the folder to each pause, and was not tried.
 
 **Tests.** `DiskIdentityIT.aDestinationKeepsCopiesThatSomebodyMayHaveWrittenInAGap` and the two after it, and `SeedingTest.anImageThatItsAgentKeepsIsDeletedOnlyByName`.

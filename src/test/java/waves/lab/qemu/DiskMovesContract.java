@@ -123,6 +123,20 @@ abstract class DiskMovesContract {
     begin("a", "b", "");
   }
 
+  /** The copy is read through QEMU, which still has the old backing file open. */
+  @Test
+  void aLocalDiskWhoseBackingFileWasReplacedMovesWithTheDataThatItsGuestSees() throws IOException {
+    Path base = image("a", "qcow2").resolveSibling("base");
+    Files.delete(base);
+    run("qemu-img create -q -f raw", base, "8G");
+    assertThat(leader.listing("a").getGuestsList())
+        .filteredOn(guest -> guest.getVm().equals(vm))
+        .singleElement()
+        .matches(guest -> guest.getObstacle().isEmpty());
+    land(ready());
+    assertWhole("b");
+  }
+
   @Test
   void aSeededGuestMovesWithItsLatestWritesAndComesBack() throws IOException {
     assertThat(seed().getProgress().getCarriedBytes())

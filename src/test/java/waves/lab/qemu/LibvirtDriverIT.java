@@ -354,10 +354,10 @@ final class LibvirtDriverIT extends HypervisorContract {
   void aReaderOfALandingGuestsDefinitionLearnsNoVariables(@TempDir Path local) throws IOException {
     Path nvram = copyWithLocalNvram(local);
     destination.awaitFullState(VM);
-    destination.resume(VM, 1);
 
-    String flash =
-        xml(DESTINATION, Libvirt.XML_INACTIVE).replaceFirst("(?s).*\"flash\":\"([^\"]+).*", "$1");
+    // The variables leave the definition at the resume, and until then libvirt holds it back.
+    Path stored = hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu/" + VM + ".xml");
+    String flash = Files.readString(stored).replaceFirst("(?s).*\"flash\":\"([^\"]+).*", "$1");
     String bare = flash.substring(flash.indexOf(':') + 1);
     assertThat(Base64.getDecoder().decode(bare)).isNotEmpty();
     assertThatIOException()
