@@ -1,5 +1,8 @@
 package waves.cli.drain;
 
+import waves.cli.status.StatusText;
+import waves.scheduler.api.Verdict;
+import java.io.PrintWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,14 +162,35 @@ final class DrainCommand extends SteeringCommand {
     }
     var follower = new Watch(spec.commandLine().getOut(), output.json);
     if (program == null) {
-      return follower.follow(() -> frame(client.drain(drain)));
+      status = follower.follow(() -> frame(client.drain(drain)));
+      warnOfChecks(client);
+      return status;
     }
     try (var runner =
         new WhenEmpty(
             cluster, client, client.drain(drain), program, spec.commandLine().getErr()::println)) {
       status = follower.follow(runner::next);
+      warnOfChecks(client);
       return runner.hasFailed() ? Exit.FAILED : status;
     }
+  }
+
+  /** Names the moved guests that may be cut off, whichever drain moved them. */
+  private void warnOfChecks(ApiClient client) {
+    PrintWriter out = output.json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    try {
+      for (Verdict.Caveat caveat : client.status().verdict().caveats()) {
+        if (caveat.kind() == Verdict.Kind.UNCHECKED_VMS
+            || caveat.kind() == Verdict.Kind.FAILED_CHECKS) {
+          out.printf(
+              "WARNING: %s: %s. Make sure that they can be reached, then accept them with `waves resume`.%n",
+              caveat.words(), StatusText.names(caveat.details(), caveat.count()));
+        }
+      }
+    } catch (IOException e) {
+      out.println("WARNING: cannot ask which VMs went unchecked; see `waves status`. " + e.getMessage());
+    }
+    out.flush();
   }
 
   private static Watch.Frame frame(DrainStatus drain) {

@@ -120,7 +120,7 @@ public final class StatusText {
     return names(names, names.size());
   }
 
-  static String names(List<String> names, int count) {
+  public static String names(List<String> names, int count) {
     String shown = String.join(", ", names.subList(0, Math.min(names.size(), MOST_NAMES)));
     return count > MOST_NAMES ? "%s and %,d more".formatted(shown, count - MOST_NAMES) : shown;
   }
