@@ -23,3 +23,15 @@ frees it.
 **Tests.** In `JoinIT`, `aTokenCannotReplaceTheKeyOfAHostThatHasJoined` and the two that follow it.
 
 **Cost.** A join needs the leader, and one entry. A host that is installed anew must be revoked first.
+
+## A host that has yet to join
+
+A token can now name a host's key: `waves join --print-key` makes the key and prints `HOST@sha256:DIGEST`, which `invite --host` takes. The key is part of the name, and not a new field,
+so a scheduler of an earlier release refuses such a token and cannot ignore the key. Test: `JoinIT.aTokenThatNamesAKeyIsOfNoUseOnAnotherMachine`.
+
+A token with plain names stays a bearer token, and `aTokenIsOfNoUseOnAnotherMachine` is still expected to fail. The true host and a thief send the same request, so a default needs a second witness:
+
+| witness | why not |
+| --- | --- |
+| the request's address, against the host's name in DNS | Hosts' names need not resolve, and a host may reach the schedulers through another interface or NAT. The documented installation would fail. |
+| keys in every token | The documented installation makes one token for a hall before any host has run a command. |

@@ -57,9 +57,10 @@ final class JoinCommand implements Callable<Integer> {
 
   @Parameters(
       index = "0",
+      arity = "0..1",
       paramLabel = "INVITATION",
       description = "What `waves invite` made: a token, a file, or - for standard input.")
-  String invitation;
+  @Nullable String invitation;
 
   @Parameters(
       index = "1..*",
@@ -102,19 +103,35 @@ final class JoinCommand implements Callable<Integer> {
       description = "How long to try the schedulers. Default: ${DEFAULT-VALUE}.")
   String timeout;
 
+  @Option(
+      names = "--print-key",
+      description =
+          "Only make this host's key, and print it for `waves invite --host`. That token is then of"
+              + " no use on another machine.")
+  boolean printKey;
+
   @Mixin Output output;
+
+  record Applicant(String invite) {}
 
   record Member(String identity, String folder, boolean started) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    var folder = new MachineFolder(out == null ? SERVICES_FOLDER : out);
+    if (printKey && invitation == null) {
+      String bound = JoinToken.boundTo(hostName(folder), Keys.kept(newKeyFile(folder)).getPublic());
+      output.print(new Applicant(bound), words -> words.println(bound));
+      return Exit.OK;
+    } else if (printKey || invitation == null) {
+      throw new BadInput("Give either an INVITATION from `waves invite`, or --print-key.");
+    }
     Path starter =
         Path.of(System.getProperty("java.class.path")).resolveSibling("lib/start-service");
     if (out == null && !Files.isExecutable(starter)) {
       throw new BadInput("Services run from the package or the archive. From a clone, give --out.");
     }
-    var folder = new MachineFolder(out == null ? SERVICES_FOLDER : out);
-    String text = readInvitation();
+    String text = read(invitation);
     Identity joined;
     if (text.startsWith("{")) {
       SchedulerKeys keys = SchedulerKeys.parse(text);
@@ -146,7 +163,7 @@ final class JoinCommand implements Callable<Integer> {
   }
 
   /** A token that was mailed or pasted may have been wrapped, or saved with a byte order mark. */
-  private String readInvitation() throws IOException {
+  private static String read(String invitation) throws IOException {
     String text;
     if (invitation.equals("-")) {
       text = decode(System.in.readAllBytes());
@@ -176,7 +193,7 @@ final class JoinCommand implements Callable<Integer> {
     }
     folder.requireOpenTo(token.authority());
     ClusterFile cluster = ClusterFile.parse(token.cluster().getBytes(UTF_8), folder.clusterFile());
-    String name = host != null ? host : folder.setting(Role.AGENT, "HOST").orElse(machineName());
+    String name = hostName(folder);
     Map<String, String> settings;
     try {
       settings = settings(name, cluster, folder);
@@ -187,7 +204,7 @@ final class JoinCommand implements Callable<Integer> {
     Identity agent = Identity.agent(name);
     Path file = agent.file(folder.credentials());
     // The cluster may log the key though its answer is lost, and then takes no other.
-    Path offered = folder.path().resolve("joining.key");
+    Path offered = newKeyFile(folder);
     boolean offeredBefore = Files.exists(offered);
     KeyPair made = Keys.kept(offered);
     String key = Base64.getEncoder().encodeToString(made.getPublic().getEncoded());
@@ -256,6 +273,14 @@ final class JoinCommand implements Callable<Integer> {
       throw new BadInput("After --: " + e.getMessage(), e);
     }
     return Map.of("OPTIONS", all.text());
+  }
+
+  private String hostName(MachineFolder folder) throws IOException {
+    return host != null ? host : folder.setting(Role.AGENT, "HOST").orElse(machineName());
+  }
+
+  private static Path newKeyFile(MachineFolder folder) {
+    return folder.path().resolve("joining.key");
   }
 
   private static String machineName() throws IOException {

@@ -1,5 +1,8 @@
 package waves.scheduler.api;
 
+import waves.net.Keys;
+import java.util.HexFormat;
+import java.security.PublicKey;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
@@ -18,13 +21,15 @@ import waves.site.Wildcards;
  * An operator's leave for some hosts to get agents' certificates, for a time. It also tells a host
  * where the schedulers are, and how to know them.
  *
- * @param hosts names, in which a star stands for any text
+ * @param hosts names, in which a star stands for any text. One that {@link #boundTo} has made is
+ *     good for one key alone, and a release that does not know that form matches no host to it
  * @param cluster the cluster file's content
  * @param authority the content of {@code ca.pem}
  */
 public record JoinToken(
     List<String> hosts, long issuedEpochMs, long expiresEpochMs, String cluster, String authority) {
   private static final String PURPOSE = "waves join token ";
+  private static final String KEY_MARK = "@sha256:";
   private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
 
   /**
@@ -42,6 +47,25 @@ public record JoinToken(
 
   /** A valid token, and the certificate of the operator who made it. */
   public record Checked(JoinToken token, X509Certificate maker) {}
+
+  /** A name for {@link #hosts} that lets the host in with this key, and with no other. */
+  public static String boundTo(String host, PublicKey key) {
+    return host + KEY_MARK + HexFormat.of().formatHex(Keys.digest(key).toByteArray());
+  }
+
+  /** Whether it lets this host in with this key. A name with a key overrides those without. */
+  public boolean admits(String host, PublicKey key) {
+    List<String> bound = hosts.stream().filter(name -> name.startsWith(host + KEY_MARK)).toList();
+    return bound.isEmpty() ? names(host) : bound.contains(boundTo(host, key));
+  }
+
+  private boolean names(String host) {
+    return hosts.stream()
+        .anyMatch(name ->
+            name.contains(KEY_MARK)
+                ? name.startsWith(host + KEY_MARK)
+                : Pattern.matches(Wildcards.regex(name), host));
+  }
 
   /** This leave as one word, in an operator's name. */
   public String signedBy(Credentials operator) throws IOException {
@@ -69,7 +93,7 @@ public record JoinToken(
     if (token.issuedEpochMs > nowEpochMs + CLOCK_SLACK.toMillis()) {
       throw new GeneralSecurityException("its maker's clock is ahead of this scheduler's");
     }
-    if (token.hosts.stream().noneMatch(name -> Pattern.matches(Wildcards.regex(name), host))) {
+    if (!token.names(host)) {
       throw new GeneralSecurityException(
           "it is for %s, and not for %s".formatted(String.join(", ", token.hosts), host));
     }

@@ -50,8 +50,8 @@ final class Joining {
       if (host.isBlank() || host.length() > SiteCheck.MOST_NAME_CHARS) {
         throw new BadInput("A host's name has 1 to " + SiteCheck.MOST_NAME_CHARS + " characters.");
       }
-      PublicKey made = key(body, "public_key");
       String held = body.path("held_certificates").asText("");
+      PublicKey made = invited(leave.token(), host, key(body, "public_key"), held);
       AgentAuthority signer = readySigner();
       long admittedMs = Math.min(leave.token().issuedEpochMs(), now.toEpochMilli());
       backend.revocations().check(leave.maker());
@@ -65,6 +65,19 @@ final class Joining {
     } catch (GeneralSecurityException e) {
       throw new Refusal(HttpStatus.UNAUTHORIZED, "The token is refused: " + e.getMessage() + ".");
     }
+  }
+
+  /** The key to offer to the log. A host that repeats its join holds the invited one already. */
+  private static PublicKey invited(JoinToken token, String host, PublicKey made, String held)
+      throws GeneralSecurityException {
+    if (token.admits(host, made)) {
+      return made;
+    } else if (!held.isEmpty() && token.admits(host, Keys.certified(held))) {
+      return Keys.certified(held);
+    }
+    throw new GeneralSecurityException(
+        "it is for another key of %s. Run `waves join --print-key` on that host, and invite what it prints"
+            .formatted(host));
   }
 
   /**

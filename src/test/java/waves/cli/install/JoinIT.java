@@ -190,6 +190,24 @@ class JoinIT {
   }
 
   @Test
+  void aTokenThatNamesAKeyIsOfNoUseOnAnotherMachine() throws IOException {
+    String named =
+        waves("join", "--print-key", "--host=a-1", "--out=" + folder.resolve("a-1"))
+            .lines()
+            .toList()
+            .getLast();
+    String token = invite(named + ",a-*");
+
+    assertThat(joinElsewhere(token, "a-1")).startsWith("exit 1").contains("another key of a-1");
+    assertThat(join(token, "a-1")).startsWith("exit 0");
+    assertThat(join(token, "a-1")).as("a repeat").startsWith("exit 0");
+    assertThat(JoinToken.boundTo("a-1", stored("a-1").certificate().getPublicKey()))
+        .isEqualTo(named);
+    assertThat(join(invite(named), "a-2")).contains("not for a-2");
+    assertThat(waves("join")).startsWith("exit 2");
+  }
+
+  @Test
   void aTokenCannotReplaceTheKeyOfAHostThatHasJoined() throws IOException {
     String token = invite("a-*");
     assertThat(join(token, "a-1")).startsWith("exit 0");
