@@ -32,5 +32,16 @@ So no fix exists without a new input that says whose each disk and name is. Take
 given the guest that disk, or one of that name and content, and the agent is honest. Every other process gets the same messages and finds the same files in both. The second move must be made, so the first is too.
 To let the destination name each copy would stop only the choice of names. It would break Nova and every start program, which expect the source's path.
 
-`LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused`, `anImageWhoseHeaderIsPointedAtAHostsOwnFileIsRefused` and
-`SeedHazardsIT.aSourceCannotMakeAFileUnderAnotherGuestsName` are expected to fail.
+`LibvirtFitIT.aGuestThatNamesAnotherTenantsSharedDiskIsRefused` and `SeedHazardsIT.aSourceCannotMakeAFileUnderAnotherGuestsName`
+(`source-names-the-files-of-its-destination`) are expected to fail. Both need a host that has been taken over, and their only fix is a second inventory of every VM's disks,
+typed by hand and kept in step with each attachment. So they stay listed.
+
+## A header that was pointed elsewhere
+
+This needs no hostile agent, only write access to shared storage, and the honest source is a second witness: it says which images the guest has open. The definition that is sent
+leaves out the backing files that libvirt found by itself, so the destination's libvirt read the header anew. `HeaderCheck` now refuses a header that leads to any other file,
+before QEMU starts and again afterwards. That also stops an innocent `qemu-img rebase -u` under a running guest from changing its base in a move.
+Test: `LibvirtFitIT.anImageWhoseHeaderIsPointedAtAHostsOwnFileIsRefused`.
+
+What is left: a header that is changed and changed back between the two checks, a name with a protocol in a guest that has a network disk, and the guest's next boot, which no move takes part in.
+A `json:` name for a plain file is refused, since only libvirt can read it.

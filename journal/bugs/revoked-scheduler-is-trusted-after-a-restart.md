@@ -15,3 +15,7 @@ the same old file. For the same reason a scheduler that is cut off still describ
 leave an outage with no diagnosis. `ReplicasIT.aSchedulerThatMissedARevocationTellsItsUserNothing` is expected to fail.
 
 **Cost.** One small file for each agent and user, and only once a scheduler has been revoked.
+
+**Weighed again, and not built.** Short-lived certificates for schedulers would bound how long an uninformed machine trusts a revoked one. But something online must then renew them. If that is a scheduler's own
+intermediate, the thief holds it too. If it is the operator's root key, a cluster stops whenever nobody has run `waves certs` for a few days. The self-description of a scheduler that knows no revocations
+could be refused in one line, in `Gate.admit`. It is what `waves replicas` shows when no majority can form, and a revoked user's request is then the same as an honest one's. It holds the members and their addresses, which that user's cluster file has, and the replica's state.

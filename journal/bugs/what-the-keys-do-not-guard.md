@@ -13,3 +13,6 @@
 
 Two of these have no fix. Whatever an unattended scheduler can compute from its machine, so can a reader of that machine; a key from outside is disk encryption, which the
 system offers. And a root key's thief can make every message that its owner can, so no rule of a peer tells them apart.
+
+The other two have designs, and neither was built. Scopes for viewers need a tenant for each VM, which the files do not have, and a filter on every view. A small privileged reader of headers would
+take `CAP_DAC_READ_SEARCH` from the agent, but it gains nothing while the agent is in libvirt's group, which every move needs.

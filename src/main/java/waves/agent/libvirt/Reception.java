@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
@@ -184,6 +185,21 @@ final class Reception {
   /** Follows {@link #prepare}: a file may have been replaced between its check and QEMU's start. */
   void requireSameVolumes(Need.Host host) throws IOException {
     requireMet(needs.stream().filter(SameVolume.class::isInstance).toList(), host);
+    requireKnownBackingFiles();
+  }
+
+  private void requireKnownBackingFiles() throws IOException {
+    List<Disk> opened =
+        needs.stream()
+            .flatMap(
+                need -> need instanceof SameVolume same ? Stream.of(same.disk()) : Stream.empty())
+            .toList();
+    for (Element disk : DomainDisks.elements(live)) {
+      if (DomainDisks.imagesOf(disk).stream().noneMatch(relocation::isCopy)
+          && new HeaderCheck(opened, libvirt).objection(disk).orElse(null) instanceof String why) {
+        throw GuestRefusedException.because(vm, why);
+      }
+    }
   }
 
   private void requireMet(List<Need> wanted, Need.Host host) throws IOException {
@@ -201,6 +217,7 @@ final class Reception {
     all.addAll(Resource.of(live));
     all.addAll(needs);
     requireMet(all, host);
+    requireKnownBackingFiles();
     for (Disk disk : DomainDisks.of(live)) {
       if (!relocation.isCopy(disk)
           && needs.stream()

@@ -119,7 +119,7 @@ record Relocation(Map<Disk, MovedDisk> copies) {
     return onlyIn(chains, chain -> copied.contains(chain.path));
   }
 
-  private static boolean isFile(Disk image, String path) {
+  static boolean isFile(Disk image, String path) {
     try {
       return image.hasPath()
           && image.name().startsWith("/")

@@ -1,9 +1,7 @@
 package waves.cli.drain;
 
-import waves.cli.status.StatusText;
-import waves.scheduler.api.Verdict;
-import java.io.PrintWriter;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +11,7 @@ import picocli.CommandLine.Option;
 import waves.cli.common.Exit;
 import waves.cli.common.Watch;
 import waves.cli.status.DrainsCommand;
+import waves.cli.status.StatusText;
 import waves.cli.status.SteeringCommand;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.AskDrain;
@@ -21,6 +20,7 @@ import waves.control.proto.ProgramRun;
 import waves.control.proto.SteerDrain;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.Verdict;
 import waves.site.BadInput;
 import waves.site.Times;
 
@@ -183,12 +183,14 @@ final class DrainCommand extends SteeringCommand {
         if (caveat.kind() == Verdict.Kind.UNCHECKED_VMS
             || caveat.kind() == Verdict.Kind.FAILED_CHECKS) {
           out.printf(
-              "WARNING: %s: %s. Make sure that they can be reached, then accept them with `waves resume`.%n",
+              "WARNING: %s: %s. Make sure that they can be reached, then accept them with `waves"
+                  + " resume`.%n",
               caveat.words(), StatusText.names(caveat.details(), caveat.count()));
         }
       }
     } catch (IOException e) {
-      out.println("WARNING: cannot ask which VMs went unchecked; see `waves status`. " + e.getMessage());
+      out.println(
+          "WARNING: cannot ask which VMs went unchecked; see `waves status`. " + e.getMessage());
     }
     out.flush();
   }

@@ -36,8 +36,9 @@ final class InviteCommand implements Callable<Integer> {
         names = "--host",
         split = ",",
         paramLabel = "NAME",
-        description = "Print a token for these hosts. A * stands for any text. Give what `waves join --print-key`"
- + " printed on a host to tie the token to that machine.")
+        description =
+            "Print a token for these hosts. A * stands for any text. Give what `waves join"
+                + " --print-key` printed on a host to tie the token to that machine.")
     List<String> hosts = new ArrayList<>();
 
     @Option(

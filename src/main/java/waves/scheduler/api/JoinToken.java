@@ -1,18 +1,18 @@
 package waves.scheduler.api;
 
-import waves.net.Keys;
-import java.util.HexFormat;
-import java.security.PublicKey;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.net.Credentials;
+import waves.net.Keys;
 import waves.net.Role;
 import waves.site.Json;
 import waves.site.Wildcards;

@@ -139,7 +139,6 @@ final class LibvirtFitIT {
   }
 
   @Test
-  @KnownBug(value = "destination-starts-any-definition", failsWith = "the arrival")
   void anImageWhoseHeaderIsPointedAtAHostsOwnFileIsRefused(@TempDir Path local) throws IOException {
     Path image = root.resolve("pointed");
     Programs.run(List.of("qemu-img", "create", "-fqcow2", image.toString(), "1M"));
@@ -153,7 +152,9 @@ final class LibvirtFitIT {
     Throwable refusal =
         catchThrowable(() -> handshake(destination).prepare("pointer", ++attempt, description));
     turnBack("pointer");
-    assertThat(refusal).as("the arrival's refusal").isNotNull();
+    assertThat(refusal)
+        .isInstanceOf(GuestRefusedException.class)
+        .hasMessageContaining(own.toString());
   }
 
   /** The hosts share all paths here, so the file goes once the source has been asked. */
