@@ -62,7 +62,7 @@ The first guess for the wait was a second for each GiB. A busy machine took 2.3,
 | --- | --- | --- |
 | `cold_move_reason` in `vms.csv` | by `plan` | when a `survey` clears it |
 | the hypervisor refuses: a passed-through device, a disk format, a QEMU version | by `survey`, or within 20 s | within 20 s of the cause's end, or at once on `waves move VM` |
-| it is paused, suspended, shut down or has panicked | as above | as above |
+| it has shut down or panicked, or [something other than its owner has paused it](paused-guests.md) | as above | as above |
 | it has over 1% more memory than `vms.csv` says | as above | when a `survey` corrects the size |
 | every libvirt destination lacks something that it needs | before any attempt | within 30 s of the cure |
 | its attempts fail | after three failures. From the second failure on, up to three other hosts are tried | on `waves move VM` or `evacuate`, when one of its hosts' agents restarts, and on a timer |

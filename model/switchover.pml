@@ -29,6 +29,10 @@
  * The source's memory and image still fit each other after the guest has run elsewhere, so the operator
  * may resolve a doubt in their favour.
  *
+ * With IDLE (waves.agent.qemu.Idle), the guest is paused by its owner, and RUNNING stands for being in its
+ * owner's hands. The owner may resume any whole copy at any step, unless the agent has fenced it. Under libvirt
+ * there is no Perform, and Finish hands the copy to its owner. So the mark goes first, at the price of a doubt.
+ *
  * Checked: a guest runs only on an image that is in its place and has every write; two copies never
  * run; a copy runs only from the latest state, and never against its owner's pause; no agent destroys
  * the only copy of that state; and when all is quiet the guest runs on the host that the log names.
@@ -115,7 +119,16 @@ bit tracked[2];                    /* it differs from the source's only where th
 #define disksWhole 1
 #endif
 
-#define IDLE 0
+#ifdef IDLE
+bit fenced[2];                     /* QEMU refuses to run this copy for anybody but the agent */
+#endif
+#if defined(IDLE) && !defined(NO_FENCE)
+#define fence(h) fenced[h] = 1
+#else
+#define fence(h) skip
+#endif
+
+#define WAITING 0
 #define TOOK_TICKET 1
 #define ATTACHED 2
 #define LOOKED 3
@@ -160,6 +173,9 @@ inline finish() { S.step = DONE; A.saidDone[s] = agent[here] }
 inline doubt() { S.step = IN_DOUBT; A.saidDoubt = agent[here] }
 
 inline vanish(h) {
+#ifdef IDLE
+  fenced[h] = 0;
+#endif
 #ifdef LIBVIRT
   unfinished[h] = 0;
 #endif
@@ -185,6 +201,9 @@ inline runGuest(h, by) {
   :: held(h, by) ->
      assert(copy[1 - h] != RUNNING && latest[h] && !ownersPause[h]);
      copy[h] = RUNNING; latest[1 - h] = 0;
+#ifdef IDLE
+     fenced[h] = 0;
+#endif
 #ifdef DISKS
      assert(placed[h] && current[h]); current[1 - h] = 0; tracked[h] = 0;
 #endif
@@ -204,8 +223,10 @@ end:
   :: d_step { free && rank(A.first) > rank(S.outcome) -> S.outcome = A.first }
   :: d_step { free && rank(A.outcome) > rank(S.outcome) -> S.outcome = A.outcome }
   :: d_step { free && S.step == COPYING && S.outcome == UNDECIDED && own && copy[here] == RUNNING ->
-       S.step = STOPPED; A.streaming = 1; copy[here] = PAUSED;
-#ifdef LIBVIRT
+       S.step = STOPPED; A.streaming = 1; copy[here] = PAUSED; fence(here);
+#if defined(LIBVIRT) && defined(IDLE)
+       A.streaming = 2;
+#elif defined(LIBVIRT)
        A.performing = 1;
 #endif
 #ifdef DEPUTY
@@ -279,6 +300,9 @@ end:
   /* The final copy may land late, after the source has given up and run on. */
   :: d_step { S.step == RECEIVING && S.outcome == UNDECIDED && A.streaming >= WHOLE &&
        own && copy[here] == INCOMING && disksWhole ->
+#ifndef LIBVIRT
+       fence(here);
+#endif
        copy[here] = PAUSED; A.confirmed = 1; latest[here] = (copy[1 - here] == PAUSED) }
   :: d_step { free && S.step == RECEIVING && S.outcome == COMMITTED ->
        if
@@ -288,6 +312,8 @@ end:
        :: own && copy[here] == PAUSED && unfinished[here] -> S.mayHaveRun = 1;
 #ifdef LET_FINISH_RESUME
           mark[here] = 0; resume(here)
+#elif defined(IDLE) && !defined(KEEP_MARK_PAST_FINISH)
+          if :: mark[here] -> mark[here] = 0 :: else -> unfinished[here] = 0 fi
 #else
           unfinished[here] = 0
 #endif
@@ -357,7 +383,7 @@ end:
 inline cutOffDeputies(h) {
 #ifndef DEPUTY_NOT_CUT_OFF
   for (i : 0 .. admitted - 1) {
-    if :: attempt[i].from == h && attempt[i].deputy >= ATTACHED -> attempt[i].deputy = IDLE :: else fi
+    if :: attempt[i].from == h && attempt[i].deputy >= ATTACHED -> attempt[i].deputy = WAITING :: else fi
   };
 #endif
   skip
@@ -398,6 +424,11 @@ end:
   do
   :: d_step { resuming[h] -> runGuest(h, resuming[h]); resuming[h] = 0 }
   :: d_step { orphaned[h] -> runGuest(h, orphaned[h]); orphaned[h] = 0 }
+#if defined(IDLE) && defined(LIBVIRT)
+  :: d_step { copy[h] == PAUSED && !fenced[h] && !unfinished[h] -> runGuest(h, belongs[h]) }
+#elif defined(IDLE)
+  :: d_step { copy[h] == PAUSED && !fenced[h] -> runGuest(h, belongs[h]) }
+#endif
 #ifdef UPSETS
   :: d_step { faults < FAULTS && resuming[h] ->
        faults++; attempt[resuming[h] - 1].side[attempt[resuming[h] - 1].from ^ h].refused = 1; resuming[h] = 0 }
@@ -441,9 +472,9 @@ end:
   :: d_step { A.ticket -> A.ticket = 0; A.deputy = TOOK_TICKET }
   :: d_step { A.deputy == TOOK_TICKET ->
        crash(here); faults--; orphaned[here] = 0; cutOffDeputies(here); A.deputy = ATTACHED }
-  :: d_step { A.deputy == ATTACHED && !inPerform -> A.deputy = (held(here, a + 1) -> LOOKED : IDLE) }
+  :: d_step { A.deputy == ATTACHED && !inPerform -> A.deputy = (held(here, a + 1) -> LOOKED : WAITING) }
   :: d_step { A.deputy == LOOKED ->
-       A.deputy = IDLE; if :: belongs[here] -> runGuest(here, belongs[here]) :: else fi }
+       A.deputy = WAITING; if :: belongs[here] -> runGuest(here, belongs[here]) :: else fi }
   od
 }
 #endif
@@ -499,6 +530,9 @@ inline lose(h) { died = died || (latest[h] && !latest[1 - h]); vanish(h) }
 init {
   atomic {
     copy[0] = RUNNING; latest[0] = 1;
+#if defined(IDLE) && defined(LIBVIRT)
+    qemuDied = 1;                  /* a doubt needs no death */
+#endif
 #ifdef DISKS
     placed[0] = 1; current[0] = 1;
 #endif

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.sflow.Collector;
 import waves.agent.stream.StreamServer;
@@ -150,7 +149,7 @@ public final class Agent implements Closeable {
 
   private static boolean mayHoldStoppedGuest(Hypervisor hypervisor) {
     try {
-      return hypervisor.guests().stream().anyMatch(guest -> guest.state() != Guest.State.RUNNING);
+      return hypervisor.guests().stream().anyMatch(guest -> !guest.state().isInService());
     } catch (IOException e) {
       return true;
     }

@@ -29,6 +29,7 @@ import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Machine;
 import waves.agent.storage.Volumes;
+import waves.control.PausedGuests;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.proto.Attempt;
@@ -170,7 +171,7 @@ final class Guests {
   /** A stopped guest may be in a switchover, so it is listed with the disks that it last had. */
   private Guest withDisks(Guest guest) {
     try {
-      if (guest.getState() == GuestState.RUNNING
+      if (PausedGuests.isInService(guest)
           && hypervisor.capability(DiskMoves.class).orElse(null) instanceof DiskMoves moves) {
         movableDisks.put(guest.getVm(), moves.movableDisks(guest.getVm()));
       }
@@ -189,11 +190,10 @@ final class Guests {
   private Guest withAddresses(waves.agent.hypervisor.Guest guest) {
     Guest.Builder listed = toWire(guest).toBuilder();
     try {
-      if (listed.getState() == GuestState.RUNNING
-          && machinery.monitoring() instanceof Monitoring monitoring) {
+      if (guest.state().isInService() && machinery.monitoring() instanceof Monitoring monitoring) {
         monitoring.addresses(guest.vm()).forEach(text -> listed.addAddresses(Addresses.key(text)));
       }
-      if (listed.getState() == GuestState.RUNNING
+      if (guest.state().isInService()
           && hypervisor.capability(HostParts.class).orElse(null) instanceof HostParts parts) {
         listed.mergeFrom(parts.usedBy(guest.vm()));
       }
@@ -491,8 +491,12 @@ final class Guests {
     loop.post((core, nowS) -> core.inspected(attempt.getId(), holding, nowS));
   }
 
+  /** To an attempt, a guest that its owner has paused is as good as running: no copy to touch. */
   private GuestState stateOf(String vm) throws IOException {
-    return hypervisor.guest(vm).map(guest -> toWire(guest).getState()).orElse(GuestState.ABSENT);
+    return hypervisor
+        .guest(vm)
+        .map(guest -> guest.state().isInService() ? GuestState.RUNNING : toWire(guest).getState())
+        .orElse(GuestState.ABSENT);
   }
 
   private static Guest toWire(waves.agent.hypervisor.Guest guest) {
@@ -503,10 +507,11 @@ final class Guests {
         .setPluggedBytes(guest.pluggedBytes())
         .setVcpus(guest.vcpus())
         .setObstacle(guest.obstacle())
+        .setPausedByOwner(guest.state() == waves.agent.hypervisor.Guest.State.PAUSED)
         .setState(
             switch (guest.state()) {
               case RUNNING -> GuestState.RUNNING;
-              case STOPPED, RECEIVED -> GuestState.PAUSED;
+              case PAUSED, STOPPED, RECEIVED -> GuestState.PAUSED;
               case RECEIVING -> GuestState.INCOMING;
               case UNDRIVEN -> GuestState.UNKNOWN;
             })

@@ -44,6 +44,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private boolean described;
   private boolean started;
   private volatile boolean stopping;
+  private volatile boolean idle;
 
   Sending(Attempt attempt, Machinery host, StreamSettings settings) {
     super(attempt, host, attempt.getDestination());
@@ -155,6 +156,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     }
     inOrder(() -> {
       var copied = host.hypervisor().progress(id.vm());
+      idle = copied.idle();
       stream.expect(
           copied.remainingBytes()
               + (disks == null ? 0 : Lanes.expectedBytes(disks.outflow.backlog())));
@@ -164,6 +166,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
               .setRemainingBytes(copied.remainingBytes() + stream.status().bufferedBytes())
               .setEmptyBytes(copied.emptyBytes())
               .setSweepS(copied.sweepS())
+              .setIdle(idle)
               .setThrottle(copied.throttlePercent() / 100.0)
               .setRound(copied.round())
               .setDirtyBytesPerS(copied.dirtyBytesPerS()));
@@ -187,6 +190,10 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private void stopGuest() throws IOException {
     if (!disksRest() || isClosed()) {
       retractPause();
+      return;
+    }
+    if (idle) {
+      host.hypervisor().stopAndFinish(id.vm());
       return;
     }
     // The answer may be lost with the attachment.

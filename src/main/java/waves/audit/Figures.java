@@ -157,8 +157,10 @@ final class Figures {
   private void countMoves(GuestHistory guest) {
     int switchovers = 0;
     for (Pause pause : guest.pauses) {
-      pausesMs.add(pause.lengthS() * 1000);
-      longPauses += pause.lengthS() > OneHostCheck.limitS(night, guest, pause) ? 1 : 0;
+      if (!pause.idle()) {
+        pausesMs.add(pause.lengthS() * 1000);
+      }
+      longPauses += pause.downtimeS() > OneHostCheck.limitS(night, guest, pause) ? 1 : 0;
       if (pause.moved()) {
         switchovers++;
         Setting wanted =

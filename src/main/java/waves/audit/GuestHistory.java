@@ -32,14 +32,30 @@ public final class GuestHistory {
     /** Whether its tenant ended it. */
     boolean deleted;
 
+    /** Whether it began paused, and its owner has not resumed it. */
+    boolean paused;
+
     Run(Event.Running start, int life) {
+      paused = start.paused();
       this.start = start;
       this.life = life;
     }
   }
 
-  /** From a stop until the guest ran again on {@code to}, which is {@code from} after an abort. */
-  public record Pause(double stopS, double resumeS, String from, String to) {
+  /**
+   * From a stop until the guest ran again on {@code to}, which is {@code from} after an abort.
+   *
+   * @param idle its owner had paused the guest, which lost no time by the stop
+   */
+  public record Pause(double stopS, double resumeS, String from, String to, boolean idle) {
+    Pause(double stopS, double resumeS, String from, String to) {
+      this(stopS, resumeS, from, to, false);
+    }
+
+    public double downtimeS() {
+      return idle ? 0 : lengthS();
+    }
+
     public double lengthS() {
       return resumeS - stopS;
     }
@@ -251,6 +267,9 @@ public final class GuestHistory {
     if (!runs.isEmpty()) {
       Run last = runs.getLast();
       events.add(last.start);
+      if (last.start.paused() && !last.paused) {
+        events.add(new Event.Resumed(last.start.atS(), vm.name(), host()));
+      }
       if (last.crashed) {
         double atS = last.end == null ? last.start.atS() : last.end.atS();
         events.add(
@@ -280,6 +299,11 @@ public final class GuestHistory {
         runs.add(new Run(running, life));
         copies.put(running.host(), runs.getLast());
         arrive(running.host(), running.atS(), false);
+      }
+      case Event.Resumed resumed -> {
+        if (copies.get(resumed.host()) instanceof Run run && run.end == null) {
+          run.paused = false;
+        }
       }
       case Event.Stopped stopped -> end(stopped.host(), event);
       case Event.Destroyed destroyed -> {
@@ -330,7 +354,9 @@ public final class GuestHistory {
       Run before = runs.get(i - 1);
       Run after = runs.get(i);
       if (before.life == after.life && before.end instanceof Event.Stopped stop) {
-        pauses.add(new Pause(stop.atS(), after.start.atS(), stop.host(), after.start.host()));
+        pauses.add(
+            new Pause(
+                stop.atS(), after.start.atS(), stop.host(), after.start.host(), before.paused));
       }
     }
   }

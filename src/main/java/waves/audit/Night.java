@@ -270,6 +270,7 @@ public final class Night {
   private void file(Event event) {
     switch (event) {
       case Event.Running e -> about(e.vm(), e);
+      case Event.Resumed e -> about(e.vm(), e);
       case Event.Stopped e -> about(e.vm(), e);
       case Event.Destroyed e -> about(e.vm(), e);
       case Event.Crashed e -> about(e.vm(), e);

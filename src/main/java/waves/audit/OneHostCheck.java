@@ -16,6 +16,8 @@ final class OneHostCheck {
   private enum Breach {
     TWO_COPIES,
     LOST_GUEST,
+    /** It executed though its owner had paused it, or was left paused though it had run. */
+    WRONG_STATE,
     LONG_PAUSE;
 
     String words() {
@@ -81,6 +83,10 @@ final class OneHostCheck {
       breach(Breach.LOST_GUEST, "%s ran on %s without its last state from %s", vm, to, from);
     } else if (!counted && stop.atS() > after.atS()) {
       breach(Breach.TWO_COPIES, "%s ran on %s before it stopped on %s", vm, to, from);
+    } else if (earlier.paused && !after.paused()) {
+      lack(Breach.WRONG_STATE, "%s ran on %s, though its owner had paused it on %s", vm, to, from);
+    } else if (!earlier.paused && after.paused()) {
+      breach(Breach.WRONG_STATE, "%s ran on %s, and was left paused on %s", vm, from, to);
     }
   }
 
@@ -127,7 +133,7 @@ final class OneHostCheck {
 
   private void checkPause(GuestHistory guest, Pause pause) {
     double limitS = limitS(night, guest, pause);
-    if (pause.lengthS() <= limitS) {
+    if (pause.downtimeS() <= limitS) {
       return;
     }
     if (pause.lengthS()

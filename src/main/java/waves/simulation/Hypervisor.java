@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static waves.world.Defects.Kind.NO_RESUME;
+import static waves.world.Defects.Kind.PAUSED;
 import static waves.world.Defects.Kind.UNMIGRATABLE;
 
 import com.google.common.collect.Maps;
@@ -25,15 +26,18 @@ import waves.world.VirtualSwitches;
 
 /** One host's copies of guests. It outlives its agent, and fences nothing. */
 final class Hypervisor {
-  /** A guest's state: how often it has been resumed, and what stands for its memory's checksum. */
-  record State(long run, long checksum) {}
+  /**
+   * A guest's state: how often it has been resumed, what stands for its memory's checksum, and
+   * whether its owner has paused it. A move's stop and resume leave that as it is.
+   */
+  record State(long run, long checksum, boolean paused) {}
 
   private static final class Copy {
     final long memoryBytes;
     final double vcpus;
     final long mac;
     GuestState condition = GuestState.INCOMING;
-    State state = new State(0, 0);
+    State state = new State(0, 0, false);
     boolean ranHere;
     boolean refusedToResume;
 
@@ -83,6 +87,7 @@ final class Hypervisor {
     halls.images.booted(vm.name(), host.name());
     var copy = new Copy(vm.name(), vm.memoryBytes(), vm.vcpus());
     copies.put(vm.name(), copy);
+    copy.state = new State(0, 0, scene.has(PAUSED, vm.name()));
     run(vm.name(), copy);
     onUnasked.run();
   }
@@ -106,7 +111,9 @@ final class Hypervisor {
               .map(entry ->
                   Guest.newBuilder()
                       .setVm(entry.getKey())
-                      .setState(entry.getValue().condition)
+                      .setState(
+                          isPaused(entry.getKey()) ? GuestState.PAUSED : entry.getValue().condition)
+                      .setPausedByOwner(isPaused(entry.getKey()))
                       .setMemoryBytes(entry.getValue().memoryBytes)
                       .setVcpus(entry.getValue().vcpus)
                       .addAddresses(entry.getValue().mac)
@@ -128,6 +135,24 @@ final class Hypervisor {
   GuestState condition(String vm) {
     Copy copy = copies.get(vm);
     return copy == null ? GuestState.ABSENT : copy.condition;
+  }
+
+  /** Whether the guest is here in its owner's hands, and paused. */
+  boolean isPaused(String vm) {
+    return copies.get(vm) instanceof Copy copy
+        && copy.condition == GuestState.RUNNING
+        && copy.state.paused();
+  }
+
+  /** Returns false if the guest is not paused here, or a move has fenced it. */
+  boolean resumeAsOwner(String vm) {
+    if (!isPaused(vm)) {
+      return false;
+    }
+    Copy copy = requireNonNull(copies.get(vm));
+    copy.state = new State(copy.state.run(), copy.state.checksum(), false);
+    changed(new Event.Resumed(scene.nowS(), vm, host.name()));
+    return true;
   }
 
   Holding holding(Attempt attempt) {
@@ -172,7 +197,7 @@ final class Hypervisor {
       return null;
     }
     copy.condition = GuestState.PAUSED;
-    copy.state = new State(copy.state.run(), scene.random.nextLong());
+    copy.state = new State(copy.state.run(), scene.random.nextLong(), copy.state.paused());
     changed(
         new Event.Stopped(scene.nowS(), vm, host.name(), copy.state.run(), copy.state.checksum()));
     halls.schedule.pause(vm);
@@ -198,7 +223,7 @@ final class Hypervisor {
   boolean resume(String vm) {
     Copy copy = copies.get(vm);
     if (copy != null && copy.condition == GuestState.PAUSED) {
-      copy.state = new State(copy.state.run() + 1, copy.state.checksum());
+      copy.state = new State(copy.state.run() + 1, copy.state.checksum(), copy.state.paused());
       halls.schedule.end(vm, !copy.ranHere);
       if (copy.disks != null) {
         halls.images.runs(copy.disks, host.name());
@@ -281,7 +306,13 @@ final class Hypervisor {
     copy.ranHere = true;
     copy.held = false;
     changed(
-        new Event.Running(scene.nowS(), vm, host.name(), copy.state.run(), copy.state.checksum()));
+        new Event.Running(
+            scene.nowS(),
+            vm,
+            host.name(),
+            copy.state.run(),
+            copy.state.checksum(),
+            copy.state.paused()));
   }
 
   private void changed(Event event) {

@@ -200,6 +200,17 @@ final class SimulatedHost implements HostEffects, Node.Program {
     breakStreamsOf(vm, "the guest was shut down");
   }
 
+  /**
+   * Returns whether the guest was paused here. A copy that began while it was paused then fails.
+   */
+  boolean resumeAsOwner(String vm) {
+    boolean resumed = hypervisor.resumeAsOwner(vm);
+    if (resumed && streamOf(vm) != null) {
+      breakStreamsOf(vm, "the guest was resumed during its copy");
+    }
+    return resumed;
+  }
+
   private void breakStreamsOf(String vm, String why) {
     for (Stream stream : List.copyOf(outgoing)) {
       if (stream.attempt.getVm().equals(vm)) {

@@ -3,6 +3,7 @@ package waves.simulation;
 import com.google.common.collect.Lists;
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.control.replica.SchedulerCore;
@@ -234,7 +236,22 @@ public final class Simulation {
         .forEach(atS ->
             scene.atNight(
                 atS, () -> halls.hosts.values().forEach(host -> host.hypervisor.changed())));
+    for (Vm vm : scene.world.site().vms()) {
+      double atS = scene.world.defects().pausedUntilS(vm.name());
+      if (atS > 0 && Double.isFinite(atS)) {
+        scene.atNight(atS, () -> resumeAsOwner(vm.name()));
+      }
+    }
     scene.world.faults().forEach(fault -> scene.atNight(fault.atS(), () -> injector.inject(fault)));
+  }
+
+  /** The owner tries again for as long as a move keeps the guest fenced. */
+  private void resumeAsOwner(String vm) {
+    Collection<SimulatedHost> hosts = halls.hosts.values();
+    if (hosts.stream().noneMatch(host -> host.resumeAsOwner(vm))
+        && hosts.stream().anyMatch(host -> host.hypervisor.condition(vm) == GuestState.PAUSED)) {
+      scene.agenda.after(1, () -> resumeAsOwner(vm));
+    }
   }
 
   private boolean over() {

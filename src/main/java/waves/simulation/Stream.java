@@ -48,6 +48,7 @@ final class Stream {
   private double closedLanesCarriedBytes;
   private Phase phase = Phase.STANDBY;
   private @Nullable MemoryCopy copy;
+  private boolean idle;
 
   /** The disk that it carries, beside memory or alone. Null once it is closed. */
   private @Nullable DiskCopyFlow disk;
@@ -228,6 +229,7 @@ final class Stream {
       String vm = attempt.getVm();
       copy =
           new MemoryCopy(scene.world.guest(vm), (double) attempt.getMemoryBytes(), scene.nightS());
+      idle = source.hypervisor.isPaused(vm);
       phase = Phase.COPYING;
       scene.record(new Event.Sending(scene.nowS(), vm, attempt.getSource()));
       halls.schedule.start(vm, attempt.getDestination());
@@ -280,6 +282,7 @@ final class Stream {
           .setSentBytes(copy.sentBytes)
           .setRemainingBytes(copy.remainingBytes())
           .setRound(copy.round)
+          .setIdle(idle)
           .setDirtyBytesPerS(copy.dirtyBytesPerS);
     }
     if (disk != null && phase != Phase.STANDBY) {

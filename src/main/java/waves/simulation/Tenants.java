@@ -50,7 +50,7 @@ final class Tenants {
   void saw(Event event) {
     switch (event) {
       case Event.Receiving(_, String vm, String host) -> copiesByHost.put(host, vm);
-      case Event.Running(_, String vm, String host, _, _) -> {
+      case Event.Running(_, String vm, String host, _, _, _) -> {
         copiesByHost.put(host, vm);
         homes.put(vm, host);
         stopped.remove(vm);

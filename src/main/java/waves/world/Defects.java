@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import waves.site.Host;
 import waves.site.Problems;
 import waves.site.Site;
@@ -37,7 +38,9 @@ public record Defects(Map<Defect, Double> mendedAtS) {
     /** A host on which no disk image can be copied, as when its disk is full or failing. */
     BAD_DISK("the disk image cannot be written: no space left on device"),
     /** A host whose virtual switch gives no flow samples. */
-    NO_FLOW_SAMPLES("");
+    NO_FLOW_SAMPLES(""),
+    /** A guest that its owner has paused, and resumes when that is "mended". It can move. */
+    PAUSED("");
 
     /** What the hypervisor says of it. */
     public final String words;
@@ -52,6 +55,11 @@ public record Defects(Map<Defect, Double> mendedAtS) {
 
   public boolean has(Kind kind, String target, double atS) {
     return mendedAtS.get(new Defect(kind, target)) instanceof Double untilS && atS < untilS;
+  }
+
+  /** When a guest's owner resumes it: 0 if it is not paused, and infinity if never. */
+  public double pausedUntilS(String vm) {
+    return mendedAtS.getOrDefault(new Defect(Kind.PAUSED, vm), 0.0);
   }
 
   /** The same, and no host of the site ever gives flow samples. */
@@ -92,7 +100,8 @@ public record Defects(Map<Defect, Double> mendedAtS) {
                 Arrays.stream(Kind.values()).map(Fault::word).toList());
             return;
           }
-          boolean ofHost = kind.get() != Kind.UNMIGRATABLE && kind.get() != Kind.MISMATCHED;
+          boolean ofHost =
+              !Set.of(Kind.UNMIGRATABLE, Kind.MISMATCHED, Kind.PAUSED).contains(kind.get());
           if (!(ofHost ? hosts : vms).contains(target)) {
             problems.unknown(row.place(), ofHost ? "host" : "vm", target, ofHost ? hosts : vms);
           }

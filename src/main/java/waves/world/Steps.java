@@ -1,5 +1,6 @@
 package waves.world;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -36,6 +37,15 @@ public record Steps<T>(T initial, List<Change<T>> changes) {
   /** The same, but what holds at time 0 has always held. */
   Steps<T> heldFromTheStart() {
     return new Steps<>(at(0), changes.subList(passed(0), changes.size()));
+  }
+
+  /** The same from that time on, which may be infinite, and another value until then. */
+  Steps<T> precededBy(T first, double untilS) {
+    List<Change<T>> later = new ArrayList<>(changes.subList(passed(untilS), changes.size()));
+    if (Double.isFinite(untilS)) {
+      later.add(new Change<>(untilS, at(untilS)));
+    }
+    return new Steps<>(first, later);
   }
 
   Steps<T> shrink(int factor, UnaryOperator<T> smaller) {

@@ -93,9 +93,11 @@ public record World(
     return new World(site, Map.of(), Map.of(), site.traffic(), List.of());
   }
 
-  /** One that a tenant creates is idle. */
+  /** One that a tenant creates is idle, and so is one while it is paused. */
   public Steps<GuestLoad> guest(String vm) {
-    return guests.getOrDefault(vm, IDLE);
+    Steps<GuestLoad> load = guests.getOrDefault(vm, IDLE);
+    double pausedUntilS = defects.pausedUntilS(vm);
+    return pausedUntilS > 0 ? load.precededBy(IDLE.initial(), pausedUntilS) : load;
   }
 
   public Steps<GuestMemory> memory(String vm) {

@@ -225,6 +225,23 @@ class AuditTest {
     }
 
     @Test
+    void aPausedGuestArrivesPausedUnlessItsOwnerResumesIt() {
+      holds(soloMoves(true, 5, true));
+      breaks("one-host", soloMoves(true, 0.05, false));
+      breaks("one-host", soloMoves(false, 0.05, true));
+      holds(soloMoves(true, 0.05, false).add(new Event.Resumed(3, "solo", "a1")));
+      breaks("one-host", soloMoves(true, 5, false).add(new Event.Resumed(3, "solo", "a1")));
+    }
+
+    private static History soloMoves(boolean wasPaused, double stoppedS, boolean arrivesPaused) {
+      return History.withGroupMoved()
+          .move("solo", "a1", "b1", 10, stoppedS)
+          .without(event -> event instanceof Event.Running run && run.vm().equals("solo"))
+          .add(new Event.Running(0, "solo", "a1", 0, 0, wasPaused))
+          .add(new Event.Running(10 + stoppedS, "solo", "b1", 1, 42, arrivesPaused));
+    }
+
+    @Test
     void aDestinationMustStartFromTheLastState() {
       breaks(
           "one-host",

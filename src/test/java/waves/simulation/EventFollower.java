@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.audit.evidence.Event;
+import waves.control.PausedGuests;
 import waves.control.proto.EventRecord;
-import waves.control.proto.GuestState;
 import waves.control.replica.SchedulerCore;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusSnapshot;
@@ -105,7 +105,7 @@ final class EventFollower {
     Map<String, String> truth = new HashMap<>();
     simulation.halls.hosts.forEach((name, host) ->
         host.hypervisor.guests().stream()
-            .filter(guest -> guest.getState() == GuestState.RUNNING)
+            .filter(guest -> PausedGuests.isInService(guest))
             .forEach(guest -> truth.put(guest.getVm(), name)));
     compare("hosts", hosts, truth);
     compareStates(before, now);

@@ -78,7 +78,9 @@ class ImmovableGuestsTest {
   void aGuestThatIsStoppedIsBlockedUntilItRunsAgain() {
     var drill = new Drill(Drill.hall(2));
     hypervisor(drill, "a0").stop("vm0");
-    assertThat(vm(drill.evacuate().pass(15), "vm0").reason()).contains("it is not running");
+    assertThat(vm(drill.evacuate().pass(15), "vm0").reason())
+        .contains("it is paused", "no other host has run the guest")
+        .doesNotContain("end this copy");
     assertThat(vm(drill, "vm0").attempts()).isLessThanOrEqualTo(1);
     hypervisor(drill, "a0").resume("vm0");
     assertThat(vm(drill.pass(35), "vm0").state()).isEqualTo(VmStatus.State.MOVED);

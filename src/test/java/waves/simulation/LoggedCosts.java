@@ -152,7 +152,7 @@ final class LoggedCosts {
   private static double pauseS(GuestHistory guest, DoublePredicate stopS) {
     return guest.pauses().stream()
         .filter(pause -> stopS.test(pause.stopS()))
-        .mapToDouble(GuestHistory.Pause::lengthS)
+        .mapToDouble(GuestHistory.Pause::downtimeS)
         .max()
         .orElse(0);
   }

@@ -18,12 +18,12 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.PausedGuests;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
 import waves.control.proto.Guest;
-import waves.control.proto.GuestState;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
@@ -65,7 +65,9 @@ final class Ordeal {
      * Drains among three halls, under an operator who goes back on what has just happened. Half of
      * them have guests with several disks, on several stores.
      */
-    MIXED
+    MIXED,
+    /** A night with paused guests, some of which their owners resume. Half of them move disks. */
+    PAUSED
   }
 
   /** How a trial went. */
@@ -164,6 +166,9 @@ final class Ordeal {
         || hasSeveralDisks(kind, seed)
         || (kind == Kind.CLOUD && seed % 5 == 0)) {
       traits.add(Trait.DISKS);
+    }
+    if (kind == Kind.PAUSED) {
+      traits.addAll(seed % 2 == 0 ? Set.of(Trait.PAUSED, Trait.DISKS) : Set.of(Trait.PAUSED));
     }
     if (kind == Kind.CACHED) {
       traits.addAll(seed % 3 == 0 ? Set.of(Trait.CACHED, Trait.DISKS) : Set.of(Trait.CACHED));
@@ -313,7 +318,7 @@ final class Ordeal {
     simulation.halls.hosts.forEach((name, host) -> {
       for (Guest guest : host.hypervisor.guests()) {
         if (!sparedCopies.contains(List.of(guest.getVm(), name))
-            && (guest.getState() != GuestState.RUNNING
+            && (!PausedGuests.isInService(guest)
                 || !ledger.fleet().residents(name).contains(guest.getVm()))) {
           found.add("a stray copy on " + name + ": " + Transcript.brief(guest));
         }
@@ -336,6 +341,7 @@ final class Ordeal {
     }
     return new World(site.withVms(vms), guests, hall.links(), hall.traffic(), List.of())
         .withMemories(hall.memories())
+        .withDefects(hall.defects())
         .withDisks(hall.disks())
         .withScript(hall.script());
   }

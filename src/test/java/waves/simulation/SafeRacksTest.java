@@ -238,7 +238,7 @@ class SafeRacksTest {
     Hypervisor host = drill.simulation.halls.host("a2").hypervisor;
     host.receive(Attempt.newBuilder().setVm(vm).setVcpus(1).build(), 1L << 30);
     if (state == GuestState.PAUSED) {
-      host.fill(vm, new Hypervisor.State(0, 0));
+      host.fill(vm, new Hypervisor.State(0, 0, false));
     }
     String reason = why.replace("HOST", drill.runs("vm0").getLast());
     assertThat(status(drill.pass(30)).hosts().strays())
@@ -258,7 +258,7 @@ class SafeRacksTest {
     host.delete("vm0");
     assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(1);
     host.receive(Attempt.newBuilder().setVm("vm0").setVcpus(1).build(), 1L << 30);
-    host.fill("vm0", new Hypervisor.State(0, 0));
+    host.fill("vm0", new Hypervisor.State(0, 0, false));
     assertThat(status(drill.pass(30)).vms().gone()).isZero();
     assertThat(status(drill).hosts().strays()).isEmpty();
   }

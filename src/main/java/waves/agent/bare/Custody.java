@@ -12,6 +12,7 @@ import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
@@ -51,10 +52,35 @@ final class Custody {
 
   private Note ran(Note note) throws IOException {
     return switch (note.phase()) {
-      case STOPPED, HELD, PAUSED_BY_SOMEONE -> keep(note.in(Phase.KEPT));
-      case RECEIVING, RESUMING -> keep(note.in(Phase.ARRIVED));
-      case SENDING, KEPT, ARRIVED, SETTLED -> note;
+      case STOPPED, HELD, PAUSED_BY_SOMEONE -> keep(note.releasedIn(Phase.KEPT));
+      case RECEIVING, RESUMING -> keep(note.releasedIn(Phase.ARRIVED));
+      case SENDING, KEPT, ARRIVED, SETTLED -> keep(note.releasedIn(note.phase()));
     };
+  }
+
+  /** Null if the guest runs, or if a move, a disk error or a crash has stopped it. */
+  synchronized @Nullable Idle idleness() throws IOException {
+    String runState = RunState.of(qmp);
+    Note note = RunState.isLive(runState) && note().leftover() ? ran(note()) : note();
+    if (runState.equals("suspended")) {
+      return Idle.ASLEEP;
+    } else if (!runState.equals("paused") && !runState.equals("finish-migrate")) {
+      return null;
+    } else if (note.phase() == Phase.SENDING && note.idle() != null) {
+      return note.idle();
+    }
+    return runState.equals("paused") && !note.mayBeOldCopy(qmp) ? Idle.PAUSED : null;
+  }
+
+  /** Follows a sending that has ended before its stop. A sleeping guest may wake again. */
+  synchronized void endIdleSending() throws IOException {
+    Note note = note();
+    if (note.phase() == Phase.SENDING && note.idle() != null) {
+      if (note.idle() == Idle.ASLEEP && RunState.of(qmp).equals("paused")) {
+        qmp.call("cont");
+      }
+      keep(note.releasedIn(Phase.SENDING));
+    }
   }
 
   synchronized Note keep(Note note) throws IOException {
@@ -68,16 +94,26 @@ final class Custody {
   /**
    * The settings from before an earlier attempt that was never settled are still the guest's own.
    */
-  synchronized void beginSending(long attempt) throws IOException {
+  synchronized void beginSending(long attempt, @Nullable Idle idle) throws IOException {
     openLatches(note());
     Settings earlier = note().settings();
+    heardResume = false;
     keep(
         new Note(
             attempt,
             Phase.SENDING,
             "",
             earlier == null ? Settings.read(qmp) : earlier,
-            DiskLayout.read(qmp)));
+            DiskLayout.read(qmp),
+            idle,
+            false));
+    if (idle == Idle.ASLEEP) {
+      qmp.call("stop");
+    }
+  }
+
+  synchronized void beginReceiving(long attempt, @Nullable Idle idle) throws IOException {
+    keep(Note.of(attempt, Phase.RECEIVING, idle));
   }
 
   synchronized void beginStop() throws IOException {
@@ -154,7 +190,7 @@ final class Custody {
   }
 
   private void openLatches(Note note) throws IOException {
-    if (note.phase().isAtSource()) {
+    if (note.phase().isAtSource() || note.idle() != null) {
       DiskLatches.open(qmp);
     }
   }
@@ -174,7 +210,14 @@ final class Custody {
       keep(note.in(Phase.RESUMING));
     }
     try {
-      qmp.call("cont");
+      if (note.idle() == Idle.PAUSED) {
+        Idle.takeDisks(qmp);
+      } else {
+        qmp.call("cont");
+      }
+    } catch (ResumeRefusedException refusal) {
+      keep(note);
+      throw refusal;
     } catch (QemuCommands.Refusal refusal) {
       keep(note);
       throw new ResumeRefusedException("QEMU would not run it: " + refusal.reason(), refusal);
@@ -187,8 +230,10 @@ final class Custody {
 
   /** Stops a copy that should not run. That counts as the attempt's stop. */
   synchronized void pause() throws IOException {
-    if (RunState.isLive(RunState.of(qmp))) {
+    Idle idle = idleness();
+    if (RunState.isLive(RunState.of(qmp)) || idle != null) {
       beginStop(Phase.HELD);
+      keep(note().keptAs(idle));
       qmp.call("stop");
     }
   }

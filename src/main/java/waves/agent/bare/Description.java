@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Postscript;
@@ -18,28 +20,38 @@ import waves.site.Json;
  *
  * @param postscript identifies each file that it writes its memory to, and may have {@link
  *     Tokens#OFFER}
+ * @param idle why the guest is not executing, or null if it is
  */
-record Description(OpenDisks disks, List<String> postscript) {
+record Description(OpenDisks disks, List<String> postscript, @Nullable Idle idle) {
+  /**
+   * An agent that is too old to keep a paused guest stopped refuses this field, and so the guest.
+   */
+  private static final String PAUSED = "paused";
+
   static Description read(byte[] message) throws IOException {
     ObjectNode first = Json.MAPPER.readValue(message, ObjectNode.class);
     List<String> files = new ArrayList<>(Postscript.of(message));
     first
         .path("memory_files")
         .forEach(file -> files.add(file.asText())); // One release has them there.
+    Idle idle =
+        first.has(PAUSED) ? Json.MAPPER.treeToValue(first.remove(PAUSED), Idle.class) : null;
     return new Description(
-        Json.MAPPER.treeToValue(first.without("memory_files"), OpenDisks.class), files);
+        Json.MAPPER.treeToValue(first.without("memory_files"), OpenDisks.class), files, idle);
   }
 
   byte[] write() throws IOException {
-    return Postscript.after(disks, postscript);
+    ObjectNode first = Json.MAPPER.valueToTree(disks);
+    return Postscript.after(idle == null ? first : first.putPOJO(PAUSED, idle), postscript);
   }
 
-  static Description of(OpenDisks disks, QemuCommands source) throws IOException {
+  static Description of(OpenDisks disks, QemuCommands source, @Nullable Idle idle)
+      throws IOException {
     List<String> files = new ArrayList<>(List.of(Tokens.OFFER));
     for (MemoryBackend backend : MemoryBackend.withFiles(source)) {
       files.add(RealPath.of(backend.file()).identity());
     }
-    return new Description(disks, files);
+    return new Description(disks, files, idle);
   }
 
   /** Refuses a QEMU in which the guest's memory would not be safe, or would be the source's own. */

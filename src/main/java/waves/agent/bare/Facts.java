@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.EmulatedGuests;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
@@ -26,17 +28,26 @@ final class Facts {
   private Facts() {}
 
   static Guest describe(
-      String vm, Qmp qmp, Phase phase, DiskRisks risks, EmulatedGuests emulated, QemuCommands wary)
+      String vm,
+      Qmp qmp,
+      Custody custody,
+      DiskRisks risks,
+      EmulatedGuests emulated,
+      QemuCommands wary)
       throws IOException {
-    State state = state(qmp, phase);
+    Idle idle = custody.idleness();
+    State state =
+        idle == null
+            ? state(qmp, custody.note().phase())
+            : idle == Idle.PAUSED ? State.PAUSED : State.RUNNING;
     JsonNode memory = qmp.call("query-memory-size-summary");
     return new Guest(
         vm,
         state,
         memoryBytes(memory),
         memory.path("plugged-memory").asLong(),
-        state == State.RUNNING ? vcpus(qmp) : 0,
-        obstacle(qmp, risks, emulated, wary),
+        state.isInService() ? vcpus(qmp) : 0,
+        obstacle(qmp, idle, risks, emulated, wary),
         uuid(qmp));
   }
 
@@ -47,10 +58,11 @@ final class Facts {
 
   /** All that QEMU can tell beforehand against a live move, or nothing. */
   private static String obstacle(
-      Qmp qmp, DiskRisks risks, EmulatedGuests emulated, QemuCommands wary) throws IOException {
+      Qmp qmp, @Nullable Idle idle, DiskRisks risks, EmulatedGuests emulated, QemuCommands wary)
+      throws IOException {
     List<String> reasons = new ArrayList<>();
     qmp.objection().ifPresent(why -> reasons.add("it is under " + why));
-    RunState.obstacle(qmp).ifPresent(reasons::add);
+    (idle == null ? RunState.obstacle(qmp) : idle.obstacle(wary)).ifPresent(reasons::add);
     Hardware.obstacle(qmp).ifPresent(reasons::add);
     if (reasons.isEmpty()) {
       MemoryRisks.obstacle(qmp, _ -> false).ifPresent(reasons::add);

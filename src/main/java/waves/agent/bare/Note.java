@@ -1,5 +1,6 @@
 package waves.agent.bare;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.RunState;
@@ -20,13 +22,17 @@ import waves.site.Json;
  * @param sent tells the attempt's finished migration from any later one, once it has been seen
  * @param settings the migration settings to put back after a sending
  * @param disks a source's, from before its sending
+ * @param idle why the guest was not executing when the attempt began, until it is its owner's again
+ * @param leftover the attempt has ended and left this copy stopped, and nobody has resumed it since
  */
 record Note(
     long attempt,
     Phase phase,
     String sent,
     @Nullable Settings settings,
-    @Nullable DiskLayout disks) {
+    @Nullable DiskLayout disks,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Idle idle,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leftover) {
   private static final String ID = "waves-attempt";
   private static final String PATH = "/objects/" + ID;
 
@@ -57,16 +63,46 @@ record Note(
     boolean isAtSource() {
       return compareTo(KEPT) <= 0;
     }
+
+    /** Whether the attempt keeps the copy stopped. */
+    boolean holds() {
+      return this != SENDING && this != KEPT && this != ARRIVED && this != SETTLED;
+    }
   }
 
-  static Note of(long attempt, Phase phase) {
-    return new Note(attempt, phase, "", null, null);
+  static Note of(long attempt, Phase phase, @Nullable Idle idle) {
+    return new Note(attempt, phase, "", null, null, idle, false);
   }
 
   Note in(Phase next) {
     return next == Phase.SETTLED
-        ? new Note(attempt, next, sent, null, null)
-        : new Note(attempt, next, sent, settings, disks);
+        ? new Note(attempt, next, sent, null, null, null, phase.holds())
+        : new Note(attempt, next, sent, settings, disks, idle, false);
+  }
+
+  Note keptAs(@Nullable Idle found) {
+    return new Note(attempt, phase, sent, settings, disks, found, leftover);
+  }
+
+  /** The guest is its owner's again, in this phase. */
+  Note releasedIn(Phase next) {
+    return new Note(attempt, next, sent, settings, disks, null, false);
+  }
+
+  /**
+   * Whether a migration may have left this paused QEMU behind, so that the guest has run elsewhere
+   * since. A guest that another tool brought here shows by its disks that it has run here.
+   */
+  boolean mayBeOldCopy(QemuCommands qmp) throws IOException {
+    JsonNode migration = qmp.call("query-migrate");
+    if (leftover || phase.holds() || Idle.hasGivenUpDisks(qmp)) {
+      return true;
+    } else if (!migration.path("status").asText().equals("completed")) {
+      return false;
+    }
+    return migration.has("ram")
+        ? !sent.equals(figures(migration))
+        : attempt == ANY && !Disks.anyIsTaken(qmp);
   }
 
   boolean isOf(long other) {
@@ -84,7 +120,7 @@ record Note(
     try {
       text = qmp.call("qom-get", Map.of("path", PATH, "property", PROPERTY)).asText();
     } catch (QemuCommands.Refusal none) {
-      return of(ANY, phaseWithoutNote(qmp));
+      return of(ANY, phaseWithoutNote(qmp), null);
     }
     return Json.MAPPER.readValue(text, Note.class);
   }
@@ -134,7 +170,7 @@ record Note(
   /** With the figures of the attempt's migration, if that has just been seen finished. */
   Note after(JsonNode migration) {
     return phase == Phase.STOPPED && sent.isEmpty()
-        ? new Note(attempt, phase, figures(migration), settings, disks)
+        ? new Note(attempt, phase, figures(migration), settings, disks, idle, leftover)
         : this;
   }
 

@@ -37,6 +37,7 @@ import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.EmulatedGuests;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.OpenImages;
@@ -105,7 +106,11 @@ final class QemuGuest implements DrivenGuest {
   private volatile @Nullable String actInPause;
 
   /** What the source of the next arrival has said of its guest. */
-  private volatile Description described = new Description(new OpenDisks(List.of()), List.of());
+  private volatile Description described =
+      new Description(new OpenDisks(List.of()), List.of(), null);
+
+  /** Why the guest was not executing when it was last described, or null if it was. */
+  private volatile @Nullable Idle describedIdle;
 
   private volatile Tokens tokens;
 
@@ -140,6 +145,7 @@ final class QemuGuest implements DrivenGuest {
       Monitor.yank(qmp, Map.of("type", "migration"));
       endMigration(qmp);
       disarm(qmp);
+      taken.endIdleSending();
     }
   }
 
@@ -222,12 +228,14 @@ final class QemuGuest implements DrivenGuest {
   /** A guest that has just arrived is in its pause, so its QEMU is asked only whether it lives. */
   private Guest describe(Qmp qmp) throws IOException {
     Incoming under = incoming;
-    if (under != null && under.waitsAt(qmp) && RunState.of(qmp).equals("paused")) {
+    if (under != null
+        && under.waitsAt(qmp)
+        && custody(qmp).note().phase().holds()
+        && RunState.of(qmp).equals("paused")) {
       return new Guest(vm, State.RECEIVED, under.memoryBytes, 0);
     }
-    Guest guest =
-        Facts.describe(vm, qmp, custody(qmp).note().phase(), risks, emulated, images.recent(qmp));
-    return guest.state() == State.RUNNING && guest.obstacle().isEmpty()
+    Guest guest = Facts.describe(vm, qmp, custody(qmp), risks, emulated, images.recent(qmp));
+    return guest.state().isInService() && guest.obstacle().isEmpty()
         ? openImages
             .obstacle(images.layout(qmp), diskMoves.folders::isLocal)
             .map(guest::withObstacle)
@@ -247,14 +255,16 @@ final class QemuGuest implements DrivenGuest {
 
   @Override
   public long sample(double windowS) throws IOException {
-    Qmp qmp = requireRunning();
-    return pacing.sample(qmp, Facts.memoryBytes(qmp), windowS);
+    Qmp qmp = requireInService();
+    return custody(qmp).idleness() != null
+        ? 0
+        : pacing.sample(qmp, Facts.memoryBytes(qmp), windowS);
   }
 
   /** QEMU can only write them to a file, so the folder should be in memory. */
   @Override
   public Monitoring.Pages samplePages(int mostBytes) throws IOException {
-    Qmp qmp = requireRunning();
+    Qmp qmp = requireInService();
     Path file = folder.file(vm, "pages-" + UUID.randomUUID());
     PageSample.Memory memory =
         (address, bytes) -> {
@@ -318,18 +328,23 @@ final class QemuGuest implements DrivenGuest {
   }
 
   Description description() throws IOException {
-    Qmp qmp = requireRunning();
+    Qmp qmp = requireInService();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     requireNone(emulated.obstacle(qmp));
     images.requireStorageAnswers(qmp);
     requireNone(openImages.obstacleAtStart(wary(qmp), path -> diskMoves.isBeingCopied(vm, path)));
+    Idle idle = custody(qmp).idleness();
+    if (idle != null) {
+      requireNone(idle.obstacle(wary(qmp)));
+    }
+    describedIdle = idle;
     return Description.of(
-        OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp);
+        OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp, idle);
   }
 
   /** The listing on which the leader chose the guest may be older than its disks. */
   void requireMendableDisks() throws IOException {
-    requireNone(risks.obstacle(wary(requireRunning())));
+    requireNone(risks.obstacle(wary(requireInService())));
   }
 
   private void requireNone(Optional<String> obstacle) throws IOException {
@@ -353,22 +368,28 @@ final class QemuGuest implements DrivenGuest {
 
   @Override
   public ReadableByteChannel send(long attempt) throws IOException {
-    Qmp qmp = requireRunning();
+    Qmp qmp = requireInService();
     if (!RunState.isSettled(qmp)) {
       throw new IOException(vm + " is already being migrated");
     }
     expectSending(attempt);
     Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
     disarm(qmp);
-    custody(qmp).beginSending(attempt);
-    Path socket = streamSocket();
+    Idle idle = custody(qmp).idleness();
+    if (idle != describedIdle) {
+      throw new IOException(vm + " was paused or resumed while its destination started");
+    }
     maySend = true;
+    custody(qmp).beginSending(attempt, idle);
+    Path socket = streamSocket();
     long memoryBytes = Facts.memoryBytes(qmp);
     Watchdog watchdog = QemuWatchdog.of(folder, vm);
     Outgoing.Launch launch = Outgoing.launch(qmp, socket);
     Outgoing started =
-        monitor.sender.hold(
-            () -> Outgoing.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
+        monitor.sender.hold(() ->
+            idle != null
+                ? Outgoing.startIdle(qmp, socket, memoryBytes)
+                : Outgoing.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
     outgoing = started;
     return started;
   }
@@ -378,7 +399,7 @@ final class QemuGuest implements DrivenGuest {
     var ordered = new AtomicBoolean();
     try {
       Outgoing copy = outgoing();
-      Qmp qmp = requireRunning();
+      Qmp qmp = requireInService();
       requireNone(openImages.obstacleAtStop());
       DiskLatches latches = DiskLatches.close(wary(qmp), folder.file(vm, "latch"), false);
       Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
@@ -386,7 +407,8 @@ final class QemuGuest implements DrivenGuest {
         custody(qmp).beginStop();
         actInPause = null;
         ordered.set(true);
-        qmp.call("stop");
+        qmp.call(
+            "stop"); // An idle guest's QEMU has stopped it for the final copy, and ignores this.
         if (copy.isOpen()) { // A block job that has just begun closes it.
           latches.deactivateDisks();
         }
@@ -432,6 +454,7 @@ final class QemuGuest implements DrivenGuest {
     if (qmp != null && maySend && custody(qmp).isOfAnAttempt()) {
       endMigration(qmp);
       disarm(qmp);
+      custody(qmp).endIdleSending();
     }
     maySend = false;
   }
@@ -479,7 +502,7 @@ final class QemuGuest implements DrivenGuest {
       if (!RunState.isEmpty(qmp)) {
         throw new IOException(start + " did not give QEMU all of its options");
       }
-      custody(qmp).keep(Note.of(attempt, Phase.RECEIVING));
+      custody(qmp).beginReceiving(attempt, described.idle());
       PendingStart.forget(folder, vm);
       monitor.requireFitToMigrate();
       room.admit(vm, qmp);
@@ -503,6 +526,9 @@ final class QemuGuest implements DrivenGuest {
       throw new IOException(vm + " is not being received");
     }
     under.awaitFullState();
+    if (described.idle() != null) {
+      DiskLatches.fence(monitor.require()); // Its owner could take this copy for the paused guest.
+    }
   }
 
   /**
@@ -611,8 +637,8 @@ final class QemuGuest implements DrivenGuest {
           }
           custody(qmp).require(attempt);
           closeOutgoing();
-          if (RunState.isLive(RunState.of(qmp))) {
-            throw new ForeignCopyException(vm + " runs here");
+          if (RunState.isLive(RunState.of(qmp)) || custody(qmp).idleness() != null) {
+            throw new ForeignCopyException(vm + " is in its owner's hands here");
           } else if (custody(qmp).note().arrivedUnnoted()) {
             throw new ForeignCopyException(vm + " has run here since some earlier move");
           }
@@ -669,9 +695,12 @@ final class QemuGuest implements DrivenGuest {
     }
   }
 
-  private Qmp requireRunning() throws IOException {
+  /** Returns the monitor of a guest that runs or is {@link Idle}. */
+  private Qmp requireInService() throws IOException {
     Qmp qmp = monitor.requireFitToMigrate();
-    RunState.requireRunning(vm, qmp);
+    if (custody(qmp).idleness() == null) {
+      RunState.requireRunning(vm, qmp);
+    }
     return qmp;
   }
 

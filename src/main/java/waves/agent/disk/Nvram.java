@@ -10,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import waves.agent.hypervisor.References.Blocks;
+import waves.agent.qemu.Flash;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.ImageChain;
 import waves.agent.reference.ImageChain.Image;
 
@@ -108,6 +111,28 @@ public final class Nvram {
 
   boolean isWritable() {
     return Files.isWritable(Path.of(image.name()));
+  }
+
+  /** Has a stopped guest's QEMU write what has arrived, from a scratch file that it can read. */
+  public void writeThrough(QemuCommands qmp, Path scratch) throws IOException {
+    Files.createFile(
+        scratch,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----")));
+    try {
+      Files.write(scratch, arrived);
+      for (Flash flash : Flash.all(qmp)) {
+        var _ =
+            qmp.human(
+                "qemu-io %s \"write -q -s %s 0 %d\""
+                    .formatted(flash.node(), scratch, arrived.length));
+      }
+    } finally {
+      Files.delete(scratch);
+    }
+    BootFiles.sync(qmp);
+    if (isUnfinished()) { // qemu-io prints its errors in QEMU's log, and not on the monitor.
+      throw new IOException("QEMU has not written the NVRAM " + image.name());
+    }
   }
 
   /** Writes what has arrived to the file or a copy of it, and syncs that. */

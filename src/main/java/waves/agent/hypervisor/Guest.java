@@ -46,14 +46,22 @@ public record Guest(
 
   /** What the copy holds, and whether it runs. */
   public enum State {
+    /** It runs, or has suspended itself to RAM and may wake at any time. */
     RUNNING,
-    /** It has run here, and is whole but stopped. */
+    /** Its owner has paused it. It is the guest itself, and no copy that a migration has left. */
+    PAUSED,
+    /** It has run here, and is whole, but a move, a disk error or a crash has stopped it. */
     STOPPED,
     /** Part of its state has arrived. It cannot run. */
     RECEIVING,
     /** All of its state has arrived, and it has never run here. */
     RECEIVED,
     /** Its process is there, but out of the agent's reach. Nothing more is known of it. */
-    UNDRIVEN
+    UNDRIVEN;
+
+    /** Whether it is the guest itself, in the state that its owner wants. Only such a one moves. */
+    public boolean isInService() {
+      return this == RUNNING || this == PAUSED;
+    }
   }
 }

@@ -20,6 +20,11 @@ import java.util.Optional;
  * <p>An order may be days old, and a name is no proof of a copy. So what takes an attempt's number
  * acts only on a copy that the attempt {@linkplain #owns owns}, and checks that itself.
  *
+ * <p>A guest that is {@linkplain Guest.State#PAUSED paused} or asleep when its sending begins is
+ * <em>idle</em>, and moves by the same calls. Its stop takes it out of its owner's hands, so that
+ * nobody can run it, and a resume gives it back in the state that it had. If its owner resumes it
+ * before the stop, the sending fails.
+ *
  * <p>A migration stream is a blocking channel, and closing it wakes a thread that waits on it. A
  * driver should buffer little: what it holds at the stop lengthens the pause.
  */

@@ -10,6 +10,7 @@ package waves.agent.hypervisor;
  * @param throttlePercent the one in force, where that may differ from the one asked for; else 0
  * @param sweepS once it could send what it knows of in this time, the sending keeps looking for
  *     dirty pages. It is 0 for one that looks only between rounds
+ * @param idle the guest was paused or asleep before its copy, so its stop is no downtime
  */
 public record Progress(
     long sentBytes,
@@ -18,11 +19,12 @@ public record Progress(
     double dirtyBytesPerS,
     long emptyBytes,
     int throttlePercent,
-    double sweepS) {
+    double sweepS,
+    boolean idle) {
   /** From a hypervisor that applies the throttle that it is given. */
   public Progress(
       long sentBytes, long remainingBytes, int round, double dirtyBytesPerS, long emptyBytes) {
-    this(sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, 0, 0);
+    this(sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, 0, 0, false);
   }
 
   /** From one that also sends every page in full. */
@@ -32,6 +34,18 @@ public record Progress(
 
   public Progress withSweep(double timeS) {
     return new Progress(
-        sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, throttlePercent, timeS);
+        sentBytes, remainingBytes, round, dirtyBytesPerS, emptyBytes, throttlePercent, timeS, idle);
+  }
+
+  public Progress withIdle(boolean isIdle) {
+    return new Progress(
+        sentBytes,
+        remainingBytes,
+        round,
+        dirtyBytesPerS,
+        emptyBytes,
+        throttlePercent,
+        sweepS,
+        isIdle);
   }
 }

@@ -17,6 +17,7 @@ import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.RunState;
 
@@ -27,8 +28,12 @@ import waves.agent.qemu.RunState;
 record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
   private static final Logger LOG = LoggerFactory.getLogger(Custody.class);
 
-  /** Makes a running guest the attempt's. It comes before the job, which would keep it out. */
-  void depart(Domain domain, long attempt) throws IOException {
+  /**
+   * Makes a guest the attempt's. It comes before the job, which would keep it out.
+   *
+   * @param idle null for a guest that runs
+   */
+  void depart(Domain domain, long attempt, @Nullable Idle idle) throws IOException {
     var definitions = new Definitions(libvirt);
     Optional<Label> earlier = definitions.label(domain);
     if (earlier.isPresent()) { // The log sends it from here, so that move left it here.
@@ -48,7 +53,8 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
             settings,
             disks,
             System.currentTimeMillis(),
-            Ownership.Taken.by(domain, libvirt)));
+            Ownership.Taken.by(domain, libvirt),
+            idle));
     Mark.COPY.write(libvirt, domain, Long.toString(attempt));
     definitions.announce(domain, attempt);
     // An agent's first reading of each takes tens of milliseconds, which its switchover lacks.
@@ -82,9 +88,41 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
                 && (!noted.isActive() || noted.id() == domain.id()));
   }
 
-  /** Runs the attempt's own copy, if it is the attempt that keeps it stopped. */
+  /**
+   * Ends the migration of an idle guest, whichever agent began it. Before the order to stop, that
+   * is all it takes to give the guest back to its owner.
+   */
+  void endIdleSending(Domain domain) throws IOException {
+    if (notes.read(vm).orElse(null) instanceof Note note
+        && !note.arriving()
+        && note.idle() != null
+        && owns(domain, note.attempt())) {
+      requireNoJob(domain); // It would be another client's migration.
+      QemuCommands qmp = libvirt.monitor(domain);
+      Idle.endMigration(qmp);
+      if (note.stage() == Stage.RUNNING) {
+        if (isKeptFromWaking(domain, note)) {
+          qmp.call("cont");
+        }
+        notes.write(note.released());
+      }
+    }
+  }
+
+  /** A sleeping guest that its owner has woken and paused meanwhile is to stay paused. */
+  private boolean isKeptFromWaking(Domain domain, Note note) throws IOException {
+    return note.idle() == Idle.ASLEEP
+        && RunState.of(libvirt.monitor(domain)).equals("paused")
+        && (note.stage() != Stage.RUNNING || !libvirt.isPausedByUser(domain));
+  }
+
+  /**
+   * Gives the attempt's own copy to its owner, if it is the attempt that keeps it stopped. The copy
+   * then runs, unless the guest was paused when the attempt began.
+   */
   void resume(Domain domain, long attempt, Runnable onRunning) throws IOException {
     suspendAgain(domain, attempt);
+    endIdleSending(domain);
     if (notes.read(vm, attempt).filter(found -> !found.arriving()).isPresent()) {
       DiskLatches.open(libvirt.monitor(domain));
     }
@@ -92,7 +130,15 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
     Note note = notes.read(vm, attempt).orElse(null);
     Stage stage = note == null ? Stage.STOPPED : note.stage();
     State found = libvirt.state(domain);
-    if (keepsStopped(stage, found)) {
+    if (note != null && note.idle() == Idle.PAUSED && note.arriving()) {
+      landPaused(domain, note);
+    } else if (note != null && note.idle() == Idle.PAUSED) {
+      takeDisks(domain);
+    } else if (note != null && !note.arriving() && isKeptFromWaking(domain, note)) {
+      // libvirt may still call it suspended, and would then refuse to resume it.
+      takeDisks(domain);
+      libvirt.monitor(domain).call("cont");
+    } else if (keepsStopped(stage, found)) {
       boolean first = note != null && note.neverRan();
       // Even at a first resume: Finish has taken the disks, and says nothing if QEMU dropped one.
       withItsFiles(domain, () -> Disks.requireUsable(libvirt.monitor(domain)));
@@ -114,7 +160,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
         }
       }
     }
-    notes.change(vm, attempt, resumed -> resumed.at(Stage.RUNNING));
+    notes.change(vm, attempt, Note::released);
     if (note != null && stage == Stage.STOPPED) {
       Announcement.send(libvirt.monitor(domain));
     }
@@ -125,6 +171,33 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
         LOG.warn("cannot mark the definition of vm={} cause=\"{}\"", vm, e.getMessage());
       }
     }
+  }
+
+  /**
+   * Follows Finish, after which the owner may resume the guest. So the guest is refused only behind
+   * a fence, which QEMU accepts only if the guest has not taken its disks, and so has not run.
+   */
+  private void landPaused(Domain domain, Note note) throws IOException {
+    QemuCommands qmp = libvirt.monitor(domain);
+    if (note.neverRan()) {
+      noteOrder(note.attempt());
+    }
+    DiskLatches.open(qmp);
+    try {
+      takeDisks(domain);
+    } catch (ResumeRefusedException refusal) {
+      DiskLatches.fence(qmp);
+      notes.write(note.at(Stage.REFUSED));
+      throw refusal;
+    }
+    Attachment attachment = ownership.attachment();
+    attachment.nvramFiles.writePaused(domain, libvirt, attachment.streamSocket());
+  }
+
+  private void takeDisks(Domain domain) throws IOException {
+    QemuCommands qmp = libvirt.monitor(domain);
+    withItsFiles(domain, () -> Disks.requireUsable(qmp));
+    withItsFiles(domain, () -> Idle.takeDisks(qmp));
   }
 
   /** Repeats a step once if the other copy's death may have cost this one its files. */
@@ -147,7 +220,7 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
   }
 
   /** If this fails, no order is given, and the note still proves that the copy never ran. */
-  private void noteOrder(long attempt) throws ResumeRefusedException {
+  void noteOrder(long attempt) throws ResumeRefusedException {
     try {
       notes.change(vm, attempt, unrun -> unrun.at(Stage.ORDERED));
     } catch (IOException e) {

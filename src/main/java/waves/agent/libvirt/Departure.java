@@ -6,53 +6,29 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
-import waves.agent.libvirt.Libvirt.State;
-import waves.agent.qemu.Capabilities;
-import waves.agent.qemu.DiskLatches;
-import waves.agent.qemu.FlashWatch;
 import waves.agent.qemu.Outgoing;
-import waves.agent.qemu.Pacing;
-import waves.agent.qemu.Polling;
-import waves.agent.qemu.RunState;
-import waves.agent.qemu.StreamKeeper;
-import waves.agent.qemu.Watchdog;
 import waves.agent.reference.QemuPages;
 import waves.site.Json;
 
-/** The source's side of one migration, from Perform on, and the stream that it gives. */
-final class Departure implements ReadableByteChannel {
-  private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
-  private static final int SCRATCH_BYTES = 64 << 10;
-
-  /** libvirt begins a crash action that waits for the job well within this of the job's end. */
-  private static final Duration CRASH_ACTION_BEGINS = Duration.ofSeconds(3);
-
-  /** The events with which QEMU says why it is about to stop a guest. */
-  static final String CAUSES = "GUEST_PANICKED|SHUTDOWN|SUSPEND|BLOCK_IO_ERROR|WATCHDOG";
-
+/**
+ * The source's side of one migration, and the stream that it gives: QEMU's own in {@link
+ * StreamRecord}s, and then the guest's definition.
+ */
+abstract sealed class Departure implements ReadableByteChannel
+    permits LiveDeparture, IdleDeparture {
   final long attempt;
   final Domain domain;
-  final Outgoing copy;
+  final Libvirt libvirt;
+  final Notes notes;
+  final Offer offer;
+  final String offered;
+  final Path latchImage;
 
-  private final Libvirt libvirt;
-  private final Notes notes;
-  private final Offer offer;
-  private final String offered;
-  private final StalledReboot reboot;
-  private final StreamKeeper keeper;
-  private final Path latchImage;
-  private final boolean preservesCrash;
-  private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private final AtomicBoolean open = new AtomicBoolean(true);
   private ByteBuffer pending = ByteBuffer.allocate(0);
   private boolean ended;
@@ -62,24 +38,8 @@ final class Departure implements ReadableByteChannel {
   private int owedBytes;
 
   private @Nullable Definition handedOver;
-  private volatile boolean stopped;
-  private volatile boolean panicked;
 
-  /** Somebody else has stopped the guest. */
-  private volatile boolean suspended;
-
-  private String lastEvent = "";
-  private volatile String digestAtStop = "";
-
-  /** The domain's job must be open on this client. */
-  Departure(
-      Libvirt libvirt,
-      Domain domain,
-      long attempt,
-      String xml,
-      byte[] cookie,
-      Attachment attachment,
-      Pacing pacing)
+  Departure(Libvirt libvirt, Domain domain, long attempt, Attachment attachment)
       throws IOException {
     this.libvirt = libvirt;
     this.domain = domain;
@@ -87,163 +47,38 @@ final class Departure implements ReadableByteChannel {
     notes = attachment.notes;
     offer = attachment.offers.of(domain.name());
     offered = offer.xml();
-    preservesCrash = Xml.text(Xml.parse(xml), "on_crash").equals("preserve");
     latchImage = attachment.streamSocket();
-    reboot = new StalledReboot(libvirt, domain);
-    Path socket = attachment.streamSocket();
-    Watchdog watchdog = attachment.watchdog(domain.name());
-    var launch =
-        new Outgoing.Launch() {
-          @Override
-          public void begin(boolean mayThrottle) throws IOException {
-            // A libvirt that does not know the hold leaves it as it is, and any other turns it on.
-            Capabilities.add(libvirt.monitor(domain), Outgoing.HOLD);
-            var _ =
-                new Phases(libvirt)
-                    .perform(domain, cookie, socket, mayThrottle)
-                    .thenApply(performed::complete)
-                    .exceptionally(performed::completeExceptionally);
-          }
-
-          @Override
-          public void check() throws IOException {
-            if (performed.isDone()) {
-              var _ = libvirt.await(performed);
-            }
-          }
-        };
-    rehearse();
-    long memoryBytes = libvirt.usedMemoryBytes(domain);
-    copy = Outgoing.start(libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
-    keeper = attachment.keep(copy, domain.name());
-    copy.whenClosed(() -> keeper.end(mayBeSuspended()));
-    // QEMU would go on sending, throttled perhaps, for a daemon that has died.
-    var _ = libvirt.connection.ended().thenRun(copy::close);
   }
 
-  /** Reads what its switchover will. The first time, that takes longer than a pause can spare. */
-  private void rehearse() throws IOException {
-    var definitions = new Definitions(libvirt);
-    var _ = notes.read(domain.name());
-    var _ = definitions.label(domain);
-    var _ = Json.MAPPER.writeValueAsBytes(definitions.read(domain));
-  }
+  abstract Outgoing copy();
 
-  /**
-   * Takes in one of QEMU's events. libvirt waits only 30 s for the job before it gives up a crash
-   * action, and a large guest's drain takes longer. So a panic breaks the copy, unless the guest is
-   * to be preserved as it is.
-   */
-  void heard(String event) {
-    if (event.equals(FlashWatch.EVENT)) {
-      copy.flash.heard();
-      return;
-    } else if (event.equals("GUEST_PANICKED") && !preservesCrash && !performed.isDone()) {
-      panicked = true;
-      keeper.end(false);
-      copy.breakOff("the guest panicked during its copy");
-    } else if (event.equals("STOP") || event.equals("RESUME")) {
-      suspended = event.equals("STOP") && !stopped && !lastEvent.matches(CAUSES);
-    }
-    lastEvent = event;
-  }
+  /** Takes in one of QEMU's events. It makes no call. */
+  abstract void heard(String event);
 
-  /**
-   * If it is the agent that hangs up, libvirt's resume may stand in for one that it has held back.
-   * A daemon that dies fails all such calls.
-   */
-  void noteSuspension() throws IOException {
-    if (suspended) {
-      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.SUSPENDED));
-    }
-  }
+  abstract Progress progress() throws IOException;
 
-  private boolean mayBeSuspended() {
-    try {
-      return libvirt.state(domain) == State.MIGRATING && !performed.isDone();
-    } catch (IOException unknown) {
-      return true;
-    }
-  }
+  abstract void stopAndFinish() throws IOException;
 
-  Progress progress() throws IOException {
-    if (!stopped) {
-      requireRunning();
-      if (!offered.isEmpty() && offer.isUnwanted()) {
-        throw new IOException("its control plane has withdrawn the move");
-      }
-    }
-    return copy.progress();
-  }
+  /** Whether libvirt's job has the guest stopped, and would resume it if the copy broke. */
+  abstract boolean hasStopped();
 
-  void stopAndFinish() throws IOException {
-    digestAtStop = liveDigest();
-    requireRunning();
-    keeper.end(false); // From now on a stop is the agent's, which libvirt may undo.
-    // The job keeps others out only until the final copy is over.
-    var _ = DiskLatches.close(libvirt.monitor(domain), latchImage, true);
-    copy.stop(this::suspend);
-  }
+  /** Closes it, and waits until it can do nothing more to the guest. */
+  abstract void interrupt() throws IOException;
 
-  /**
-   * A copy that fails by itself is left to say why. libvirt kills a guest that has shut down to
-   * reboot if the job is kept from it, and meanwhile calls it running.
-   */
-  private void requireRunning() throws IOException {
-    State state = libvirt.state(domain);
-    if (state == State.MIGRATING || state == State.PAUSED) {
-      close(); // QEMU may be in a final copy, and answers nothing until that is drained.
-      throw new IOException(
-          state == State.MIGRATING
-              ? "the guest was suspended during its copy"
-              : "the guest came to a stop during its copy, as on a disk error");
-    }
-    Optional<String> obstacle = RunState.obstacle(libvirt.monitor(domain));
-    if (obstacle.isPresent()) {
-      close();
-      throw new IOException("the guest came to a stop during its copy: " + obstacle.get());
-    }
-  }
+  /** Follows the first {@link #close}, and does not wait. */
+  abstract void end();
 
-  private void suspend() throws IOException {
-    notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));
-    stopped = true;
-    libvirt.suspend(domain);
-    State state = libvirt.state(domain);
-    if (state == State.PAUSED && performed.isDone()) { // The job had just failed.
-      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.PAUSED));
-    }
-    if (state != State.MIGRATING) {
-      throw new IOException("the guest, or its copy, had already come to a stop");
-    }
-  }
+  /** What the destination gives to Finish. It is asked for once QEMU's stream has ended. */
+  abstract byte[] cookie() throws IOException;
 
-  boolean hasStopped() {
-    return stopped;
-  }
+  /** Throws unless the guest is still stopped, with the devices that it was sent with. */
+  abstract void requireStoppedAsSent() throws IOException;
 
-  /** Closes it, and waits for libvirt to end the job. */
-  void interrupt() throws IOException {
-    close();
-    if (!stopped) {
-      // It may wait for its storage, and a call that times out would hang up and so break it.
-      Polling.await(Libvirt.PATIENCE, domain.name(), "end its copy", performed::isDone);
-    }
-    synchronized (this) { // A handover that is under way ends first.
-      try {
-        if (libvirt.connection.isOpen()) {
-          var _ = libvirt.await(performed);
-        }
-      } catch (Refused failed) {
-        LOG.debug("the copy of {} has failed", domain.name(), failed);
-      }
-    }
-    reboot.awaitRestart();
-    if (panicked && libvirt.connection.isOpen()) {
-      var _ =
-          Polling.holdsWithin(CRASH_ACTION_BEGINS, () -> libvirt.state(domain) != State.RUNNING);
-    }
-  }
+  /** The daemon has died, and the next one may resume a guest that its owner has just suspended. */
+  void noteSuspension() throws IOException {}
+
+  /** Returns once no handover is under way. */
+  final synchronized void awaitHandover() {}
 
   @Override
   public int read(ByteBuffer into) throws IOException {
@@ -276,13 +111,13 @@ final class Departure implements ReadableByteChannel {
     int at = into.position();
     int headerBytes = owedBytes > 0 ? 0 : StreamRecord.HEADER_BYTES;
     ByteBuffer body = into.slice(at + headerBytes, into.remaining() - headerBytes);
-    int read = copy.read(owedBytes > 0 ? body.limit(Math.min(owedBytes, body.limit())) : body);
+    int read = copy().read(owedBytes > 0 ? body.limit(Math.min(owedBytes, body.limit())) : body);
     // What was drained since the close is missing, so nothing more may be passed on.
     requireOpen();
     if (read < 0 && owedBytes > 0) {
       throw new IOException("QEMU's stream ended within a page");
     } else if (read < 0) {
-      pending = handOver(libvirt.await(performed).opaque());
+      pending = handOver(cookie());
       ended = true;
       return 0;
     } else if (owedBytes > 0) {
@@ -304,7 +139,7 @@ final class Departure implements ReadableByteChannel {
   private synchronized ByteBuffer handOver(byte[] cookie) throws IOException {
     requireOpen();
     requireStoppedAsSent();
-    copy.flash.requireAsSent();
+    copy().flash.requireAsSent();
     var definitions = new Definitions(libvirt);
     Definition definition = definitions.read(domain);
     notes.change(domain.name(), attempt, note -> note.owing(definition.autostart()));
@@ -333,53 +168,19 @@ final class Departure implements ReadableByteChannel {
     }
   }
 
-  private void requireStoppedAsSent() throws IOException {
-    if (!RunState.of(libvirt.monitor(domain)).equals("postmigrate")
-        || libvirt.state(domain) != State.MIGRATING
-        || !liveDigest().equals(digestAtStop)) {
-      throw new IOException(domain.name() + " was changed or resumed in its pause");
-    }
-  }
-
-  private String liveDigest() throws IOException {
+  final String liveDigest() throws IOException {
     return Description.liveDigest(libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_MIGRATABLE));
   }
 
   @Override
   public boolean isOpen() {
-    return open.get() && copy.isOpen();
+    return open.get() && copy().isOpen();
   }
 
   @Override
   public void close() {
     if (open.getAndSet(false)) {
-      Thread.startVirtualThread(() -> {
-        end();
-        reboot.watch(performed::isDone);
-      });
-    }
-  }
-
-  /**
-   * libvirt answers a broken copy by resuming the guest, whoever stopped it. So a final copy is
-   * drained instead.
-   */
-  private void end() {
-    try (copy) {
-      if (performed.isDone() || panicked) {
-        return;
-      } else if (!stopped) {
-        if (libvirt.state(domain) != State.MIGRATING) {
-          return;
-        }
-        copy.stop(() -> {});
-      }
-      var scratch = ByteBuffer.allocate(SCRATCH_BYTES);
-      while (copy.read(scratch) >= 0) {
-        scratch.clear();
-      }
-    } catch (IOException e) {
-      LOG.debug("the final copy of {} was broken", domain.name(), e);
+      end();
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,8 @@ public final class Libvirt implements Closeable {
   private static final int CONTROL_OCCUPIED = 2;
   private static final int BY_PATTERN = 1;
   private static final int RUNNING_SINCE_FAILED_MIGRATION = 6;
+  private static final int PAUSED_BY_USER = 1;
+  private static final int PAUSED_FROM_SNAPSHOT = 9;
 
   /** Removes a saved image and a shut-off domain's checkpoints, and keeps NVRAM and TPM files. */
   private static final int UNDEFINE_FLAGS = 1 | 2 | 8 | 16 | 64;
@@ -155,6 +158,13 @@ public final class Libvirt implements Closeable {
       case 6 -> State.CRASHED;
       default -> State.HALTED;
     };
+  }
+
+  /** Whether it is paused by a client's order, or as the snapshot was that it was reverted to. */
+  boolean isPausedByUser(Domain domain) throws IOException {
+    XdrReader reply = call(Procedure.STATE, on(domain).integer(0));
+    return reply.integer() == 3
+        && Set.of(PAUSED_BY_USER, PAUSED_FROM_SNAPSHOT).contains(reply.integer());
   }
 
   /** Whether it runs only because libvirt has resumed it after a migration that failed. */

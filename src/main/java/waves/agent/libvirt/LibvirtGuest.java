@@ -41,6 +41,7 @@ import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.FlashWatch;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
@@ -64,7 +65,7 @@ import waves.agent.storage.Tokens;
 final class LibvirtGuest implements DrivenGuest {
   /** Those of QEMU's events that it must hear. */
   static final String EVENTS =
-      "STOP|RESUME|RESET|POWERDOWN|" + FlashWatch.EVENT + "|" + Departure.CAUSES;
+      "STOP|RESUME|RESET|POWERDOWN|" + FlashWatch.EVENT + "|" + LiveDeparture.CAUSES;
 
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtGuest.class);
   static final Duration HUNG_AFTER = Duration.ofSeconds(5);
@@ -96,6 +97,9 @@ final class LibvirtGuest implements DrivenGuest {
 
   /** No job keeps a resize out while the destination starts. */
   private volatile @Nullable Map<String, Long> describedSizes;
+
+  /** Why the guest was not executing when it was described, or null if it was. */
+  private volatile @Nullable Idle describedIdle;
 
   /** The stored definition as it was described, the files that move, and all their names. */
   private volatile String describedXml = "";
@@ -243,9 +247,9 @@ final class LibvirtGuest implements DrivenGuest {
       }
       return Optional.empty();
     }
-    int vcpus = state == State.RUNNING ? size.vcpus() : 0;
+    Guest.State found = classify(domain, state);
     return Optional.of(
-        new Guest(vm, classify(domain, state), size.memoryBytes(), vcpus)
+        new Guest(vm, found, size.memoryBytes(), found.isInService() ? size.vcpus() : 0)
             .withUuid(domain.uuid().toString()));
   }
 
@@ -256,7 +260,7 @@ final class LibvirtGuest implements DrivenGuest {
     }
     Note note = notes.read(vm).filter(Note::neverRan).orElse(null);
     if (note == null || !custody().owns(domain, note.attempt())) {
-      return Guest.State.STOPPED;
+      return idleGuests().classify(domain);
     }
     boolean whole = !state.isUnfinished() || (under != null && under.isWhole());
     return whole && !preparing ? Guest.State.RECEIVED : Guest.State.RECEIVING;
@@ -265,7 +269,11 @@ final class LibvirtGuest implements DrivenGuest {
   /** Its state, with all that can be told beforehand against a live move. */
   Optional<Guest> examine(Optional<String> hostObjection) throws IOException {
     Guest guest = inspect().orElse(null);
-    if (guest == null || guest.state() != Guest.State.RUNNING) {
+    if (guest != null
+        && guest.state() == Guest.State.STOPPED
+        && active() instanceof Domain domain) {
+      return Optional.of(guest.withObstacle(idleGuests().obstacle(domain)));
+    } else if (guest == null || !guest.state().isInService()) {
       return Optional.ofNullable(guest);
     }
     if (departure == null
@@ -301,7 +309,8 @@ final class LibvirtGuest implements DrivenGuest {
       }
       QemuCommands qmp = client().monitor(domain);
       requireLibvirtAllows(domain, qmp);
-      Optional<String> standing = RunState.obstacle(qmp);
+      idleGuests().noteRunning(domain);
+      Optional<String> standing = stateObstacle(domain, idleness(domain));
       standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
       standing = standing.isPresent() ? standing : memoryRisk(domain);
@@ -372,7 +381,7 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   waves.control.proto.Guest usedParts() throws IOException {
-    Element definition = Xml.parse(client().xml(requireRunning(), 0));
+    Element definition = Xml.parse(client().xml(requireInService(), 0));
     var used = waves.control.proto.Guest.newBuilder();
     used.setHasLocalState(StateFiles.anyIsLocal(definition, attachment.host(client()).places()));
     Cards.vlans(definition).ifPresent(used::setVlans);
@@ -433,13 +442,15 @@ final class LibvirtGuest implements DrivenGuest {
 
   @Override
   public long sample(double windowS) throws IOException {
-    Domain domain = requireRunning();
-    return pacing.sample(client().monitor(domain), client().usedMemoryBytes(domain), windowS);
+    Domain domain = requireInService();
+    return idleness(domain) != null
+        ? 0
+        : pacing.sample(client().monitor(domain), client().usedMemoryBytes(domain), windowS);
   }
 
   @Override
   public Monitoring.Pages samplePages(int mostBytes) throws IOException {
-    Domain domain = requireRunning();
+    Domain domain = requireInService();
     return PageSample.take(
         client().monitor(domain),
         (address, bytes) -> client().peek(domain, address, bytes),
@@ -447,11 +458,14 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   Description describe() throws IOException {
-    Domain domain = requireRunning();
+    Domain domain = requireInService();
     // The copy of an agent that has just died lasts until its keeper has looked at the guest.
     var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
     requireFit(objection(domain));
     images.requireStorageAnswers(client().monitor(domain));
+    Idle idle = idleness(domain);
+    requireNone(stateObstacle(domain, idle));
+    describedIdle = idle;
     risks.forget();
     requireNone(risks.obstacle(wary(domain)));
     requireNone(
@@ -482,7 +496,8 @@ final class LibvirtGuest implements DrivenGuest {
         Cpu.of(client(), domain),
         stored.as(offered),
         new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, files, offered),
-        chains);
+        chains,
+        idle);
   }
 
   private Optional<String> memoryRisk(Domain domain) throws IOException {
@@ -573,23 +588,42 @@ final class LibvirtGuest implements DrivenGuest {
     }
     jobs.lock();
     try {
-      Domain domain = requireRunning();
+      Domain domain = requireInService();
       Libvirt libvirt = client();
       if (!destinationsNvram.isEmpty()) {
         attachment.nvramFiles.expectDeparture(
             domain, attempt, attachment.host(libvirt), destinationsNvram);
       }
-      custody().depart(domain, attempt);
+      Idle idle = idleness(domain);
+      if (idle != describedIdle) {
+        throw new IOException(vm + " was paused or resumed while its destination started");
+      }
+      custody().depart(domain, attempt, idle);
       try {
         String offered = attachment.offers.of(vm).xml();
-        String live = new Phases(libvirt).begin(domain, hasMovableDisks(domain), offered).xml();
+        var phases = new Phases(libvirt);
+        boolean unshared = hasMovableDisks(domain);
+        String live =
+            (idle == null
+                    ? phases.begin(domain, unshared, offered)
+                    : phases.dryRun(domain, unshared, offered))
+                .xml();
         if (!Description.liveDigest(live).equals(given.digest())
             || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
           throw new IOException(vm + " was changed while its destination started");
         }
 
-        var begun =
-            new Departure(libvirt, domain, attempt, live, given.cookie(), attachment, pacing);
+        if (idle == null) {
+          // Its owner may have suspended it just before the job began to hold that back.
+          RunState.requireRunning(vm, libvirt.monitor(domain));
+        } else if (idle == Idle.ASLEEP) {
+          libvirt.monitor(domain).call("stop");
+        }
+        Departure begun =
+            idle == null
+                ? new LiveDeparture(
+                    libvirt, domain, attempt, live, given.cookie(), attachment, pacing)
+                : new IdleDeparture(libvirt, domain, attempt, attachment);
         departure = begun;
         return begun;
       } catch (IOException e) {
@@ -648,6 +682,9 @@ final class LibvirtGuest implements DrivenGuest {
       under.close();
     } else {
       endDeparture();
+      if (active() instanceof Domain domain) {
+        custody().endIdleSending(domain);
+      }
     }
   }
 
@@ -711,7 +748,7 @@ final class LibvirtGuest implements DrivenGuest {
           && latestReception instanceof Reception reception) {
         return reception.chains(libvirt);
       }
-      Element live = Xml.parse(libvirt.xml(requireRunning(), 0));
+      Element live = Xml.parse(libvirt.xml(requireInService(), 0));
       List<String> aliases = DomainDisks.elements(live).stream().map(DomainDisks::alias).toList();
       return DomainDisks.chains(live, aliases, libvirt);
     }
@@ -766,11 +803,11 @@ final class LibvirtGuest implements DrivenGuest {
     }
     Note note = notes.read(vm, attempt).orElse(null);
     boolean arrives = note != null && note.neverRan();
-    if (arrives) {
-      finishArrival(domain);
+    if (note != null && arrives) {
+      finishArrival(domain, note);
     }
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
-    if (note != null && note.stage() != Note.Stage.RUNNING) {
+    if (note != null && note.stage() != Note.Stage.RUNNING && note.idle() == null) {
       attachment.runErrand(() -> GuestClock.catchUp(attachment, domain, note.age()));
     }
     if (arrives) {
@@ -828,21 +865,31 @@ final class LibvirtGuest implements DrivenGuest {
   @Override
   public void pause(long attempt) throws IOException {
     Domain domain = ownCopy(attempt);
-    if (domain != null && state(domain) == State.RUNNING) {
-      notes.change(vm, attempt, note -> note.at(Note.Stage.PAUSED));
-      client().suspend(domain);
+    if (domain != null && classify(domain, state(domain)).isInService()) {
+      Idle idle = idleness(domain);
+      notes.change(vm, attempt, note -> note.at(Note.Stage.PAUSED).keptAs(idle));
+      if (state(domain) == State.RUNNING) {
+        client().suspend(domain);
+      } else {
+        client().monitor(domain).call("stop"); // libvirt refuses to suspend a guest that sleeps.
+      }
     }
   }
 
   /** After this, the copy outlives its agent and its daemon. */
-  private void finishArrival(Domain domain) throws IOException {
+  private void finishArrival(Domain domain, Note note) throws IOException {
     Arrival under = arrival;
     if (under != null && under.isWhole()) {
       under.bootFiles.requireTpms();
+      if (note.idle() == Idle.PAUSED) {
+        // Finish hands a paused guest to its owner, who may resume it at once.
+        custody().noteOrder(note.attempt());
+      }
       arrival = null;
       try {
         new Phases(client()).finish(vm, under.awaitFullState());
       } catch (Refused e) {
+        notes.write(note);
         throw new ResumeRefusedException(String.valueOf(e.getMessage()), e);
       }
     } else if (state(domain).isUnfinished()) {
@@ -865,8 +912,8 @@ final class LibvirtGuest implements DrivenGuest {
       endDeparture(attempt);
       Domain domain = ownCopy(attempt);
       State state = state(domain);
-      if (state == State.RUNNING) {
-        throw new ForeignCopyException(vm + " is running here");
+      if (domain != null && classify(domain, state).isInService()) {
+        throw new ForeignCopyException(vm + " is in its owner's hands here");
       }
       if (domain != null
           && state.isUnfinished()
@@ -896,8 +943,8 @@ final class LibvirtGuest implements DrivenGuest {
       endDeparture(attempt);
       endArrival(attempt);
       if (ended instanceof Departure over && ending == Ending.STAYED && owns(over.attempt)) {
-        Polling.await(Libvirt.PATIENCE, vm, "end its stream", over.copy::isOver);
-        over.copy.disarm(client().monitor(over.domain));
+        Polling.await(Libvirt.PATIENCE, vm, "end its stream", over.copy()::isOver);
+        over.copy().disarm(client().monitor(over.domain));
       }
       ended = null;
       if (notes.read(vm).map(note -> note.attempt() == attempt).orElse(true)) {
@@ -1035,14 +1082,37 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  private Domain requireRunning() throws IOException {
+  /** Returns the domain if it runs or is {@link Idle}. */
+  private Domain requireInService() throws IOException {
     Domain domain = active();
-    if (domain == null || state(domain) != State.RUNNING) {
+    if (domain != null && idleness(domain) != null) {
+      return domain;
+    } else if (domain == null || state(domain) != State.RUNNING) {
       throw new IOException(vm + " is not running here");
     }
-    // libvirt also says so of a guest that sleeps since a failed copy, or that waits to reboot.
+    // libvirt also says so of a guest that waits to reboot.
     RunState.requireRunning(vm, client().monitor(domain));
     return domain;
+  }
+
+  private @Nullable Idle idleness(Domain domain) throws IOException {
+    return idleGuests().idleness(domain);
+  }
+
+  private IdleGuests idleGuests() throws IOException {
+    return new IdleGuests(client(), notes);
+  }
+
+  /** Why the guest cannot move in the state that it has, if it cannot. */
+  private Optional<String> stateObstacle(Domain domain, @Nullable Idle idle) throws IOException {
+    if (idle == null) {
+      return RunState.obstacle(client().monitor(domain));
+    } else if (Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
+      return Optional.of(
+          "it is paused or asleep, and a server of Nova's moves only while it runs: run `openstack"
+              + " server unpause`, or wake it");
+    }
+    return idle.obstacle(client().monitor(domain));
   }
 
   private @Nullable Domain active() throws IOException {

@@ -188,7 +188,7 @@ final class LibvirtHost extends DrivenHost
       Need.Host host = attachment.host(libvirt);
       for (Domain domain : libvirt.active()) {
         try {
-          if (libvirt.state(domain) != Libvirt.State.RUNNING
+          if (libvirt.state(domain).isUnfinished()
               || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0) {
             continue; // libvirt would hold back its definition.
           }
@@ -336,7 +336,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public void throttle(String vm, double percent) throws IOException {
-    of(vm).pacing.throttle(of(vm).departure().copy, percent);
+    of(vm).pacing.throttle(of(vm).departure().copy(), percent);
   }
 
   @Override

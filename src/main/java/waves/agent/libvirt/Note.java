@@ -1,8 +1,10 @@
 package waves.agent.libvirt;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.DiskLayout;
+import waves.agent.qemu.Idle;
 
 /**
  * What a later agent must know of an attempt's copy here. Each stage is noted before it is true.
@@ -14,6 +16,7 @@ import waves.agent.qemu.DiskLayout;
  * @param disks the same, for as long as they are the attempt's to mend
  * @param beganEpochMs when the attempt began here, or 0 if that is not known
  * @param files those that the copy runs with, which a dead one's definition need not name
+ * @param idle why the guest was not executing when the attempt began, or null if it was running
  */
 record Note(
     String vm,
@@ -25,7 +28,8 @@ record Note(
     @Nullable MigrationSettings settings,
     @Nullable DiskLayout disks,
     long beganEpochMs,
-    Ownership.@Nullable Taken files) {
+    Ownership.@Nullable Taken files,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Idle idle) {
   /** How far the copy has come. */
   enum Stage {
     /** The attempt has not stopped it, or has run it since. */
@@ -61,21 +65,31 @@ record Note(
 
   Note at(Stage next) {
     return new Note(
-        vm, attempt, arriving, next, domain, owed, settings, disks, beganEpochMs, files);
+        vm, attempt, arriving, next, domain, owed, settings, disks, beganEpochMs, files, idle);
   }
 
   Note of(Domain started) {
     return new Note(
-        vm, attempt, arriving, stage, started, owed, settings, disks, beganEpochMs, files);
+        vm, attempt, arriving, stage, started, owed, settings, disks, beganEpochMs, files, idle);
   }
 
   Note withoutDisks() {
     return new Note(
-        vm, attempt, arriving, stage, domain, owed, settings, null, beganEpochMs, files);
+        vm, attempt, arriving, stage, domain, owed, settings, null, beganEpochMs, files, idle);
   }
 
   Note owing(Autostart held) {
     return new Note(
-        vm, attempt, arriving, stage, domain, held, settings, disks, beganEpochMs, files);
+        vm, attempt, arriving, stage, domain, held, settings, disks, beganEpochMs, files, idle);
+  }
+
+  /** The guest is its owner's again, so what it was when the attempt began no longer counts. */
+  Note released() {
+    return at(Stage.RUNNING).keptAs(null);
+  }
+
+  Note keptAs(@Nullable Idle found) {
+    return new Note(
+        vm, attempt, arriving, stage, domain, owed, settings, disks, beganEpochMs, files, found);
   }
 }

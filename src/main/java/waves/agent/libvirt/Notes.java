@@ -106,6 +106,7 @@ final class Notes {
                 null,
                 null,
                 0,
+                null,
                 null));
       }
       Files.delete(earlier.file(vm, "unrun"));

@@ -211,6 +211,32 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
     new Definitions(libvirt).noteNvramWritten(domain);
   }
 
+  /**
+   * Has the QEMU of a guest that arrives paused write the variables in its {@link Label}. By
+   * itself, QEMU writes its NVRAM only when the guest first runs, which may be never.
+   *
+   * @param scratch a path that QEMU can read
+   */
+  void writePaused(Domain domain, Libvirt libvirt, Path scratch) throws IOException {
+    if (new Definitions(libvirt).label(domain).map(Label::flash).orElse(null)
+        instanceof String flash) {
+      Nvram nvram =
+          Nvram.unpack(
+              DomainDisks.nvram(Xml.parse(libvirt.xml(domain, 0))),
+              FlashKey.decrypt(flash, lasting));
+      try {
+        if (nvram.isUnfinished()) {
+          nvram.writeThrough(libvirt.monitor(domain), scratch);
+        }
+      } catch (IOException e) {
+        LOG.warn(
+            "an NVRAM is written only when its guest is resumed vm={} cause=\"{}\"",
+            domain.name(),
+            e.toString());
+      }
+    }
+  }
+
   /** libvirt copies a domain's template before it looks for its firmware, which this one lacks. */
   private synchronized void copy(Path from, Path to, Libvirt libvirt) throws IOException {
     if (Files.isRegularFile(to) && ImageLocks.isOpen(to)) {

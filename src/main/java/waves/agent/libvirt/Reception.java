@@ -116,7 +116,8 @@ final class Reception {
             null,
             null,
             System.currentTimeMillis(),
-            Ownership.Taken.by(live, libvirt)));
+            Ownership.Taken.by(live, libvirt),
+            description.paused()));
     if (!found) { // One that is here is replaced only at the stop, so most aborts leave it alone.
       keep(described);
     }

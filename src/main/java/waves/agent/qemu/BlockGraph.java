@@ -25,6 +25,9 @@ public final class BlockGraph {
   /** The children of drives, devices and jobs, any of which may have the name of a node. */
   private final Map<String, Map<String, String>> ofUsers = new HashMap<>();
 
+  /** For each drive, device or export that has a node, what it may do with that node now. */
+  final List<List<String>> permissions = new ArrayList<>();
+
   public BlockGraph(QemuCommands qmp) throws IOException {
     JsonNode graph = qmp.call("x-debug-query-block-graph");
     Map<Long, String> names = new HashMap<>();
@@ -39,6 +42,9 @@ public final class BlockGraph {
     }
     for (JsonNode edge : graph.path("edges")) {
       long parent = edge.path("parent").asLong();
+      if (edge.path("name").asText().equals("root")) {
+        permissions.add(edge.path("perm").valueStream().map(JsonNode::asText).toList());
+      }
       (others.contains(parent) ? ofUsers : children)
           .computeIfAbsent(names.get(parent), _ -> new HashMap<>())
           .put(edge.path("name").asText(), names.get(edge.path("child").asLong()));

@@ -1,5 +1,6 @@
 package waves.agent.qemu;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Keeps others from changing a guest's disks in its switchover. The destination would know nothing
@@ -29,6 +31,12 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
 
   static final String PREFIX = "waves-latch-";
   private static final int CLUSTER_BITS = 9;
+
+  /** QEMU's refusal of a resume names the fence, so the name explains it to the guest's owner. */
+  private static final String FENCE = PREFIX + "guest-is-moving";
+
+  /** The other nodes of a diskless guest's fence rest on this one, which sorts after them. */
+  private static final String EMPTY = PREFIX + "zeros";
 
   /**
    * It is for just before the stop.
@@ -60,25 +68,85 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
   private static void forbidWrites(QemuCommands qmp, List<String> images) throws IOException {
     for (int i = 0; i < images.size(); i++) {
       try {
-        qmp.call(
-            "blockdev-add",
-            Map.of(
-                "driver",
-                "blkdebug",
-                "node-name",
-                PREFIX + "lower-" + i,
-                "read-only",
-                true,
-                "active",
-                false,
-                "image",
-                images.get(i),
-                "unshare-child-perms",
-                List.of("write", "write-unchanged")));
+        forbidWrites(qmp, PREFIX + "lower-" + i, images.get(i));
       } catch (QemuCommands.Refusal refusal) {
         // The image has a writer, or this QEMU is older than 10.0. Its job is cancelled later.
       }
     }
+  }
+
+  private static void forbidWrites(QemuCommands qmp, String name, String image) throws IOException {
+    qmp.call(
+        "blockdev-add",
+        Map.of(
+            "driver",
+            "blkdebug",
+            "node-name",
+            name,
+            "read-only",
+            true,
+            "active",
+            false,
+            "image",
+            image,
+            "unshare-child-perms",
+            List.of("write", "write-unchanged")));
+  }
+
+  /**
+   * Makes QEMU refuse {@code cont} until the latches are {@linkplain #open opened}, whatever
+   * becomes of the agent. The guest's disks must have been given up.
+   *
+   * <p>{@code cont} first takes every block node back, and fails if one cannot be taken. So the
+   * files of each writable disk get an unused filter that shares no writes.
+   */
+  public static void fence(QemuCommands qmp) throws IOException {
+    var graph = new BlockGraph(qmp);
+    List<String> files =
+        writableDisks(qmp.call("query-block")).stream()
+            .flatMap(disk -> graph.leavesOf(disk).stream())
+            .distinct()
+            .toList();
+    for (int i = 0; i < files.size(); i++) {
+      forbidWrites(qmp, FENCE + Integer.toString(i, Character.MAX_RADIX), files.get(i));
+    }
+    if (files.isEmpty()) {
+      // A raw node with a size of its own cannot be active while another may resize its file.
+      qmp.call("blockdev-add", Map.of("driver", "null-co", "node-name", EMPTY));
+      Disks.add(
+          qmp,
+          Map.of("driver", "raw", "node-name", FENCE, "file", EMPTY, "size", 0, "active", false));
+      qmp.call(
+          "blockdev-add",
+          Map.of(
+              "driver",
+              "blkdebug",
+              "node-name",
+              FENCE + "0",
+              "image",
+              EMPTY,
+              "take-child-perms",
+              List.of("write", "resize")));
+    }
+  }
+
+  /**
+   * False for a guest whose disks are all read-only. Once a guest has any disk, QEMU 10.0 may skip
+   * the nodes that belong to no disk when it takes them back. A disk that has been given up tells
+   * nothing, and was judged before that.
+   */
+  static boolean canFence(QemuCommands qmp) throws IOException {
+    List<List<String>> drives = new BlockGraph(qmp).permissions;
+    return drives.isEmpty()
+        || drives.stream().anyMatch(drive -> drive.isEmpty() || drive.contains("write"));
+  }
+
+  private static List<String> writableDisks(JsonNode drives) {
+    return drives
+        .valueStream()
+        .filter(drive -> drive.has("qdev") && !drive.at("/inserted/ro").asBoolean(true))
+        .map(drive -> drive.at("/inserted/node-name").asText())
+        .toList();
   }
 
   /** Latches one disk for a pass of its copy. The latch is removed with the holders of bitmaps. */
@@ -153,7 +221,7 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
 
   /** Removes them all, whichever agent has left them. */
   public static void open(QemuCommands qmp) throws IOException {
-    for (String node : new BlockGraph(qmp).nodes) {
+    for (String node : new TreeSet<>(new BlockGraph(qmp).nodes)) {
       if (isLatch(node)) {
         qmp.call("blockdev-del", Map.of("node-name", node));
       }

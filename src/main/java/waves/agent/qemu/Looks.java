@@ -20,12 +20,15 @@ final class Looks {
   private static final double LONGEST_GAP_S = 0.5;
 
   private final QemuCommands qmp;
-  private final boolean emulated;
+  private final boolean wholeRounds;
   private boolean prompted;
 
-  Looks(QemuCommands qmp) throws IOException {
+  /**
+   * An {@link Idle} guest is sent in one whole round, which leaves no memory for the final copy.
+   */
+  Looks(QemuCommands qmp, boolean idle) throws IOException {
     this.qmp = qmp;
-    emulated = QemuFeatures.emulates(qmp);
+    wholeRounds = idle || QemuFeatures.emulates(qmp);
   }
 
   /** Takes charge of a migration that has just begun. */
@@ -39,7 +42,7 @@ final class Looks {
   }
 
   double sweepS() {
-    return emulated ? 0 : SWEEP_MS / 1000.0;
+    return wholeRounds ? 0 : SWEEP_MS / 1000.0;
   }
 
   /**
@@ -60,7 +63,7 @@ final class Looks {
   }
 
   private void setUsualThreshold() throws IOException {
-    if (emulated) {
+    if (wholeRounds) {
       setThreshold(1);
     } else {
       set(SWEEP_MS, 0);

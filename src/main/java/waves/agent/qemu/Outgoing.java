@@ -25,10 +25,15 @@ import waves.agent.hypervisor.Progress;
  * and makes the final copy unasked. So the {@link SourceSocket} lets only the agent's own stop
  * finish the migration. Any other fails, and QEMU leaves the guest as it was. A suspended guest
  * could never be woken at a source that had finished.
+ *
+ * <p>An {@link Idle} guest's migration waits at its {@link PreSwitchover} for the order to stop. It
+ * then makes its final copy, and is kept waiting for its return path until the driver cancels it.
  */
 public final class Outgoing implements ReadableByteChannel {
   public static final String AUTO_CONVERGE = "auto-converge";
   public static final String SWITCHOVER_ACK = "switchover-ack";
+
+  public static final String RESUMED = "the guest was resumed during its copy";
 
   /** The capabilities that hold a copy. */
   public static final List<String> HOLD = List.of("return-path", SWITCHOVER_ACK);
@@ -72,6 +77,9 @@ public final class Outgoing implements ReadableByteChannel {
 
   /** See {@link Launch#leavesSwitchover}. */
   private volatile boolean switchesOver;
+
+  /** See {@link #startIdle}. */
+  private volatile boolean idle;
 
   /** QEMU has been let into its final copy, or will never be. */
   private volatile CompletableFuture<Boolean> passed = CompletableFuture.completedFuture(true);
@@ -165,15 +173,33 @@ public final class Outgoing implements ReadableByteChannel {
       long memoryBytes,
       Watchdog watchdog)
       throws IOException {
-    boolean canThrottle = pacing.expectsThrottle();
+    Watchdog ifThrottled = pacing.expectsThrottle() ? watchdog : null;
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
-    var looks = new Looks(qmp);
+    return begin(qmp, path, launch, rounds, ifThrottled, false);
+  }
+
+  /** Begins the migration of an {@link Idle} guest, which QEMU must have in the state paused. */
+  public static Outgoing startIdle(QemuCommands qmp, Path path, long memoryBytes)
+      throws IOException {
+    return begin(
+        qmp, path, launch(qmp, path), new Rounds(memoryBytes, false, 0, nowS()), null, true);
+  }
+
+  private static Outgoing begin(
+      QemuCommands qmp,
+      Path path,
+      Launch launch,
+      Rounds rounds,
+      @Nullable Watchdog watchdog,
+      boolean idle)
+      throws IOException {
+    var looks = new Looks(qmp, idle);
     var flash = new FlashWatch(qmp);
     boolean disksAtRisk = Disks.anyIsAtRisk(qmp);
     double beganAtS = nowS();
     Outgoing outgoing;
-    if (canThrottle) {
+    if (watchdog != null) {
       Watchdog.Watched watched = watchdog.start(qmp, path, launch);
       outgoing = new Outgoing(qmp, watched.socket(), path, rounds, looks, flash, watched);
     } else {
@@ -181,6 +207,7 @@ public final class Outgoing implements ReadableByteChannel {
           new Outgoing(
               qmp, SourceSocket.accept(qmp, path, launch, false), path, rounds, looks, flash, null);
     }
+    outgoing.idle = idle;
     outgoing.readAtS = beganAtS;
     outgoing.disksAtRisk = disksAtRisk;
     outgoing.switchesOver = launch.leavesSwitchover();
@@ -215,13 +242,14 @@ public final class Outgoing implements ReadableByteChannel {
   public Progress progress() throws IOException {
     requireOpen();
     if (stopping) {
-      return rounds.afterStop(readBytes.get()).withSweep(sweepS());
+      return rounds.afterStop(readBytes.get()).withSweep(sweepS()).withIdle(idle);
     }
     JsonNode migration = qmp.call("query-migrate");
     String status = migration.path("status").asText();
     if (status.startsWith("cancel")) {
       throw ended("QEMU's migration was cancelled");
-    } else if (status.equals("device") || (switchesOver && status.equals("pre-switchover"))) {
+    } else if (status.equals("device")
+        || (switchesOver && !idle && status.equals("pre-switchover"))) {
       abandon("the guest was stopped, or suspended itself, during its copy");
       requireOpen();
     }
@@ -231,7 +259,7 @@ public final class Outgoing implements ReadableByteChannel {
     if (canThrottle()) {
       looks.keepFrequent(migration, nowS() - rounds.lookedAtS());
     }
-    return progress.withSweep(sweepS());
+    return progress.withSweep(sweepS()).withIdle(idle);
   }
 
   /**
@@ -259,6 +287,10 @@ public final class Outgoing implements ReadableByteChannel {
     var _ = closed.thenRunAsync(step, Thread::startVirtualThread);
   }
 
+  boolean isIdle() {
+    return idle;
+  }
+
   public boolean canThrottle() {
     return watchdog != null;
   }
@@ -273,18 +305,27 @@ public final class Outgoing implements ReadableByteChannel {
     setThrottle(qmp, throttlePct, 1);
   }
 
-  /** Has the guest stopped, and then lets the stream end. If that fails, so does the copy. */
+  /**
+   * Has the guest stopped, and then lets the stream end. If that fails, so does the copy. For an
+   * idle guest, {@code stop} runs once QEMU refuses {@code cont}, and must give the disks up.
+   */
   public void stop(Stop stop) throws IOException {
     requireOpen();
     stopping = true;
     stopOrdered.countDown();
     try {
+      if (idle && !PreSwitchover.isReached(qmp)) {
+        requireOpen();
+        throw new IOException("QEMU ended the migration");
+      }
       stop.run();
       requireOpen();
       if (switchesOver) {
         passed = CompletableFuture.supplyAsync(this::pass, Thread::startVirtualThread);
       }
-      socket.release();
+      if (!idle) {
+        socket.release();
+      }
     } catch (IOException e) {
       abandon(String.valueOf(e.getMessage()));
       throw e;
@@ -294,6 +335,11 @@ public final class Outgoing implements ReadableByteChannel {
   private boolean pass() {
     try {
       PreSwitchover.pass(qmp, () -> hasBlockJob);
+      if (idle) {
+        PreSwitchover.awaitFinalCopy(qmp);
+        DiskLatches.fence(qmp);
+        socket.endHere();
+      }
       return true;
     } catch (IOException e) {
       abandon(String.valueOf(e.getMessage()));
@@ -307,6 +353,8 @@ public final class Outgoing implements ReadableByteChannel {
     String name = event.path("event").asText();
     if (name.equals("SUSPEND")) {
       abandon("the guest suspended itself during its copy");
+    } else if (name.equals("RESUME") && idle) {
+      abandon(RESUMED);
     } else if (name.equals("STOP") && !stopping) {
       abandon("the guest was stopped during its copy");
     } else if (name.equals("JOB_STATUS_CHANGE")
@@ -332,7 +380,7 @@ public final class Outgoing implements ReadableByteChannel {
       requireOpen();
       throw e;
     }
-    if (read < 0 && !socket.isReleased()) {
+    if (read < 0 && !socket.isWhole()) {
       requireOpen();
       socket.close();
       String cause = qmp.call("query-migrate").path("error-desc").asText();
@@ -361,7 +409,12 @@ public final class Outgoing implements ReadableByteChannel {
       return;
     }
     boolean released = socket.isReleased();
-    if (released && disksAtRisk && switchesOver) {
+    if (idle && socket.isWhole()) {
+      // The socket stays open: QEMU would try to take the disks back if the migration broke.
+      socket.shut();
+      Thread.startVirtualThread(socket::drain);
+      over.complete(true);
+    } else if (released && disksAtRisk && switchesOver) {
       // If it broke, QEMU would take the disks back at once, whether or not their storage answers.
       socket.shut();
       endAfter(socket::drain);

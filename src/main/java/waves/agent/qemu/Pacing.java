@@ -29,7 +29,7 @@ public final class Pacing {
   public void throttle(Outgoing copy, double percent) throws IOException {
     if (copy.canThrottle()) {
       copy.throttle(percent);
-    } else if (percent >= 1) {
+    } else if (percent >= 1 && !copy.isIdle()) {
       throw new IOException(
           "QEMU throttles only a copy that was begun for it, as the next will be");
     }

@@ -42,13 +42,27 @@ final class PreSwitchover {
     }
   }
 
+  /**
+   * Waits until QEMU has written the whole of its final copy. It holds its global lock from the
+   * moment that it takes this status until then, so its monitor cannot report the status earlier.
+   */
+  static void awaitFinalCopy(QemuCommands qmp) throws IOException {
+    if (!reaches(qmp, "device")) {
+      throw new IOException("QEMU ended the migration during its final copy");
+    }
+  }
+
   /** Returns false if the migration ends first. */
-  private static boolean isReached(QemuCommands qmp) throws IOException {
+  static boolean isReached(QemuCommands qmp) throws IOException {
+    return reaches(qmp, STATUS);
+  }
+
+  private static boolean reaches(QemuCommands qmp, String status) throws IOException {
     for (Duration wait = FIRST_WAIT;
         ;
         wait = Comparators.min(wait.plus(FIRST_WAIT), LONGEST_WAIT)) {
       JsonNode migration = qmp.call("query-migrate");
-      if (migration.path("status").asText().equals(STATUS)) {
+      if (migration.path("status").asText().equals(status)) {
         return true;
       } else if (RunState.isOver(migration)) {
         return false;

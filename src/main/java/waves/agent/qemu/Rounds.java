@@ -40,7 +40,7 @@ final class Rounds {
     String status = migration.path("status").asText();
     if (status.equals("setup")) {
       return latest;
-    } else if (!status.equals("active")) {
+    } else if (!status.equals("active") && !status.equals("pre-switchover")) {
       throw new IOException(
           "QEMU's migration is %s: %s".formatted(status, migration.path("error-desc").asText()));
     }
@@ -82,7 +82,8 @@ final class Rounds {
             pastRoundOne ? dirty.trustedBytesPerS() : 0,
             emptyBytes,
             migration.path("cpu-throttle-percentage").asInt(),
-            0);
+            0,
+            false);
     return latest;
   }
 

@@ -9,6 +9,9 @@ import java.util.Set;
 public final class RunState {
   private static final Set<String> NOT_MIGRATING = Set.of("", "completed", "failed", "cancelled");
 
+  /** The obstacle of a stopped copy that may be older than its disks. */
+  public static final String LEFT_BY_MIGRATION = "it was left paused by a migration";
+
   private RunState() {}
 
   public static String of(QemuCommands qmp) throws IOException {
@@ -19,7 +22,20 @@ public final class RunState {
   public static Optional<String> obstacle(QemuCommands qmp) throws IOException {
     return Optional.of(of(qmp))
         .filter(runState -> !runState.equals("running"))
-        .map(runState -> "it is not running, and QEMU gives its state as " + runState);
+        .map(RunState::words);
+  }
+
+  /** Says, for an operator, why a guest in this run state is neither running nor {@link Idle}. */
+  public static String words(String runState) {
+    return switch (runState) {
+      case "paused", "postmigrate", "finish-migrate" -> LEFT_BY_MIGRATION;
+      case "io-error" -> "it is paused by a disk error, and its storage must be mended";
+      case "guest-panicked" -> "its operating system has crashed";
+      case "prelaunch" -> "it is paused, and has not run since its start or reset";
+      case "shutdown" -> "its operating system has shut down";
+      case "suspended" -> "it is suspended to RAM";
+      default -> "it is stopped, and QEMU gives its state as " + runState;
+    };
   }
 
   public static void requireRunning(String vm, QemuCommands qmp) throws IOException {

@@ -36,6 +36,7 @@ final class SourceSocket {
   private final ByteBuffer held = ByteBuffer.allocate(1);
   private volatile boolean released;
   private volatile boolean shut;
+  private volatile boolean written;
 
   SourceSocket(SocketChannel socket) throws IOException {
     this.socket = socket;
@@ -90,6 +91,20 @@ final class SourceSocket {
     selector.wakeup();
   }
 
+  /**
+   * QEMU has written its whole stream, which ends with what the socket holds now. The migration
+   * goes on waiting for its return path, and so never completes.
+   */
+  void endHere() {
+    written = true;
+    selector.wakeup();
+  }
+
+  /** Whether the reader is given the stream up to its last byte. */
+  boolean isWhole() {
+    return released || written;
+  }
+
   Path path() throws IOException {
     return ((UnixDomainSocketAddress) socket.getLocalAddress()).getPath();
   }
@@ -102,7 +117,8 @@ final class SourceSocket {
   synchronized int read(ByteBuffer into) throws IOException {
     int from = into.position();
     while (into.hasRemaining() && into.position() == from) {
-      boolean whole = released;
+      boolean isWritten = written;
+      boolean whole = released || isWritten;
       if (shut) {
         throw new ClosedChannelException();
       } else if (whole && held.position() > 0) {
@@ -110,7 +126,7 @@ final class SourceSocket {
       } else {
         long read = whole ? socket.read(into) : readAllButOne(into);
         // If it was released meanwhile, the held byte is still to be given.
-        if (read < 0 && whole == released) {
+        if ((read < 0 && whole == isWhole()) || (read == 0 && isWritten)) {
           return -1;
         } else if (read == 0) {
           awaitBytes();

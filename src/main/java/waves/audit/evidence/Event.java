@@ -1,5 +1,6 @@
 package waves.audit.evidence;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
@@ -21,6 +22,7 @@ import java.util.Map;
   @Type(Event.Closed.class),
   @Type(Event.Run.class),
   @Type(Event.Running.class),
+  @Type(Event.Resumed.class),
   @Type(Event.Stopped.class),
   @Type(Event.Destroyed.class),
   @Type(Event.Crashed.class),
@@ -87,8 +89,23 @@ public sealed interface Event {
    * @param run 0 at boot, and one more at each resume. The count is part of the guest's state and
    *     travels in its final copy, so two copies that resume from one stop give the same number.
    * @param state a checksum of the memory that it starts from
+   * @param paused it is in its owner's hands here, but does not execute until it is {@link Resumed}
    */
-  record Running(double atS, String vm, String host, long run, long state) implements Event {}
+  record Running(
+      double atS,
+      String vm,
+      String host,
+      long run,
+      long state,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused)
+      implements Event {
+    public Running(double atS, String vm, String host, long run, long state) {
+      this(atS, vm, host, run, state, false);
+    }
+  }
+
+  /** The owner of a paused guest has resumed it. */
+  record Resumed(double atS, String vm, String host) implements Event {}
 
   /** A hypervisor has stopped a guest, which ends that run with memory of this checksum. */
   record Stopped(double atS, String vm, String host, long run, long state) implements Event {}

@@ -6,9 +6,9 @@ import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.control.PausedGuests;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
-import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.site.Framing;
 
@@ -72,7 +72,7 @@ final class Census {
     glanced = names;
     Set<String> caught =
         latest.getGuestsList().stream()
-            .filter(guest -> guest.getState() != GuestState.RUNNING)
+            .filter(guest -> !PausedGuests.isInService(guest))
             .map(Guest::getVm)
             .filter(fresh::contains)
             .collect(toSet());

@@ -143,7 +143,11 @@ final class Source extends Side {
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
       throttle.end();
-      meter.orderStop(nowS);
+      if (progress.getIdle()) {
+        meter.setThrottle(0, nowS);
+      } else {
+        meter.orderStop(nowS);
+      }
       step = Step.STOPPED;
       stoppedAtS = nowS;
       giveUpAtS = nowS + order.getStopForS();

@@ -108,7 +108,7 @@ public final class Guests implements AutoCloseable {
       case Event.Receiving(_, String vm, String host) ->
           copies.put(vm, new Copy(vm, hostByVm.getOrDefault(vm, host), host));
       case Event.Sending(_, String vm, _) -> copyOf(vm).ifPresent(copy -> sending.put(vm, copy));
-      case Event.Running(_, String vm, String host, _, _) -> {
+      case Event.Running(_, String vm, String host, _, _, _) -> {
         crashedUnrun.remove(vm);
         ended.remove(vm);
         String before = hostByVm.put(vm, host);

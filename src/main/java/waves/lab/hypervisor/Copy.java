@@ -2,6 +2,7 @@ package waves.lab.hypervisor;
 
 import static waves.world.Defects.Kind.MISMATCHED;
 import static waves.world.Defects.Kind.NO_RESUME;
+import static waves.world.Defects.Kind.PAUSED;
 import static waves.world.Defects.Kind.UNMIGRATABLE;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -37,6 +38,10 @@ final class Copy {
   private long attempt;
   private long run;
   private long checksum;
+
+  /** Its owner has paused it. A move's stop and resume leave that as it is. */
+  private boolean paused;
+
   private double throttle;
   private double askedThrottle;
   private double heardAgentAtS;
@@ -64,7 +69,13 @@ final class Copy {
 
   Guest describe() {
     String obstacle = workloads.has(UNMIGRATABLE, vm) ? UNMIGRATABLE.words : "";
-    return new Guest(vm, state, memoryBytes, 0, workloads.vcpus(vm), obstacle);
+    return new Guest(
+        vm,
+        isPausedInService() ? Guest.State.PAUSED : state,
+        memoryBytes,
+        0,
+        workloads.vcpus(vm),
+        obstacle);
   }
 
   GuestMemory memory() {
@@ -101,7 +112,21 @@ final class Copy {
 
   void boot() {
     checksum = HashCommon.murmurHash3((long) vm.hashCode());
+    paused = workloads.has(PAUSED, vm);
     run();
+  }
+
+  private boolean isPausedInService() {
+    return paused && is(Guest.State.RUNNING);
+  }
+
+  /** Its owner resumes it once that is due, unless a move has fenced it. Its copy then fails. */
+  void resumeIfDue() {
+    if (isPausedInService() && !workloads.has(PAUSED, vm)) {
+      endSending();
+      paused = false;
+      evidence.accept(new Event.Resumed(EvidenceWriter.nowS(), vm, host));
+    }
   }
 
   void resume() throws IOException {
@@ -150,6 +175,7 @@ final class Copy {
     }
     workloads.requireFreeOf(UNMIGRATABLE, vm);
     var pages = new Outgoing(paging, run, checksum, workloads.nowS());
+    pages.paused = paused;
     if (memory().onDisk().share() > 0) {
       pages.beginWith(new PageCache(vm, paging, memory().packed(), memory().onDisk()));
     }
@@ -186,7 +212,7 @@ final class Copy {
   Progress progress() throws IOException {
     heardAgent();
     catchUp();
-    return completed != null ? completed : sending().pages().progress();
+    return (completed != null ? completed : sending().pages().progress()).withIdle(paused);
   }
 
   void throttle(double percent) throws IOException {
@@ -237,6 +263,7 @@ final class Copy {
     receiving = null;
     run = arrived.run();
     checksum = arrived.checksum();
+    paused = arrived.paused();
     state = Guest.State.RECEIVED;
   }
 
@@ -264,7 +291,7 @@ final class Copy {
 
   private void run() {
     turnedAtS = EvidenceWriter.nowS();
-    evidence.accept(new Event.Running(turnedAtS, vm, host, run, checksum));
+    evidence.accept(new Event.Running(turnedAtS, vm, host, run, checksum, paused));
     state = Guest.State.RUNNING;
   }
 
@@ -290,7 +317,7 @@ final class Copy {
   /** Comes before every change of the guest's speed, and every look at its memory. */
   private void catchUp() {
     for (Writer writer : writers) {
-      writer.catchUp(is(Guest.State.RUNNING) ? 1 - throttle : 0);
+      writer.catchUp(is(Guest.State.RUNNING) && !paused ? 1 - throttle : 0);
     }
     if (sending != null) {
       checksum = sending.pages().checksum();

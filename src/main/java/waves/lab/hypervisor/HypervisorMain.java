@@ -66,6 +66,9 @@ public final class HypervisorMain implements Callable<Integer> {
     for (Vm vm : world.site().vms()) {
       standIn.create(vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()));
     }
+    if (world.site().vms().stream().anyMatch(vm -> world.defects().pausedUntilS(vm.name()) > 0)) {
+      Thread.startVirtualThread(standIn::playOwners);
+    }
     var switches = new StandInSwitches(world, standIn);
     for (String collector : collectors) {
       int split = collector.lastIndexOf('=');

@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
-/** The state of a guest that has arrived whole: which run it stopped in, and with what memory. */
-record Incoming(long run, long checksum) {
+/**
+ * The state of a guest that has arrived whole: its last run, its memory, and whether it is paused.
+ */
+record Incoming(long run, long checksum, boolean paused) {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MISSING = -1;
 
@@ -42,7 +44,8 @@ record Incoming(long run, long checksum) {
       versions[page] = (int) head;
       changes += Paging.checksum(page, versions[page]);
     }
-    var state = new Incoming(in.readLong(), in.readLong() + changes);
+    long run = in.readLong();
+    var state = new Incoming(run < 0 ? ~run : run, in.readLong() + changes, run < 0);
     long expected = in.readLong();
     if ((int) crc.getValue() != in.readInt()) {
       throw new IOException("the stream was damaged");

@@ -117,6 +117,11 @@ final class Machine {
     add(vm, memoryBytes).boot();
   }
 
+  synchronized void resumeThoseDue() {
+    copies.values().forEach(Copy::resumeIfDue);
+    notifyAll();
+  }
+
   synchronized void destroy(String vm) {
     if (drop(vm)) {
       evidence.accept(new Event.Destroyed(EvidenceWriter.nowS(), vm, name));

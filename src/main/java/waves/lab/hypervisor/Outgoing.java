@@ -14,6 +14,10 @@ final class Outgoing {
   private static final double LONGEST_IDLE_S = 0.1;
 
   private final Paging paging;
+
+  /** Whether the guest's owner has paused it. The stream then has the complement of its run. */
+  boolean paused;
+
   private final long run;
   private final long firstChecksum;
   private final int[] versions;
@@ -127,7 +131,11 @@ final class Outgoing {
     }
     endWritten = true;
     record = ByteBuffer.allocate(Paging.END_BYTES);
-    record.putLong(head(Paging.END, 0)).putLong(run).putLong(firstChecksum).putLong(checksum);
+    record
+        .putLong(head(Paging.END, 0))
+        .putLong(paused ? ~run : run)
+        .putLong(firstChecksum)
+        .putLong(checksum);
     crc.update(record.array(), 0, record.position());
     record.putInt((int) crc.getValue()).flip();
     return true;

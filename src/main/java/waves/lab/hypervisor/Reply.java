@@ -53,11 +53,12 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
         progress.sentBytes(),
         progress.remainingBytes(),
         progress.round(),
-        progress.dirtyBytesPerS());
+        progress.dirtyBytesPerS(),
+        progress.idle() ? 1 : 0);
   }
 
   Progress progress() {
-    return new Progress(whole(0), whole(1), (int) whole(2), numbers.get(3));
+    return new Progress(whole(0), whole(1), (int) whole(2), numbers.get(3)).withIdle(whole(4) == 1);
   }
 
   long whole(int index) {

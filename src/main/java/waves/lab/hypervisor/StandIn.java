@@ -1,5 +1,6 @@
 package waves.lab.hypervisor;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -8,6 +9,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +66,14 @@ final class StandIn implements Closeable {
     workloads.set(vm, vcpus, load);
     if (machines.containsKey(host)) {
       machine(host).boot(vm, memoryBytes);
+    }
+  }
+
+  /** Plays the owners who resume paused guests. It never returns. */
+  void playOwners() {
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      machines.values().forEach(Machine::resumeThoseDue);
     }
   }
 

@@ -63,7 +63,8 @@ public final class Generator {
     World whole = Memories.added(recipe, troubled, generator.dice.fork());
     World scripted = Scripts.added(recipe, whole, generator.dice.fork());
     World withDisks = GuestDisks.added(recipe, scripted, generator.dice.fork());
-    return PageCaches.added(recipe, withDisks, generator.dice.fork());
+    World cached = PageCaches.added(recipe, withDisks, generator.dice.fork());
+    return PausedVms.added(recipe, cached, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */

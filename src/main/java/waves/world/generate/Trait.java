@@ -54,6 +54,8 @@ public enum Trait {
   DISKS,
   /** As {@link #COMPRESSIBLE}, and much memory is page cache of disks on a store in the target. */
   CACHED,
+  /** A fifth of the VMs are paused. The owners of half of them resume them during the night. */
+  PAUSED,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */

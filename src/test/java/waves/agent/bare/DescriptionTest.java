@@ -16,7 +16,7 @@ final class DescriptionTest {
 
   @Test
   void anEarlierAgentReadsOneWithMemoryFiles() throws IOException {
-    var sent = new Description(disks, List.of("file"));
+    var sent = new Description(disks, List.of("file"), null);
     assertThat(Json.MAPPER.readValue(sent.write(), Earlier.class).drives())
         .isEqualTo(disks.drives());
     assertThat(Description.read(sent.write())).isEqualTo(sent);
@@ -25,7 +25,7 @@ final class DescriptionTest {
   @Test
   void thatOfAnEarlierAgentIsRead() throws IOException {
     assertThat(Description.read(Json.MAPPER.writeValueAsBytes(new Earlier(disks.drives()))))
-        .isEqualTo(new Description(disks, List.of()));
+        .isEqualTo(new Description(disks, List.of(), null));
     assertThat(
             Description.read("{\"drives\":[],\"memory_files\":[\"f\"]}".getBytes(UTF_8))
                 .postscript())

@@ -81,14 +81,14 @@ class QemuDriverTest {
   }
 
   @Test
-  void doesNotMoveASuspendedGuest() throws IOException {
+  void doesNotSendAGuestThatHasFallenAsleepSinceItWasDescribed() throws IOException {
     runState = "suspended";
     try (var _ = pretend("web", QemuFolder.MONITOR, 10, 0);
         var _ = pretend("web", QemuFolder.FENCE, 10, 0);
         Hypervisor host = attach("true")) {
       assertThatIOException()
           .isThrownBy(() -> host.startSending("web", 1))
-          .withMessage("web is not running: QEMU says suspended");
+          .withMessage("web was paused or resumed while its destination started");
     }
   }
 

@@ -72,7 +72,9 @@ import waves.agent.libvirt.Checkpoints;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.LibvirtDriver;
+import waves.agent.qemu.Idle;
 import waves.agent.qemu.QemuProcess;
+import waves.agent.qemu.RunState;
 import waves.agent.qemu.Watchdog;
 import waves.agent.reference.ImageChain.Image;
 import waves.audit.evidence.Event;
@@ -83,7 +85,7 @@ import waves.world.GuestLoad;
 
 /** The contract on real libvirt daemons, and what is particular to them. */
 @EnabledIf(value = "installed", disabledReason = "needs libvirt, QEMU 10 and binutils")
-final class LibvirtDriverIT extends HypervisorContract {
+final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsContract {
   private static final long MEMORY_BYTES = 32 << 20;
   private static final Duration LIMIT = Duration.ofMinutes(1);
 
@@ -97,6 +99,7 @@ final class LibvirtDriverIT extends HypervisorContract {
   private final List<Event> events = new CopyOnWriteArrayList<>();
   private final BlockingQueue<List<String>> trapped = new LinkedBlockingQueue<>();
   private final Traps traps = new Traps(trapped::add);
+  private boolean hasIdleGuest;
 
   @SuppressWarnings("NullAway.Init") // The contract calls startHosts before each test.
   private LibvirtHosts hosts;
@@ -117,6 +120,10 @@ final class LibvirtDriverIT extends HypervisorContract {
 
   @Override
   protected void stopHosts() throws IOException {
+    if (hasIdleGuest) { // Its witness would wait a minute for it to check its memory.
+      QemuProcess.all(root + "/")
+          .forEach(qemu -> ProcessHandle.of(qemu.pid()).ifPresent(ProcessHandle::destroyForcibly));
+    }
     hosts.close();
   }
 
@@ -388,6 +395,19 @@ final class LibvirtDriverIT extends HypervisorContract {
     assertThat(definition(DESTINATION)).isEqualTo("autostart");
   }
 
+  /** QEMU writes an arriving NVRAM only when the guest runs. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatArrivesPausedHasItsVariablesWithoutRunning(@TempDir Path local)
+      throws IOException {
+    hasIdleGuest = true;
+    Path nvram = copyWithLocalNvram(local, Libvirt::suspend);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    assertThat(runState(Side.SECOND)).isEqualTo("paused");
+    assertThat(nvram).hasBinaryContent(variables(7));
+  }
+
   @Test
   @Execution(CONCURRENT)
   void aGuestLeavesItsVariablesToNoNamesake(@TempDir Path local) throws IOException {
@@ -486,8 +506,10 @@ final class LibvirtDriverIT extends HypervisorContract {
     handshake(source).accept(VM, handshake(destination).prepare(VM, 1, description));
     actAs(SOURCE, local);
     ReadableByteChannel out = source.startSending(VM, 1);
-    source.stopAndFinish(VM);
+    Future<?> stop =
+        beside(() -> source.stopAndFinish(VM)); // A paused guest's waits for its memory.
     var stream = ByteBuffer.wrap(Channels.newInputStream(out).readAllBytes());
+    assertThat(stop).succeedsWithin(LIMIT);
     actAs(DESTINATION, local);
     assertThat(Syncs.during(() -> destination.startReceiving(VM, 1, MEMORY_BYTES).write(stream)))
         .contains(hosts.daemon(DESTINATION).home.resolve("etc/libvirt/qemu"));
@@ -1646,7 +1668,8 @@ final class LibvirtDriverIT extends HypervisorContract {
   /** libvirt's clean-up after a copy leaves a sleeping guest so. */
   @Test
   @Execution(CONCURRENT)
-  void aSleepingGuestThatLibvirtCallsRunningIsNotSent() throws IOException {
+  void aSleepingGuestThatLibvirtCallsRunningMovesAsleep() throws IOException {
+    hasIdleGuest = true;
     shakeHands(source, destination);
     try (ReadableByteChannel out = source.startSending(VM, 1)) {
       var _ = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
@@ -1655,12 +1678,9 @@ final class LibvirtDriverIT extends HypervisorContract {
       turnBack();
     }
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
-    assertThat(source.guests().getFirst().obstacle()).contains("suspended");
-    assertThatIOException()
-        .isThrownBy(() -> shakeHands(source, destination))
-        .withMessageContaining("suspended");
-    var _ = qemu("system_wakeup", Map.of());
-    assertThat(runState()).isEqualTo("running");
+    assertThat(source.guests().getFirst().obstacle()).isEmpty();
+    move(source, destination);
+    assertThat(runState(Side.SECOND)).isEqualTo("suspended");
   }
 
   /** Its next start would put that memory on the disks as they are by then. */
@@ -1756,7 +1776,7 @@ final class LibvirtDriverIT extends HypervisorContract {
       source = restartLibvirt(SOURCE);
       await().atMost(LIMIT).ignoreExceptions().untilAsserted(this::turnBack);
     }
-    assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.STOPPED);
+    assertThat(states(source)).as("the suspended guest").containsExactly(Guest.State.PAUSED);
   }
 
   @ParameterizedTest
@@ -2060,6 +2080,50 @@ final class LibvirtDriverIT extends HypervisorContract {
   }
 
   /** Turns on the chipset's sleep register, and writes to it. */
+  @Override
+  public String idleGuest(Idle idle) throws IOException {
+    hasIdleGuest = true;
+    if (idle == Idle.PAUSED) {
+      pauseAsOwner(Side.FIRST);
+    } else {
+      enterPowerState(SLEEP);
+      await().atMost(LIMIT).until(() -> runState().equals("suspended"));
+    }
+    return VM;
+  }
+
+  @Override
+  public Hypervisor agent(Side side) {
+    return side == Side.FIRST ? source : destination;
+  }
+
+  @Override
+  public void replaceFirstAgent() throws IOException {
+    source.close();
+    source = attach(SOURCE, () -> {});
+  }
+
+  @Override
+  public String runState(Side side) throws IOException {
+    try (Libvirt libvirt = hosts.daemon(host(side)).connect()) {
+      return RunState.of(libvirt.monitor(libvirt.find(VM).orElseThrow()));
+    }
+  }
+
+  @Override
+  public void resumeAsOwner(Side side) throws IOException {
+    administer(host(side), Libvirt::resume);
+  }
+
+  @Override
+  public void pauseAsOwner(Side side) throws IOException {
+    administer(host(side), Libvirt::suspend);
+  }
+
+  private static String host(Side side) {
+    return side == Side.FIRST ? SOURCE : DESTINATION;
+  }
+
   private void enterPowerState(String value) throws IOException {
     String writes = "w 0xcf8 0x80000b40,w 0xcfc 0x601,w 0xcf8 0x80000b80,b 0xcfc 1,h 0x604 ";
     for (String write : Splitter.on(',').split(writes + value)) {

@@ -110,7 +110,11 @@ final class OrdinaryQemuIT extends OrdinaryQemus {
     monitor("blockdev-del", Map.of("node-name", "d"));
     assertThat(source.guests().getFirst().obstacle()).isEmpty();
     monitor("stop", Map.of());
-    assertThat(source.guests().getFirst().obstacle()).endsWith("its state as paused");
+    monitor("system_reset", Map.of());
+    await()
+        .untilAsserted(() ->
+            assertThat(source.guests().getFirst().obstacle())
+                .endsWith("has not run since its start or reset"));
   }
 
   @ParameterizedTest

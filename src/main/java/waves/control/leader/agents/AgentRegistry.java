@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.Gaps;
+import waves.control.PausedGuests;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
 import waves.control.leader.impediments.ImpedimentTracker;
@@ -326,7 +327,8 @@ public final class AgentRegistry {
     return true;
   }
 
-  public void listed(String host, Listing listing) {
+  public void listed(String host, Listing sent) {
+    Listing listing = PausedGuests.asInService(sent, vm -> isElsewhere(vm, host));
     Session session = session(host);
     Listing known = session.listing;
     if (listing.getIncarnation() == session.incarnation
@@ -467,6 +469,13 @@ public final class AgentRegistry {
         toGrant.add(session);
       }
     }
+  }
+
+  private boolean isElsewhere(String vm, String host) {
+    return ledger.hasInventory()
+        && ledger.fleet().find(vm) instanceof VmState known
+        && known.present()
+        && !known.host().name().equals(host);
   }
 
   private void reconcile(Session session) {

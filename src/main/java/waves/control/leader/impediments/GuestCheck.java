@@ -1,6 +1,7 @@
 package waves.control.leader.impediments;
 
 import org.jspecify.annotations.Nullable;
+import waves.control.PausedGuests;
 import waves.control.ledger.Census;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -19,16 +20,9 @@ final class GuestCheck {
 
   /** Null if nothing is seen to be in the way. */
   static @Nullable Obstacle obstacle(Vm listed, Guest guest, boolean mayNotHaveRow) {
-    if (!guest.getObstacle().isEmpty() || guest.getState() != GuestState.RUNNING) {
-      String cause = guest.getObstacle().isEmpty() ? "it is not running" : guest.getObstacle();
-      // A new or a restored cluster does not know of the moves that have left such copies.
-      String caution =
-          guest.getState() == GuestState.PAUSED
-              ? "end this copy if a move left it and the guest has run elsewhere since; otherwise "
-              : "";
+    if (!guest.getObstacle().isEmpty() || !PausedGuests.isInService(guest)) {
       return new Obstacle(
-          "it cannot move live: %s; %s%s".formatted(cause, caution, REMEDY),
-          Shell.command("waves move", listed.name()));
+          "it cannot move live: " + cause(guest), Shell.command("waves move", listed.name()));
     } else if (listed.isOtherThan(guest.getUuid())) {
       // The row's limits and rules were written for another guest.
       return new Obstacle(
@@ -48,5 +42,19 @@ final class GuestCheck {
           null);
     }
     return null;
+  }
+
+  /** A new or a restored cluster does not know of the moves that have left stopped copies. */
+  private static String cause(Guest guest) {
+    boolean isStoppedCopy = guest.getState() == GuestState.PAUSED && !guest.getPausedByOwner();
+    String said =
+        !guest.getObstacle().isEmpty()
+            ? guest.getObstacle()
+            : isStoppedCopy ? "it is paused" : "it is not running";
+    return isStoppedCopy
+        ? said
+            + ". First check that no other host has run the guest since it stopped here, which"
+            + " would make this an old copy; if none has, resume it and try again"
+        : said + "; " + REMEDY;
   }
 }

@@ -3,6 +3,7 @@ package waves.control.leader.leases;
 import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
+import waves.control.PausedGuests;
 import waves.control.Timing;
 import waves.control.ledger.Fleet;
 import waves.control.proto.Attempt;
@@ -128,6 +129,11 @@ public final class Flight implements Move {
             || !receiver.connected
             || sender.silentS(nowS) > SOURCE_QUIET_S
             || (!seeding && receiver.silentS(nowS) > DESTINATION_QUIET_S);
+  }
+
+  /** How long its switchover may take: its downtime limit, unless the guest is idle anyway. */
+  public double limitS() {
+    return Math.max(vm.maxDowntimeS(), reports.idle() ? PausedGuests.SWITCHOVER_LIMIT_S : 0);
   }
 
   public boolean undecided() {
@@ -274,9 +280,10 @@ public final class Flight implements Move {
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)
         .setStopped(
-            reports.stopped()
-                || reports.stoppedUnheard()
-                || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING))
+            !reports.idle()
+                && (reports.stopped()
+                    || reports.stoppedUnheard()
+                    || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING)))
         .setReadyAfterS(pause.readyAfterS())
         .build();
   }

@@ -21,6 +21,7 @@ public final class Reports {
   private int round;
   private double remainingBytes;
   private @Nullable Compression compression;
+  private boolean idle;
 
   Reports(double nowS) {
     measuredAtS = nowS;
@@ -53,6 +54,7 @@ public final class Reports {
   public void hearSource(AttemptReport report, double nowS) {
     source = report;
     sourceStep = report.getStep();
+    idle |= report.getProgress().getIdle();
     round = report.getProgress().getRound();
     remainingBytes = report.getProgress().getRemainingBytes();
     compression = compression(report.getCompressibility());
@@ -99,6 +101,11 @@ public final class Reports {
 
   public boolean destinationHeard() {
     return destination.getAttempt() != 0;
+  }
+
+  /** Whether the guest was paused or asleep before its copy, so that its stop is no downtime. */
+  public boolean idle() {
+    return idle;
   }
 
   public boolean stopped() {

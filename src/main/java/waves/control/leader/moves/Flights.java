@@ -299,7 +299,7 @@ public final class Flights {
     }
     if (part.getStep() == Step.DONE && !part.getUnsure() && !flight.sourceSettling) {
       flight.sourceSettling = true;
-      boolean resumed = part.getOutcome() != Outcome.LANDED;
+      boolean resumed = part.getOutcome() != Outcome.LANDED && !flight.reports.idle();
       double pauseS =
           part.hasAdoptedPauseS()
               ? part.getAdoptedPauseS()
@@ -483,9 +483,10 @@ public final class Flights {
     }
     flight.destinationSettling = true;
     Cost.Builder cost = Cost.newBuilder().setAttempt(flight.attempt());
-    if (resumed && part.getFoundRunning()) {
+    boolean hadDowntime = resumed && !flight.reports.idle();
+    if (hadDowntime && part.getFoundRunning()) {
       cost.setPauseUnknown(true);
-    } else if (resumed) {
+    } else if (hadDowntime) {
       VmState moved = ledger.fleet().find(flight.vm.name());
       double plannedCopyS = moved == null ? 0 : moved.journey().getFinalCopyS();
       Pause.Length pause = flight.pause.length(flight, part, plannedCopyS, registry.gaps, nowS);

@@ -160,8 +160,8 @@ public final class Switchovers {
       String failure = flight.reports.source().getFailure();
       abort(
           List.of(flight), failure.isEmpty() ? flight.reports.destination().getFailure() : failure);
-    } else if (!PauseBudget.canKeep(flight.vm.maxDowntimeS(), roundTripS)
-        && PauseBudget.canKeep(flight.vm.maxDowntimeS())) {
+    } else if (!PauseBudget.canKeep(flight.limitS(), roundTripS)
+        && PauseBudget.canKeep(flight.limitS())) {
       abort(
           List.of(flight),
           "a round trip of %.0f ms between the halls is too long for its pause limit"
@@ -183,7 +183,7 @@ public final class Switchovers {
   private static double limitS(List<Flight> unit) {
     double limitS = Flight.NEVER;
     for (Flight flight : unit) {
-      limitS = Math.min(limitS, flight.vm.maxDowntimeS());
+      limitS = Math.min(limitS, flight.limitS());
     }
     return limitS;
   }

@@ -1,0 +1,100 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import waves.agent.hypervisor.Progress;
+import waves.agent.qemu.DiskLatches;
+import waves.agent.qemu.FlashWatch;
+import waves.agent.qemu.Idle;
+import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.Polling;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.RunState;
+
+/**
+ * Sends an {@link Idle} guest by monitor commands. libvirt's Perform would complete the migration,
+ * and its job would hold back the owner's {@code virsh resume}. With no job, libvirt also never
+ * resumes the guest by itself, whatever fails.
+ */
+final class IdleDeparture extends Departure {
+  private final QemuCommands qmp;
+  private final Outgoing copy;
+  private final String digestAtStart;
+
+  IdleDeparture(Libvirt libvirt, Domain domain, long attempt, Attachment attachment)
+      throws IOException {
+    super(libvirt, domain, attempt, attachment);
+    qmp = libvirt.monitor(domain);
+    digestAtStart = liveDigest();
+    Path socket = attachment.streamSocket();
+    copy = Outgoing.startIdle(qmp, socket, libvirt.usedMemoryBytes(domain));
+    var _ = libvirt.connection.ended().thenRun(copy::close);
+  }
+
+  @Override
+  Outgoing copy() {
+    return copy;
+  }
+
+  @Override
+  void heard(String event) {
+    if (event.equals(FlashWatch.EVENT)) {
+      copy.flash.heard();
+    } else if (event.equals("RESUME")) {
+      copy.abandon(Outgoing.RESUMED);
+    } else if (event.equals("RESET") || event.equals("POWERDOWN")) {
+      copy.abandon("the guest was reset or told to shut down during its copy");
+    }
+  }
+
+  @Override
+  Progress progress() throws IOException {
+    return copy.progress();
+  }
+
+  @Override
+  void stopAndFinish() throws IOException {
+    copy.stop(() -> {
+      requireSameDevices();
+      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));
+      DiskLatches.close(qmp, latchImage, false).deactivateDisks();
+    });
+  }
+
+  @Override
+  boolean hasStopped() {
+    return false;
+  }
+
+  /** Finish needs no cookie, and there has been no Perform to make one. */
+  @Override
+  byte[] cookie() {
+    return new byte[0];
+  }
+
+  @Override
+  void requireStoppedAsSent() throws IOException {
+    if (!RunState.of(qmp).equals("finish-migrate") || !copy.isOpen()) {
+      throw new IOException(domain.name() + " was changed or resumed during its copy");
+    }
+    requireSameDevices();
+  }
+
+  private void requireSameDevices() throws IOException {
+    if (!liveDigest().equals(digestAtStart)) {
+      throw new IOException("the devices of " + domain.name() + " were changed during its copy");
+    }
+  }
+
+  @Override
+  void interrupt() throws IOException {
+    close();
+    Polling.await(Libvirt.PATIENCE, domain.name(), "end its copy", copy::isOver);
+    awaitHandover();
+  }
+
+  @Override
+  void end() {
+    copy.close();
+  }
+}

@@ -1,0 +1,43 @@
+package waves.control;
+
+import java.util.function.Predicate;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestOrBuilder;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
+
+/**
+ * How the protocol treats a guest that its owner has paused. It is placed, counted and moved like a
+ * running one, and the hypervisor's driver keeps it paused. Agents list it as {@code PAUSED} with a
+ * flag, so a leader of an earlier release takes it for a stopped copy and leaves it alone.
+ */
+public final class PausedGuests {
+  /** How long the switchover of an idle guest may take. Nobody can resume it meanwhile. */
+  public static final double SWITCHOVER_LIMIT_S = 10;
+
+  private PausedGuests() {}
+
+  /** Whether it is the guest itself, running or paused by its owner, and no stopped copy. */
+  public static boolean isInService(GuestOrBuilder guest) {
+    return guest.getState() == GuestState.RUNNING || guest.getPausedByOwner();
+  }
+
+  /**
+   * Returns the listing as the leader reads it, with each paused guest as {@code RUNNING}.
+   *
+   * @param isElsewhere whether the log has a VM on another host. A paused guest of that name may be
+   *     an old copy that bears no sign of it, so it stays a stopped stray
+   */
+  public static Listing asInService(Listing listing, Predicate<String> isElsewhere) {
+    if (listing.getGuestsList().stream().noneMatch(Guest::getPausedByOwner)) {
+      return listing;
+    }
+    Listing.Builder read = listing.toBuilder();
+    for (Guest.Builder guest : read.getGuestsBuilderList()) {
+      if (guest.getPausedByOwner() && !isElsewhere.test(guest.getVm())) {
+        guest.setState(GuestState.RUNNING);
+      }
+    }
+    return read.build();
+  }
+}
