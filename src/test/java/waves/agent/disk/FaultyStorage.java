@@ -11,16 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Mounts {@code faulty_storage.py}, which describes its commands. */
-final class FaultyStorage implements Closeable {
+public final class FaultyStorage implements Closeable {
   private static final String PYTHON = "/usr/bin/python3";
 
   /** It keeps its path through reboots. */
-  final Path folder;
+  public final Path folder;
 
   private final Path mount;
   private final Process server;
 
-  FaultyStorage(Path home) throws IOException {
+  public FaultyStorage(Path home) throws IOException {
     mount = Files.createDirectories(home.resolve("mount"));
     String script =
         Resources.toString(Resources.getResource(FaultyStorage.class, "faulty_storage.py"), UTF_8);

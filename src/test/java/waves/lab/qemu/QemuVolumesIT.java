@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.hypervisor.Capable.handshake;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import waves.agent.disk.FaultyStorage;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
@@ -99,6 +101,25 @@ final class QemuVolumesIT extends OrdinaryQemus {
     assertThatIOException()
         .isThrownBy(() -> handshake(source).describe(VM))
         .withMessageContaining(why);
+  }
+
+  /** A replica is storage in which the source does not find what the destination has written. */
+  @Test
+  @EnabledIf(value = "waves.agent.disk.FaultyStorage#available", disabledReason = "needs FUSE")
+  void theSourceMustFindTheDestinationsTokenBesideASharedImage() throws IOException {
+    try (var storage = new FaultyStorage(root)) {
+      Path image = Files.copy(root.resolve("one"), storage.folder.resolve("image"));
+      boot(PLAIN + drive("a", image.toString()), 64 * MIB);
+      byte[] description = handshake(source).describe(VM);
+      byte[] answer = handshake(destination).prepare(VM, 1, description);
+      assertThat(MoreFiles.listFiles(storage.folder)).hasSize(2);
+      handshake(source).accept(VM, answer);
+      assertThat(MoreFiles.listFiles(storage.folder)).containsExactly(image);
+      assertThatIOException()
+          .isThrownBy(() -> handshake(source).accept(VM, answer))
+          .withMessageContaining("such as a replica");
+      assertMoves(drive("a", image.toString()));
+    }
   }
 
   @Test
