@@ -34,8 +34,24 @@ function times(heading, clock) {
   ];
 }
 
-export function showSummary({ heading, figures, promises }, clock) {
-  const { due_vms: due, moved_vms: moved, blocked_vms: blocked } = heading;
+/** What the bar counts: VMs that move, or the seeds while no VM is due to move yet. */
+function progress(heading, seeds) {
+  const inState = (state) => seeds.filter((seed) => seed.state === state).length;
+  const begun = inState("copying") + inState("seeded") + inState("blocked") > 0;
+  if (heading.due_vms === 0 && begun) {
+    const due = seeds.length - inState("moved");
+    return { label: "VMs seeded", due, done: inState("seeded"), blocked: inState("blocked") };
+  }
+  return {
+    label: heading.source === "PLAN" ? "VMs that can move" : "VMs moved",
+    due: heading.due_vms,
+    done: heading.moved_vms,
+    blocked: heading.blocked_vms,
+  };
+}
+
+export function showSummary({ heading, figures, promises, seeds }, clock) {
+  const { label, due, done, blocked } = progress(heading, seeds);
   const bar = (kind, vms) =>
     vms > 0 && html("div", { class: kind, style: { width: `${(100 * vms) / due}%` } });
   show(
@@ -44,14 +60,11 @@ export function showSummary({ heading, figures, promises }, clock) {
       "div",
       { class: "glance" },
       html("h1", { class: heading.tone }, heading.verdict),
-      stat(
-        heading.source === "PLAN" ? "VMs that can move" : "VMs moved",
-        `${number(moved)} of ${number(due)}`,
-      ),
+      stat(label, `${number(done)} of ${number(due)}`),
       blocked > 0 && stat("Blocked", number(blocked), "ALARM"),
       times(heading, clock),
     ),
-    html("div", { class: "meter" }, bar("migration", moved), bar("blocked", blocked)),
+    html("div", { class: "meter" }, bar("migration", done), bar("blocked", blocked)),
     html(
       "div",
       { class: "figures" },

@@ -43,6 +43,7 @@ export function showDrains({ drains }, clock) {
   );
 }
 
+const MOST_SEEDS = 200;
 const SEED_COLUMNS = [
   { head: "VM", cell: (seed) => seed.vm },
   { head: "State", cell: (seed) => chip(seed.tone, seed.state) },
@@ -57,8 +58,8 @@ export function showSeeds({ seeds }) {
   show(
     "seeds",
     seeds.length > 0 && [
-      title("Disks", "the first 200 at most; waves disks lists all"),
-      table(SEED_COLUMNS, seeds, (seed) => seed.vm),
+      title("Disks", `the first ${MOST_SEEDS} at most; waves disks lists all`),
+      table(SEED_COLUMNS, seeds.slice(0, MOST_SEEDS), (seed) => seed.vm),
     ],
   );
 }

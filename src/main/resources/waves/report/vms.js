@@ -25,6 +25,13 @@ const URGENCY = Object.keys(TONES);
 /** A VM that has moved has a reason only if it is not known to run. */
 const standingOf = (vm) => (vm.state === "moved" && vm.reason ? "unheard" : vm.state);
 
+/** A VM's row with the state of its seed, and with the seed's reason if that is blocked. */
+function withSeed(vm, seed) {
+  if (seed === undefined || seed.state === "moved") return vm;
+  const stuck = seed.state === "blocked" && vm.state !== "blocked";
+  return { ...vm, disks: seed.state, reason: stuck ? seed.note : vm.reason };
+}
+
 function vmColumns(clock) {
   const column = (head, key, kind, words = (value) => value) => ({
     head,
@@ -52,6 +59,7 @@ function vmColumns(clock) {
       "number",
       (throttleS) => throttleS > 0 && `${number(throttleS, 1)} s`,
     ),
+    column("Disks", "disks"),
     column("Not measured", "unmeasured"),
     column("Why", "reason", "prose", prose),
   ];
@@ -88,15 +96,17 @@ export class VmTable {
       report.racks.flatMap((rack) => rack.hosts.map((host) => [host, rack.rack])),
     );
     this.#racks = report.racks.map((rack) => rack.rack);
-    this.#entries = report.vms.map((vm) => {
+    const seeds = new Map(report.seeds.map((seed) => [seed.vm, seed]));
+    this.#entries = report.vms.map((row) => {
+      const vm = withSeed(row, seeds.get(row.vm));
       const rack = racks.get(vm.back_on ?? vm.from);
-      const text = [vm.vm, vm.state, vm.app, vm.group, vm.from, vm.to, vm.now_on, rack]
+      const text = [vm.vm, vm.state, vm.disks, vm.app, vm.group, vm.from, vm.to, vm.now_on, rack]
         .join("\n")
         .toLowerCase();
       return { vm, rack, text, urgency: URGENCY.indexOf(standingOf(vm)) + 1 || URGENCY.length + 1 };
     });
     this.#columns = vmColumns(clock).filter(({ key }) =>
-      report.vms.some((vm) => vm[key] != null && vm[key] !== ""),
+      this.#entries.some(({ vm }) => vm[key] != null && vm[key] !== ""),
     );
     this.#order();
   }

@@ -237,7 +237,13 @@ final class PageOfDrainsIT {
         .containsExactly("Preparing; 1 VM that cannot be prepared");
     assertThat(drill.lookAtRacks().status().verdict().headline()).isEqualTo("Preparing");
     assertThat(browser.texts("#notices code")).contains("waves disks");
-    assertThat(browser.texts(STATS)).anyMatch(one -> one.startsWith("Seeded in"));
+    assertThat(browser.texts(STATS))
+        .contains("VMs seeded0 of 2", "Blocked1")
+        .anyMatch(one -> one.startsWith("The rest seeded in"));
+    assertThat(browser.texts(".meter .blocked")).hasSize(1);
+    browser.find("#search").sendKeys("blocked");
+    assertThat(browser.texts(NAMES)).containsExactly("vm0");
+    assertThat(browser.texts("#vms td").getLast()).contains("900 GiB of local disks");
   }
 
   @Test

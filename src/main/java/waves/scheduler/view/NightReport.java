@@ -50,8 +50,6 @@ import waves.site.Units;
 public final class NightReport {
   private static final int MOST_ACTIONS = 500;
 
-  private static final int MOST_SEEDS = 200;
-
   private final Night night;
   private final Status status;
   private final long zeroEpochMs;
@@ -193,7 +191,6 @@ public final class NightReport {
         .map(VmStatus::disks)
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(DiskStatus.SeedStatus::state))
-        .limit(MOST_SEEDS)
         .map(seed ->
             new Report.Seed(
                 seed.vm(),
@@ -345,7 +342,8 @@ public final class NightReport {
       figures.add(new Report.Figure("Disks", status.disks().words()));
     }
     if (status.disks().forecastEpochMs() instanceof Long seededMs) {
-      figures.add(new Report.Figure("Seeded in", Times.words((seededMs - status.epochMs()) / 1e3)));
+      String label = status.disks().blocked() > 0 ? "The rest seeded in" : "Seeded in";
+      figures.add(new Report.Figure(label, Times.words((seededMs - status.epochMs()) / 1e3)));
     }
     if (underWay) {
       figures.add(new Report.Figure("Chatter now", status.chatter().words()));
