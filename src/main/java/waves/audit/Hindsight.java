@@ -262,6 +262,7 @@ final class Hindsight {
                         .sum()
                     + localBytes(vm)
                 <= host.disks().spaceBytes())
+        && Math.ceil(host.cores()) >= Math.min(vm.vcpus(), Math.ceil(night.host(vm.host()).cores()))
         && host.labels().containsAll(vm.rules().needs())
         && !hasMateNear(host, vm, residents)
         && !hasMateNear(host, vm, placed);

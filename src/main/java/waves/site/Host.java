@@ -10,6 +10,8 @@ import java.util.Map;
  * @param migrationBytesPerS the most that it may send, or receive, for migration
  * @param migrationCores the most that it may spend on compressing and decompressing
  * @param labels what it offers to VMs that need it
+ * @param mostVcpus the most that it can run at once for one guest. These are its cores as the files
+ *     state them, which stay the same when {@code cores} is cut to the room that is left
  */
 public record Host(
     String name,
@@ -21,7 +23,8 @@ public record Host(
     double migrationCores,
     List<String> labels,
     HostDisks disks,
-    Dedicated dedicated) {
+    Dedicated dedicated,
+    double mostVcpus) {
 
   /** The label of a host whose guests a control plane manages. */
   public static final String MANAGED = "waves-managed";
@@ -32,6 +35,32 @@ public record Host(
   public Host {
     hall = hall.intern();
     rack = rack.intern();
+  }
+
+  /** One on which a guest can use all the cores. */
+  public Host(
+      String name,
+      String hall,
+      String rack,
+      long memoryBytes,
+      double cores,
+      double migrationBytesPerS,
+      double migrationCores,
+      List<String> labels,
+      HostDisks disks,
+      Dedicated dedicated) {
+    this(
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        cores,
+        migrationBytesPerS,
+        migrationCores,
+        labels,
+        disks,
+        dedicated,
+        Math.ceil(cores));
   }
 
   /** One with no labels, and the usual cores for migration. */
@@ -71,7 +100,8 @@ public record Host(
         migrationCores,
         labels,
         disks,
-        dedicated);
+        dedicated,
+        mostVcpus);
   }
 
   public Host withCores(double count) {
@@ -85,12 +115,23 @@ public record Host(
         migrationCores,
         labels,
         disks,
-        dedicated);
+        dedicated,
+        mostVcpus);
   }
 
   public Host withMigrationCores(double spare) {
     return new Host(
-        name, hall, rack, memoryBytes, cores, migrationBytesPerS, spare, labels, disks, dedicated);
+        name,
+        hall,
+        rack,
+        memoryBytes,
+        cores,
+        migrationBytesPerS,
+        spare,
+        labels,
+        disks,
+        dedicated,
+        mostVcpus);
   }
 
   public Host withLabels(List<String> offered) {
@@ -104,7 +145,8 @@ public record Host(
         migrationCores,
         offered,
         disks,
-        dedicated);
+        dedicated,
+        mostVcpus);
   }
 
   /** The same host, with no more than this space for guests' disks. */
@@ -126,7 +168,17 @@ public record Host(
       free = free.less(vm.rules().dedicated(), 1);
     }
     return new Host(
-            name, hall, rack, bytes, left, migrationBytesPerS, migrationCores, labels, disks, free)
+            name,
+            hall,
+            rack,
+            bytes,
+            left,
+            migrationBytesPerS,
+            migrationCores,
+            labels,
+            disks,
+            free,
+            mostVcpus)
         .withDiskSpace(
             disks.spaceBytes()
                 - vms.stream().mapToDouble(vm -> (double) vm.disks().localBytes()).sum());
@@ -143,7 +195,8 @@ public record Host(
         migrationCores,
         labels,
         disks,
-        own);
+        own,
+        mostVcpus);
   }
 
   public Host withDisks(HostDisks own) {
@@ -157,7 +210,8 @@ public record Host(
         migrationCores,
         labels,
         own,
-        dedicated);
+        dedicated,
+        mostVcpus);
   }
 
   /** The same host, with no more than the rate that the map has for it. */
@@ -175,7 +229,8 @@ public record Host(
             migrationCores,
             labels,
             disks,
-            dedicated);
+            dedicated,
+            mostVcpus);
   }
 
   /** Names the rack apart from any rack of the same name in another hall. */

@@ -335,17 +335,37 @@ public final class Advice {
                     Shell.command("waves cordon --undo", cordoned.getFirst())));
       }
       remedies.add(
-          "%sadd hosts to %s%s for %,.0f GiB and %,.0f vCPUs; the largest of those VMs has %,.0f GiB"
+          "%sadd hosts to %s%s for %,.0f GiB and %,.0f vCPUs%s; the largest of those VMs has %,.0f GiB"
               .formatted(
                   cordoned.isEmpty() ? "" : "or ",
                   String.join(" or ", halls),
                   needs.isEmpty() ? "" : ", with " + needs + ",",
                   Math.ceil(homeless.stream().mapToDouble(Vm::memoryBytes).sum() / Units.GIB),
                   Math.ceil(homeless.stream().mapToDouble(Vm::vcpus).sum()),
+                  localDisks(homeless),
                   Math.ceil(
                       homeless.stream().mapToDouble(Vm::memoryBytes).max().orElseThrow()
                           / Units.GIB)));
     }
+  }
+
+  /** The space that these VMs' local disks need, to follow their memory and vCPUs, or nothing. */
+  private static String localDisks(List<Vm> vms) {
+    List<Vm> largestFirst =
+        vms.stream()
+            .filter(vm -> vm.disks().localBytes() > 0)
+            .sorted(Comparator.comparingLong(vm -> -vm.disks().localBytes()))
+            .toList();
+    if (largestFirst.isEmpty()) {
+      return "";
+    }
+    int others = largestFirst.size() - 1;
+    return ", with %,.0f GiB free for the local disks of %s%s"
+        .formatted(
+            Math.ceil(
+                vms.stream().mapToDouble(vm -> (double) vm.disks().localBytes()).sum() / Units.GIB),
+            largestFirst.getFirst().name(),
+            others == 0 ? "" : " and %,d more".formatted(others));
   }
 
   private List<String> blind() {

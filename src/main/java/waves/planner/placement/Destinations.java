@@ -57,7 +57,8 @@ public final class Destinations {
       var rack = racks.computeIfAbsent(host.rackKey(), _ -> new HostCapacity.Rack(racks.size()));
       boolean open = backlog.takesVms(host.name());
       HostCapacity capacity =
-          new HostCapacity(capacities.size(), host, site.limits().vcpusPerCore(), open, rack);
+          new HostCapacity(
+              capacities.size(), host, site.limits().vcpusPerCore(), open, rack, this::leastCores);
       capacities.put(host.name(), capacity);
       if (open) {
         halls.computeIfAbsent(host.hall(), _ -> new ArrayList<>()).add(capacity);
@@ -79,6 +80,22 @@ public final class Destinations {
         }
       }
     }
+  }
+
+  /**
+   * The cores that a VM's destination must have. Overcommitting shares cores among guests, but
+   * cannot give one guest more than the host has. A guest that already has fewer cores than vCPUs,
+   * where it runs or where it is asked back to, needs only as many as there.
+   */
+  double leastCores(Vm vm) {
+    Goal goal = backlog.goals().get(vm.name());
+    return Math.min(
+        vm.vcpus(), Math.min(mostVcpus(vm.host()), mostVcpus(goal == null ? "" : goal.home())));
+  }
+
+  private double mostVcpus(String host) {
+    HostCapacity capacity = capacities.get(host);
+    return capacity == null ? Double.POSITIVE_INFINITY : capacity.host.mostVcpus();
   }
 
   /** Null while the VM has no destination. */

@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.site.Constraint;
 import waves.site.Constraint.Placed;
@@ -44,6 +45,7 @@ public final class HostCapacity {
   }
 
   private final Rack rack;
+  private final ToDoubleFunction<Vm> leastCores;
   private final Multiset<String> soft = HashMultiset.create();
 
   /** Its VMs that have claims, which few do. */
@@ -54,7 +56,14 @@ public final class HostCapacity {
   private double freeDiskBytes;
   private Dedicated freeDedicated;
 
-  HostCapacity(int number, Host host, double vcpusPerCore, boolean open, Rack rack) {
+  HostCapacity(
+      int number,
+      Host host,
+      double vcpusPerCore,
+      boolean open,
+      Rack rack,
+      ToDoubleFunction<Vm> leastCores) {
+    this.leastCores = leastCores;
     this.number = number;
     this.rack = rack;
     this.host = host;
@@ -91,7 +100,11 @@ public final class HostCapacity {
   }
 
   private boolean isOpenTo(Vm vm) {
-    return open && !vm.host().equals(host.name());
+    return open && !vm.host().equals(host.name()) && isWideEnough(vm);
+  }
+
+  boolean isWideEnough(Vm vm) {
+    return vm.vcpus() <= host.mostVcpus() || leastCores.applyAsDouble(vm) <= host.mostVcpus();
   }
 
   boolean hasRoom(Vm vm) {
@@ -126,9 +139,11 @@ public final class HostCapacity {
         && breaches(vm, leaving, null) == 0;
   }
 
-  /** Whether no constraint keeps the VM off this host as long as it is empty. */
+  /**
+   * Whether neither its cores nor a constraint keep the VM off this host as long as it is empty.
+   */
   boolean suits(Vm vm) {
-    return Constraint.broken(vm, host, List.of()) == null;
+    return isWideEnough(vm) && Constraint.broken(vm, host, List.of()) == null;
   }
 
   @Nullable Constraint broken(Vm vm) {

@@ -26,9 +26,11 @@ public final class NoRoom {
    * @param suitable those that no constraint bars while they are empty
    * @param largeEnough those of them that could then hold it
    * @param apart the hosts, or racks, among them that have none of its spread group
+   * @param tooNarrow whether all of them, or all that it would otherwise fit, have too few cores
    * @param inTheWay the constraints that bar those with room, if all of those are barred
    */
-  private record Hosts(long suitable, long largeEnough, long apart, List<Constraint> inTheWay) {
+  private record Hosts(
+      long suitable, long largeEnough, long apart, boolean tooNarrow, List<Constraint> inTheWay) {
     String rules(Vm vm) {
       return inTheWay.stream().map(rule -> rule.words(vm)).collect(joining(" or "));
     }
@@ -137,13 +139,18 @@ public final class NoRoom {
       return "%s has no host that takes new VMs; add one".formatted(hall);
     }
     Hosts hosts =
-        byShape.computeIfAbsent(Map.entry(hall, Shape.of(misfit)), _ -> count(capacities, misfit));
+        byShape.computeIfAbsent(
+            Map.entry(hall, Shape.of(misfit, book)), _ -> count(capacities, misfit));
     String needs = Impediments.words(misfit.rules().needs());
     String among = needs.isEmpty() ? "" : ", among the hosts with " + needs;
     if (capacities.stream()
         .allMatch(free -> misfit.rules().emptiedHosts().contains(free.host.name()))) {
       return "every host of %s that takes VMs is being evacuated, or has been since this move was asked for; send it elsewhere, repeat its move back, or end its drain and ask for it again"
           .formatted(hall);
+    } else if (hosts.tooNarrow) {
+      return "%s has %.0f vCPUs, and no host with room for it in %s%s has %.0f cores; add or free such a host, or give the VM fewer vCPUs"
+          .formatted(
+              who, Math.ceil(misfit.vcpus()), hall, among, Math.ceil(book.leastCores(misfit)));
     } else if (hosts.suitable == 0
         && misfit.rules().needs().stream().anyMatch(Impediments::isRefusal)) {
       return "%s needs a host with %s, and %s has none that takes VMs; mend one, or add one"
@@ -183,6 +190,7 @@ public final class NoRoom {
   private boolean couldHold(Host host, Vm vm) {
     return host.memoryBytes() >= vm.memoryBytes()
         && host.disks().spaceBytes() >= (double) vm.disks().localBytes()
+        && host.mostVcpus() >= book.leastCores(vm)
         && host.dedicated().lack(vm.rules().dedicated()) == 0
         && Constraint.broken(vm, host, List.of()) == null
         && host.cores() * backlog.site().limits().vcpusPerCore() >= vm.vcpus();
@@ -199,6 +207,10 @@ public final class NoRoom {
             .map(free -> vm.rules().spreadByRack() ? free.host.rack() : free.host.name())
             .distinct()
             .count(),
+        capacities.stream().noneMatch(host -> host.isWideEnough(vm))
+            || (allBarred
+                && roomy.stream()
+                    .anyMatch(host -> host.broken(vm) == null && !host.isWideEnough(vm))),
         Constraint.HARD.stream()
             .filter(
                 rule -> allBarred && roomy.stream().anyMatch(host -> rule.equals(host.broken(vm))))

@@ -393,13 +393,13 @@ public final class Placement {
         job -> job.moves.forEach(move -> spread.merge(move.vm.spreadGroup(), 1, Integer::sum)));
     spread.remove("");
     long racks = hall.stream().map(capacity -> capacity.host.rack()).distinct().count();
-    Map<List<String>, Long> suitable = new HashMap<>();
+    Map<Map.Entry<List<String>, Double>, Long> suitable = new HashMap<>();
     List<Item> items = new ArrayList<>();
     for (Job job : jobs) {
       for (PlannedMove move : unbooked(job)) {
         long options =
             suitable.computeIfAbsent(
-                move.vm.rules().needs(),
+                Map.entry(move.vm.rules().needs(), book.leastCores(move.vm)),
                 _ -> hall.stream().filter(capacity -> capacity.suits(move.vm)).count());
         double least = Math.max(move.leastBytesPerS, inTimeBytesPerS(job, move));
         double wanted = Math.min(RATE_MARGIN * least, move.topBytesPerS);
@@ -427,7 +427,7 @@ public final class Placement {
   }
 
   private boolean put(PlannedMove move, RackBalancer racks, boolean mayRepack) {
-    if (misfits.contains(Shape.of(move.vm))) {
+    if (misfits.contains(Shape.of(move.vm, book))) {
       return false;
     }
     if (bookAtHome(move)) {
@@ -453,7 +453,7 @@ public final class Placement {
       return put(move, racks, mayRepack);
     }
     if (capacity == null) {
-      misfits.add(Shape.of(move.vm));
+      misfits.add(Shape.of(move.vm, book));
       return false;
     }
     book.plan(move.vm, capacity);

@@ -8,6 +8,7 @@ import waves.site.Vm;
 record Shape(
     long memoryBytes,
     double vcpus,
+    double leastCores,
     long diskBytes,
     Dedicated dedicated,
     String spreadGroup,
@@ -15,10 +16,11 @@ record Shape(
     List<String> needs,
     List<String> ownHosts,
     List<String> emptiedHosts) {
-  static Shape of(Vm vm) {
+  static Shape of(Vm vm, Destinations book) {
     return new Shape(
         vm.memoryBytes(),
         vm.vcpus(),
+        book.leastCores(vm),
         vm.disks().localBytes(),
         vm.rules().dedicated(),
         vm.spreadGroup(),

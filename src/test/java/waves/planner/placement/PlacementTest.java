@@ -29,6 +29,7 @@ import waves.site.Limits;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.site.VmDisks;
 
 public class PlacementTest {
   private static final int[] SIZES_GIB = {3, 4, 6, 8, 12, 16, 24, 30, 32, 48, 64, 96};
@@ -49,7 +50,7 @@ public class PlacementTest {
   void thinRacksThatEnd98PercentFullTakeEveryVmToo(int hosts, int hostsPerRack) {
     for (int seed = 0; seed < 400 / hosts; seed++) {
       Hall hall = planted(hosts, 0, 0.98, seed);
-      hall.limits = Limits.usual(20 * Units.GBPS).withCompression(true);
+      hall.limits = oneVcpuPerCore(Limits.usual(20 * Units.GBPS));
       hall.hosts.replaceAll(host -> {
         String rack = "r" + Integer.parseInt(host.name().substring(1)) / hostsPerRack;
         return new Host(
@@ -64,6 +65,42 @@ public class PlacementTest {
       assertThat(plan.blocked()).as("seed %d", seed).isEmpty();
       assertWithinRoom(hall.site(), plan.destinations()::get);
     }
+  }
+
+  @Test
+  void aGuestGetsNoHostWithFewerCoresThanItHasVcpus() {
+    Hall hall = Hall.of(1, 0);
+    hall.host("b-narrow", 640, 4, 25);
+    hall.vms.add(Hall.vm("db", "a0", 16, 16, "", ""));
+    assertThat(hall.plan().blocked())
+        .singleElement()
+        .asString()
+        .contains("db has 16 vCPUs, and no host with room for it in b has 16 cores");
+
+    hall.host("b-wide", 16, 16, 10);
+    hall.add("small", "a0", 16, "");
+    assertThat(hall.plan().destinations()).isEqualTo(Map.of("db", "b-wide", "small", "b-narrow"));
+  }
+
+  @Test
+  void aGuestThatAlreadyHasFewerCoresThanVcpusNeedsNoMoreThanItHas() {
+    Hall hall = Hall.of(0, 0);
+    hall.host("a0", 64, 8, 25);
+    hall.host("b-narrower", 640, 6, 25);
+    hall.host("b-alike", 16, 8, 10);
+    hall.vms.add(Hall.vm("db", "a0", 16, 16, "", ""));
+    assertThat(hall.plan().destinations()).isEqualTo(Map.of("db", "b-alike"));
+  }
+
+  @Test
+  void theAdviceNamesADiskThatFitsNowhere() {
+    Hall hall = Hall.of(1, 1);
+    hall.hosts.replaceAll(host -> host.withDiskSpace(100 * Units.GIB));
+    hall.vms.add(Hall.vm("db", "a0", 2, 2, "", "").withDisks(new VmDisks("", 500L << 30, 0.0)));
+    assertThat(hall.assess().remedies())
+        .singleElement()
+        .asString()
+        .contains("2 GiB and 2 vCPUs, with 500 GiB free for the local disks of db;");
   }
 
   @Test
@@ -193,6 +230,7 @@ public class PlacementTest {
   private static Hall planted(int hosts, int smallestSize, double fill, int seed) {
     Random random = new Random(seed);
     Hall hall = Hall.of(hosts, 0);
+    hall.limits = oneVcpuPerCore(hall.limits);
     for (int host = 0; host < hosts; host++) {
       double gib = 0;
       double vcpus = 0;
@@ -205,10 +243,23 @@ public class PlacementTest {
         gib += size;
         vcpus += cpus;
       }
-      hall.host("b" + host, gib / fill, vcpus / fill / 4, 25);
+      hall.host("b" + host, gib / fill, vcpus / fill, 25);
     }
     Collections.shuffle(hall.vms, random);
     return hall;
+  }
+
+  /** So that a host whose vCPUs just suffice also has the cores for its widest guest. */
+  private static Limits oneVcpuPerCore(Limits limits) {
+    return new Limits(
+        limits.migrationShare(),
+        limits.rackUplinkBytesPerS(),
+        limits.streamBytesPerS(),
+        limits.maxDowntimeS(),
+        limits.maxThrottle(),
+        limits.maxSplitS(),
+        1,
+        limits.allowStaging());
   }
 
   public static void assertWithinRoom(Site site, Function<String, @Nullable String> destination) {

@@ -12,6 +12,6 @@ stream_gbps: 10
 max_downtime_ms: 500
 max_throttle_pct: 0
 max_split_s: 600
-vcpus_per_core: 4
+vcpus_per_core: 1
 compression: false
 evacuate: {from: hall-a, to: [hall-b, hall-c], within: 3h}
