@@ -5,7 +5,7 @@
 **Cause.** A survey asked only about the way out. The refusal is sound, since the guest may have begun to use the new features.
 
 **Fix.** Each need says which way it concerns. `NoNewerCpu` asks destinations what they have more than the guest's host, and an objection to it is listed as `ONE WAY` and bars nothing.
-Every need that applies to the way back is also put to the guest's own host, which finds a ROM that was upgraded since the boot, or a path that only the destinations allow.
+Every need that applies to the way back is also put to the guest's own host, which finds firmware that was upgraded since the boot, or a path that only the destinations allow.
 
 | weighed | why not |
 | --- | --- |

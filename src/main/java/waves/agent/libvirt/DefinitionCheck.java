@@ -127,6 +127,8 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
     String part = part(element, place);
     if (place.matches(PROSE) || allowed.test(part)) {
       return;
+    } else if (place.equals("override") && OptionRom.statesOnlySizes(element)) {
+      return;
     } else if (place.equals("commandline")) {
       checkArguments(element);
       return;

@@ -500,6 +500,11 @@ final class LibvirtGuest implements DrivenGuest {
         idle);
   }
 
+  List<OptionRom> optionRoms() throws IOException {
+    Domain domain = requireRunning();
+    return OptionRom.of(Xml.parse(client().xml(domain, 0)), client().monitor(domain));
+  }
+
   private Optional<String> memoryRisk(Domain domain) throws IOException {
     QemuCommands qmp = client().monitor(domain);
     Optional<String> risk = MemoryRisks.obstacle(qmp, attachment.host(client()).places()::isShared);
@@ -688,17 +693,19 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  Description.Answer prepare(long attempt, Description description, Tokens tokens)
+  Description.Answer prepare(
+      long attempt, Description description, Tokens tokens, List<OptionRom> roms)
       throws IOException {
     jobs.lock();
     try {
-      return beginArrival(attempt, description, tokens);
+      return beginArrival(attempt, description, tokens, roms);
     } finally {
       jobs.unlock();
     }
   }
 
-  private Description.Answer beginArrival(long attempt, Description description, Tokens tokens)
+  private Description.Answer beginArrival(
+      long attempt, Description description, Tokens tokens, List<OptionRom> roms)
       throws IOException {
     Libvirt libvirt = client();
     if (active() != null) {
@@ -716,7 +723,7 @@ final class LibvirtGuest implements DrivenGuest {
     Path socket = attachment.streamSocket();
     preparing = true;
     try {
-      byte[] cookie = reception.prepare(socket);
+      byte[] cookie = reception.prepare(socket, roms);
       arrival =
           new Arrival(
               vm,

@@ -297,14 +297,20 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    return Postscript.after(of(vm).describe(), List.of(Tokens.OFFER));
+    Description description = of(vm).describe();
+    List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
+    for (OptionRom rom : of(vm).optionRoms()) {
+      postscript.add(rom.inHandshake());
+    }
+    return Postscript.after(description, postscript);
   }
 
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     Description read = Json.MAPPER.readValue(description, Description.class);
-    var tokens = new Tokens(attachment.volumes, Postscript.of(description));
-    Description.Answer answer = of(vm).prepare(attempt, read, tokens);
+    List<String> told = Postscript.of(description);
+    var tokens = new Tokens(attachment.volumes, told);
+    Description.Answer answer = of(vm).prepare(attempt, read, tokens, OptionRom.from(told));
     List<String> postscript = new ArrayList<>(of(vm).arrivingNvram());
     postscript.addAll(tokens.inHandshake());
     return Postscript.after(answer, postscript);

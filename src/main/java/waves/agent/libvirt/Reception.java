@@ -104,7 +104,7 @@ final class Reception {
   }
 
   /** Starts a QEMU that listens there, and returns Prepare's cookie. */
-  byte[] prepare(Path socket) throws IOException {
+  byte[] prepare(Path socket, List<OptionRom> roms) throws IOException {
     notes.write(
         new Note(
             vm,
@@ -122,9 +122,14 @@ final class Reception {
       keep(described);
     }
     new Checkpoints(libvirt).store(expected, described.checkpoints());
+    Element arriving = admit("");
+    var abilities = new Abilities(libvirt);
+    for (OptionRom rom : roms) {
+      rom.fit(arriving, abilities);
+    }
     byte[] cookie;
     try {
-      cookie = start(admit(""), socket);
+      cookie = start(arriving, socket);
     } catch (Refused refusal) {
       throw startsAnEmptyGuest(socket)
           ? GuestRefusedException.because(vm, String.valueOf(refusal.getMessage()))

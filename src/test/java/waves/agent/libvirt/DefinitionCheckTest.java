@@ -135,6 +135,9 @@ final class DefinitionCheckTest {
         "<os><loader type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader></os>",
         "<sysinfo type='fwcfg'><entry name='opt/x' file='/etc/shadow'/></sysinfo>",
         "<q:override/>",
+        "<q:override><q:device alias='net0'><q:frontend><q:property name='romsize' type='unsigned'"
+            + " value='512'/><q:property name='romfile' type='string'"
+            + " value='rom'/></q:frontend></q:device></q:override>",
         "<q:commandline><q:env name='LD_PRELOAD' value='SHARED/x.so'/></q:commandline>",
         "<q:commandline><q:arg value='-drive'/><q:arg value='file=/etc/shadow'/></q:commandline>",
         "<q:commandline><q:arg value='-chardev'/><q:arg"

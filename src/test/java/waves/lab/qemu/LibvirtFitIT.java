@@ -544,23 +544,54 @@ final class LibvirtFitIT {
   }
 
   @Test
-  void aRomThatHasGrownSinceTheBootIsNamed() throws IOException {
+  void aGuestWhoseRomHasGrownSinceItsBootMovesAndComesBack() throws IOException {
     Path rom = Files.write(root.resolve("card.rom"), new byte[200 << 10]);
-    String card = "<interface type='user'><model type='e1000'/>%s</interface>";
-    boot("netboot", DEVICES, card.formatted("<rom file='%s'/>".formatted(rom)) + DEVICES);
-    Files.write(rom, new byte[256 << 10]);
-    assertThat(objections(terms("netboot"))).isEmpty();
+    String card = "<interface type='user'><model type='e1000'/><rom file='%s'/></interface>";
+    boot("netboot", DEVICES, card.formatted(rom) + DEVICES);
     Files.write(rom, new byte[300 << 10]);
-    assertThat(objections(terms("netboot")))
-        .singleElement()
-        .asString()
-        .contains("the ROM " + rom + " takes 512 KiB and not 256");
-    List<String> byName =
+    assertThat(objections(terms("netboot"))).isEmpty();
+    List<String> lacking =
         terms("netboot").stream()
             .filter(need -> need.contains("Firmware"))
-            .map(need -> need.replace(rom.toString(), "kvmvapic.bin"))
+            .map(need -> need.replace(rom.toString(), "no-such.rom"))
             .toList();
-    assertThat(objections(byName)).singleElement().asString().contains("kvmvapic.bin takes");
+    assertThat(objections(lacking)).containsExactly("its QEMU lacks the ROM no-such.rom");
+
+    move("netboot", source, destination);
+    move("netboot", destination, source);
+
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      var guest = libvirt.find("netboot").orElseThrow();
+      assertThat(libvirt.xml(guest, 0)).containsOnlyOnce("romsize").contains("value='262144'");
+      assertThat(libvirt.xml(guest, Libvirt.XML_INACTIVE)).doesNotContain("romsize");
+    }
+  }
+
+  @Test
+  void aFirmwareOfAnotherSizeIsNamed() throws IOException {
+    Path firmware = Files.copy(root.resolve("guest-0"), root.resolve("firmware"));
+    String own = root.resolve("guest-0").toString();
+    boot("updated", own, firmware.toString());
+    assertThat(objections(terms("updated"))).isEmpty();
+    Files.write(firmware, new byte[1 << 20]);
+    assertThat(objections(terms("updated")))
+        .singleElement()
+        .asString()
+        .contains("the firmware " + firmware + " has 1024 KiB and not");
+  }
+
+  private void move(String vm, Hypervisor from, Hypervisor to) throws IOException {
+    handshake(from).accept(vm, handshake(to).prepare(vm, ++attempt, handshake(from).describe(vm)));
+    var in = to.startReceiving(vm, attempt, MEMORY_BYTES);
+    var out = from.startSending(vm, attempt);
+    from.stopAndFinish(vm);
+    ByteStreams.copy(out, in);
+    to.awaitFullState(vm);
+    to.resume(vm, attempt);
+    from.destroy(vm, attempt);
+    from.settle(vm, attempt, Ending.LEFT);
+    to.settle(vm, attempt, Ending.ARRIVED);
+    assertThat(to.guest(vm).orElseThrow().state()).isEqualTo(Guest.State.RUNNING);
   }
 
   /** The guest's host is made older by taking a feature out of what it tells. */
