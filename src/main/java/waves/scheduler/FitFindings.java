@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -187,18 +188,35 @@ final class FitFindings {
   }
 
   Cpus toCpus() {
-    return new Cpus(
-        checked.size(),
-        misfits.stream()
-            .map(misfit ->
-                new Cpus.Misfit(
-                    List.copyOf(misfit.sources().keySet()),
-                    List.copyOf(misfit.objections().keySet()),
-                    misfit.objections().firstEntry().getValue(),
-                    Sets.difference(answering, misfit.objections().keySet()).size()))
-            .toList(),
-        List.copyOf(unanswered),
-        clashes,
-        List.copyOf(oneWay));
+    Map<String, List<Misfit>> byVm = new HashMap<>();
+    for (Misfit misfit : misfits) {
+      misfit
+          .sources()
+          .keySet()
+          .forEach(vm -> byVm.computeIfAbsent(vm, _ -> new ArrayList<>()).add(misfit));
+    }
+    Set<String> homeless = Set.copyOf(Maps.filterValues(byVm, this::barAll).keySet());
+    List<Cpus.Misfit> told = new ArrayList<>();
+    for (Misfit misfit : misfits) {
+      int otherHosts = Sets.difference(answering, misfit.objections().keySet()).size();
+      misfit.sources().keySet().stream()
+          .collect(
+              Collectors.groupingBy(
+                  vm -> homeless.contains(vm) ? 0 : otherHosts, TreeMap::new, Collectors.toList()))
+          .forEach((others, vms) ->
+              told.add(
+                  new Cpus.Misfit(
+                      vms,
+                      List.copyOf(misfit.objections().keySet()),
+                      misfit.objections().firstEntry().getValue(),
+                      others)));
+    }
+    return new Cpus(checked.size(), told, List.copyOf(unanswered), clashes, List.copyOf(oneWay));
+  }
+
+  /** Whether one guest's misfits leave it no destination between them. */
+  private boolean barAll(List<Misfit> own) {
+    return answering.stream()
+        .allMatch(host -> own.stream().anyMatch(misfit -> misfit.objections().containsKey(host)));
   }
 }

@@ -96,6 +96,18 @@ class FitCheckTest {
   }
 
   @Test
+  void aGuestThatEachDestinationRefusesForAnotherReasonIsNotSaidToGoElsewhere() {
+    claim("a", "web", PORT);
+    host("a").addNeedsBuilder().setCpu("cpu-99").addVms("web").addVms("db");
+    host("b").addHeldBuilder().setKey(PORT).setObjection("it listens");
+    assertThat(check("b", "old").out().toCpus().misfits())
+        .containsExactly(
+            new Cpus.Misfit(List.of("web"), List.of("b"), "it listens", 0),
+            new Cpus.Misfit(List.of("web"), List.of("old"), "no AVX", 0),
+            new Cpus.Misfit(List.of("db"), List.of("old"), "no AVX", 1));
+  }
+
+  @Test
   void aMoveThatBeginsDuringTheCheckIsNotInItsOwnWay() {
     claim("a", "web", PORT);
     host("b").addHeldBuilder().setKey(PORT).setObjection("it listens");

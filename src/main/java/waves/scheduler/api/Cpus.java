@@ -28,7 +28,8 @@ public record Cpus(
    * Guests that need the same, and the destinations that cannot give it.
    *
    * @param reason the first of those hosts' own
-   * @param otherHosts how many destinations can
+   * @param otherHosts how many destinations can, or 0 if those all lack something else that these
+   *     guests need
    */
   public record Misfit(List<String> vms, List<String> hosts, String reason, int otherHosts) {}
 
