@@ -501,7 +501,7 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   List<OptionRom> optionRoms() throws IOException {
-    Domain domain = requireRunning();
+    Domain domain = requireInService();
     return OptionRom.of(Xml.parse(client().xml(domain, 0)), client().monitor(domain));
   }
 
