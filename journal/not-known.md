@@ -43,4 +43,7 @@ Rules for windows were tried on the recorded outcomes:
 | the rule that was kept, with each delay at most `doubt_s` | 159 | all |
 
 The wider factors were kept, since four failures say little about the next. So 2.7% of the halls that fit are not known at any deadline, and 0.4% more at their own. The least deadline for a plain "Fits" is
-16% later than before in the median hall, and 58% at the 95th percentile. Halls that did not fit before, for a narrow window or deadline, still exit with 3.
+16% later than before in the median hall, and 58% at the 95th percentile. On 900 seeds that played no part in the rules (500001 to 500900), 711 halls fit, and no plain "Fits" was wrong. 17 are not known at any deadline, and 3 more at their own.
+That sample is weak evidence: none of the 711 would have been wrong by the earlier margins either, where one or two were to be expected.
+
+Halls that did not fit before, for a narrow window or deadline, still exit with 3.

@@ -37,3 +37,8 @@ six halls the night moves VMs that the plan gave up, which it says that it will 
 **Test.** `AgreementTest.whereAWindowHasTooManyVmsBothLeaveTheSameOnes`, and the three after it.
 
 **Cost.** Up to nine more rehearsals, in a plan that gives up a window.
+
+## Still open in halls that do not fit
+
+The third answer of a plan does not change this. In 2 of 900 further halls (500824 and 500836) the plan gives up a window that the evacuation keeps, and so says "Does not fit" in error.
+To call those not known, the plan would have to rehearse again with wider windows. That was not built: the error is on the safe side, the plan says that those VMs will be tried, and scripts rely on status 3 for a crowded window.

@@ -2,6 +2,7 @@ package waves.cli.survey;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -52,6 +53,7 @@ import waves.site.SiteReader;
 import waves.site.SiteWriter;
 import waves.site.Times;
 import waves.site.Vm;
+import waves.world.DiskLoad;
 import waves.world.GuestLoad;
 import waves.world.GuestMemory;
 import waves.world.LinkLoad;
@@ -456,7 +458,25 @@ final class SurveyCommand extends SteeringCommand {
             Steps.constant(new LinkLoad(link.capacityBytesPerS(), link.tenantBytesPerS())));
       }
     }
-    return new World(site, guests, links, site.traffic(), List.of()).withMemories(memories);
+    return new World(site, guests, links, site.traffic(), List.of())
+        .withMemories(memories)
+        .withDisks(diskLoads(site.vms(), measured.guests()));
+  }
+
+  /**
+   * The measured writes of the disks whose size the files state, since a rehearsal has no others.
+   */
+  static Map<String, DiskLoad> diskLoads(List<Vm> listed, List<Measurements.Guest> measured) {
+    Map<String, Vm> vms = Maps.uniqueIndex(listed, Vm::name);
+    Map<String, DiskLoad> disks = new HashMap<>();
+    for (Measurements.Guest guest : measured) {
+      if (guest.diskWriteBytesPerS() instanceof Double rate
+          && vms.get(guest.vm()) instanceof Vm vm
+          && vm.disks().bytes() > 0) {
+        disks.put(vm.name(), DiskLoad.guessed(vm.withDisks(vm.disks().withWrites(rate))));
+      }
+    }
+    return disks;
   }
 
   private static void describe(Survey survey, Site site, PrintWriter out) {

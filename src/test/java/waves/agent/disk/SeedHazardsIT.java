@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -341,6 +342,20 @@ final class SeedHazardsIT {
     GuestDisk disk = pair.source.movableDisks(DiskPair.VM).getFirst();
     assertThat(disk.getPath()).isEqualTo(pair.image("a", 0).toString());
     assertThat(disk.getObstacle()).contains("being backed up");
+  }
+
+  @Test
+  void eachDisksWritesAreCountedUnderItsListedNameWhileAnotherDiskStalls() throws IOException {
+    bootWithDiskThatStalls();
+    pair.qmp().human("qemu-io stalled \"aio_read 0 512\"");
+    Map<String, Long> before = pair.source.writtenBytes(DiskPair.VM);
+    pair.qmp().human("qemu-io -d disk0 \"aio_write -q 0 64k\"");
+
+    String name = pair.transfer.getDisks(0).getName();
+    long expected = requireNonNull(before.get(name)) + (64 << 10);
+    await()
+        .untilAsserted(
+            () -> assertThat(pair.source.writtenBytes(DiskPair.VM)).containsEntry(name, expected));
   }
 
   /** QEMU would answer nothing more, once it had begun to wait for that read. */

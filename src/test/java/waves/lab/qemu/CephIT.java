@@ -144,6 +144,7 @@ final class CephIT {
     ceph.signalOsd("STOP");
     try {
       assertThat(listing(agent)).isEqualTo(before);
+      assertThat(agent.capability(DiskMoves.class).orElseThrow().writtenBytes(VM)).isNotEmpty();
     } finally {
       ceph.signalOsd("CONT");
     }
