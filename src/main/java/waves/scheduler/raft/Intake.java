@@ -94,7 +94,9 @@ final class Intake {
         throw new IOException("an earlier message is still being written");
       }
       try {
-        return step.run();
+        T reply = step.run();
+        raft.requireTermOnDisk();
+        return reply;
       } finally {
         turn.unlock();
       }

@@ -19,6 +19,7 @@ final class LineageCheck {
   private final Path folder;
   private final LocalRaft raft;
   private final DiskIdentity identity;
+  private final TermHistory terms;
   private final Guard guard;
   private final Consumer<Throwable> onFailure;
 
@@ -28,6 +29,9 @@ final class LineageCheck {
   /** Peers that last answered from a disk with no entries. */
   private final Set<String> blank = ConcurrentHashMap.newKeySet();
 
+  /** Peers whose logs have forked from this one, and whose disks are no less proved. */
+  private final Set<String> forked = ConcurrentHashMap.newKeySet();
+
   private final Claims claims = new Claims();
 
   LineageCheck(
@@ -35,12 +39,14 @@ final class LineageCheck {
       Path folder,
       LocalRaft raft,
       DiskIdentity identity,
+      TermHistory terms,
       Guard guard,
       Consumer<Throwable> onFailure) {
     this.self = self;
     this.folder = folder;
     this.raft = raft;
     this.identity = identity;
+    this.terms = terms;
     this.guard = guard;
     this.onFailure = onFailure;
   }
@@ -78,11 +84,11 @@ final class LineageCheck {
       blank.add(peer);
     }
     leaveIfAllAreBlank(heard);
+    if (refusesFork(peer, report)) {
+      return false;
+    }
     if (isLeftBehindBy(heard)) {
-      onFailure.accept(
-          new IOException(
-              "the log in %s may hold entries that the cluster has gone on without, as after a restore. Move that folder away and start again, and the others will repair it"
-                  .formatted(folder)));
+      stopAsLeftBehind();
     }
     boolean taken = meet(peer, heard, true, hasEntries);
     if (Lineages.areOfOneCluster(own(), heard)) {
@@ -96,6 +102,34 @@ final class LineageCheck {
       }
     }
     return taken;
+  }
+
+  /**
+   * A replica takes no report from a forked log, so an unproved disk cannot take part on its word.
+   * It stops if a majority, or a cold start, has gone on without it. A proved disk never stops on
+   * the word of an unproved one, which may be a backup.
+   */
+  private boolean refusesFork(String peer, Report report) {
+    Lineage heard = report.getLineage();
+    boolean isFork = Lineages.areOfOneCluster(own(), heard) && terms.hasForkedFrom(report);
+    if (isFork && (report.getCaughtUp() || !guard.caughtUp())) {
+      forked.add(peer);
+      Set<String> members = guard.members().keySet();
+      if (members.stream().filter(forked::contains).count() > members.size() / 2
+          || (report.getCaughtUp() && isLeftBehindBy(heard))) {
+        stopAsLeftBehind();
+      }
+    } else {
+      forked.remove(peer);
+    }
+    return isFork;
+  }
+
+  private void stopAsLeftBehind() {
+    onFailure.accept(
+        new IOException(
+            "the log in %s may hold entries that the cluster has gone on without, as after a restore. Move that folder away and start again, and the others will repair it"
+                .formatted(folder)));
   }
 
   /** After a report has been taken in, since that may change who the members are. */

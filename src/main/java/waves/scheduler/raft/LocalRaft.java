@@ -34,7 +34,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The Ratis server in this process: what it knows, and the requests made of it with no client. */
-final class LocalRaft {
+final class LocalRaft implements TermHistory.Log {
   private static final long REQUEST_TIMEOUT_MS = 5_000;
 
   private final ClientId client = ClientId.randomId();
@@ -90,7 +90,25 @@ final class LocalRaft {
     }
   }
 
-  TermIndex logEnd() {
+  /**
+   * Throws if Ratis has failed to write its term file. It runs on with the new term in memory, and
+   * after a restart it would have forgotten that term and could vote in it again.
+   */
+  void requireTermOnDisk() throws IOException {
+    if (term() > stored().getTerm()) {
+      // Ratis raises its term and writes the file under this lock.
+      synchronized (division()) {
+        if (term() > stored().getTerm()) {
+          throw new IOException(
+              "term %d could not be written to %s. Repair that disk, and start the scheduler again"
+                  .formatted(term(), division().getRaftStorage().getStorageDir().getCurrentDir()));
+        }
+      }
+    }
+  }
+
+  @Override
+  public TermIndex logEnd() {
     return Objects.requireNonNullElseGet(
         division().getRaftLog().getLastEntryTermIndex(), this::snapshotEnd);
   }
@@ -117,11 +135,13 @@ final class LocalRaft {
     return Objects.requireNonNullElse(division().getInfo().getFollowerMatchIndices(), new long[0]);
   }
 
-  Optional<TermIndex> entryAt(long index) {
+  @Override
+  public Optional<TermIndex> entryAt(long index) {
     return Optional.ofNullable(division().getRaftLog().getTermIndex(index));
   }
 
-  boolean holds(TermIndex entry) {
+  @Override
+  public boolean holds(TermIndex entry) {
     return entry.getIndex() <= snapshotEnd().getIndex() || division().getRaftLog().contains(entry);
   }
 
@@ -259,7 +279,8 @@ final class LocalRaft {
         .filter(list -> !list.isEmpty());
   }
 
-  TermIndex snapshotEnd() {
+  @Override
+  public TermIndex snapshotEnd() {
     SnapshotInfo snapshot = division().getStateMachine().getLatestSnapshot();
     return snapshot == null ? Positions.EMPTY : snapshot.getTermIndex();
   }

@@ -42,6 +42,7 @@ final class Machine extends BaseStateMachine {
 
   private final LocalRaft raft;
   private final Guard guard;
+  private final TermHistory terms;
   private final Delivery delivery;
   private final Snapshots snapshots;
   private final int snapshotEveryEntries;
@@ -52,7 +53,7 @@ final class Machine extends BaseStateMachine {
   private final List<ByteString> aside = new ArrayList<>();
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
-  private long announcedTerm;
+  private TermIndex announced = Positions.EMPTY;
 
   private volatile long entriesBetweenSnapshots;
   private volatile boolean snapshotting;
@@ -62,12 +63,14 @@ final class Machine extends BaseStateMachine {
   Machine(
       LocalRaft raft,
       Guard guard,
+      TermHistory terms,
       Delivery delivery,
       Snapshots snapshots,
       int snapshotEveryEntries,
       Consumer<Throwable> onFailure) {
     this.raft = raft;
     this.guard = guard;
+    this.terms = terms;
     this.delivery = delivery;
     this.snapshots = snapshots;
     this.snapshotEveryEntries = snapshotEveryEntries;
@@ -140,13 +143,16 @@ final class Machine extends BaseStateMachine {
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
-    announcedTerm = term;
+    announced = TermIndex.valueOf(term, index);
   }
 
-  /** Follows the entry with which a leader opens its term. */
+  /** Follows the entry with which a leader opens its term, before that counts as applied. */
   @Override
   public void notifyLeaderReady() {
-    failOnError(() -> delivery.becameLeader(announcedTerm));
+    failOnError(() -> {
+      terms.opened(announced, getLastAppliedTermIndex().getTerm());
+      delivery.becameLeader(announced.getTerm());
+    });
   }
 
   @Override

@@ -41,6 +41,7 @@ final class Peers implements AutoCloseable {
   private final Monitor pace = new Monitor();
   private final Monitor.Guard hurried = pace.newGuard(this::isHurried);
   private final LineageCheck lineageCheck;
+  private final TermHistory terms;
   private final SharedRevocations revocations;
 
   /** The cluster file's entries, but for ids that have left the cluster since the start. */
@@ -62,7 +63,9 @@ final class Peers implements AutoCloseable {
       Elections elections,
       PeerHealth peerHealth,
       LineageCheck lineageCheck,
+      TermHistory terms,
       SharedRevocations revocations) {
+    this.terms = terms;
     this.lineageCheck = lineageCheck;
     this.revocations = revocations;
     this.elections = elections;
@@ -164,6 +167,7 @@ final class Peers implements AutoCloseable {
                           answering.contains(sender)
                               && lineageCheck.isOtherDisk(sender, poll.getLineage()));
               revocations.tell(poll, full);
+terms.tell(poll, full);
               reply.onNext(full.build());
               reply.onCompleted();
             },
@@ -181,12 +185,12 @@ final class Peers implements AutoCloseable {
                 .setRefusedTerm(guard.refusedTerm())
                 .setSender(config.id())
                 .setLineage(lineageCheck.own())
-                .setRevokedDigest(revocations.digest())
+                .setRevokedDigest(revocations.digest()).setTermStartsDigest(terms.digest())
                 .build());
     lineageCheck.claims().answered(id, report.getIdIsTaken(), PeerHealth.nowMs());
     if (!lineageCheck.takesReport(id, report)) {
       throw Status.UNAVAILABLE
-          .withDescription("its disk is another cluster's, or has been replaced")
+          .withDescription("its disk is another cluster's, has been replaced, or has a log that forked from this one")
           .asException();
     }
     return report;
@@ -215,6 +219,7 @@ final class Peers implements AutoCloseable {
           Report report = ask(id, link);
           answering.add(id);
           revocations.heard(id, report);
+terms.heard(report);
           peerHealth.answered(id, report, askedMs, PeerHealth.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);

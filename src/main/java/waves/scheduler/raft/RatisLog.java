@@ -48,6 +48,7 @@ public final class RatisLog implements ReplicatedLog {
   private final Elections elections;
   private final MarkFile mark;
   private final Guard guard;
+  private final TermHistory terms;
   private final LineageCheck lineageCheck;
   private final SharedRevocations revocations;
   private final Peers peers;
@@ -78,7 +79,8 @@ public final class RatisLog implements ReplicatedLog {
     mark = new MarkFile(config.runtimeFolder(), id);
     var identity = new DiskIdentity(id, folder);
     guard = new Guard(id, raft, mark, identity, this::fail);
-    lineageCheck = new LineageCheck(id, folder, raft, identity, guard, this::fail);
+    terms = new TermHistory(raft, folder);
+    lineageCheck = new LineageCheck(id, folder, raft, identity, terms, guard, this::fail);
     revocations = new SharedRevocations(listener, config.credentials(), folder);
     this.listener = listener;
     delivery = new Delivery(listener, raft);
@@ -86,7 +88,7 @@ public final class RatisLog implements ReplicatedLog {
     tenure = new Tenure(raft, peerHealth, submitter, delivery);
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
-    machine = new Machine(raft, guard, delivery, snapshots, snapshotEveryEntries, this::fail);
+    machine = new Machine(raft, guard, terms, delivery, snapshots, snapshotEveryEntries, this::fail);
     var newcomers = new Newcomers(raft);
     var intake = new Intake(raft, snapshots, newcomers, machine::installing);
     elections =
@@ -98,7 +100,7 @@ public final class RatisLog implements ReplicatedLog {
             tenure,
             intake,
             () -> machine.getLastAppliedTermIndex().getIndex());
-    peers = new Peers(config, guard, elections, peerHealth, lineageCheck, revocations);
+    peers = new Peers(config, guard, elections, peerHealth, lineageCheck, terms, revocations);
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
@@ -158,6 +160,7 @@ public final class RatisLog implements ReplicatedLog {
     if (raft.logEnd().getIndex() >= 0) {
       revocations.load();
     }
+    terms.load();
     guard.checkDisk();
     // A replica with no peers has already met all of them.
     lineageCheck.sealIfComplete();
@@ -345,7 +348,9 @@ public final class RatisLog implements ReplicatedLog {
       if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
         throw new IOException("the disk of " + folder + " is full or gone");
       }
+      raft.requireTermOnDisk();
       revocations.storeIfChanged();
+      terms.storeIfChanged();
     } catch (IOException | RuntimeException | Error e) {
       fail(e);
     }

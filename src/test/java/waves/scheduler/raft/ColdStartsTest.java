@@ -68,19 +68,6 @@ class ColdStartsTest {
     assertThat(isLeftBehind(boot(40))).isTrue();
   }
 
-  @Test
-  @KnownBug(value = "backup-from-before-a-restore-forks-the-log", failsWith = "left behind")
-  void soIsOneWhoseOwnColdStartHadAClockThatWasAhead() throws IOException {
-    DiskIdentity disk = boot(90);
-    disk.takesPart();
-    disk.record(
-        ColdStart.newBuilder()
-            .setNumber(90)
-            .setLogEnd(Positions.toWire(TermIndex.valueOf(1, 7)))
-            .build());
-    assertThat(isLeftBehind(boot(100))).as("left behind").isTrue();
-  }
-
   private DiskIdentity boot(long generation) throws IOException {
     var disk = new DiskIdentity("a", folder);
     disk.open(false, generation);

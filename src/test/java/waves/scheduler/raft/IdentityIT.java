@@ -9,13 +9,19 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.nio.file.Files;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.Eras;
+import waves.scheduler.raft.wire.ColdStart;
+import waves.scheduler.raft.wire.Lineage;
 import org.junit.jupiter.api.io.TempDir;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.scheduler.raft.ReplicaHealth.State;
 import waves.scheduler.raft.wire.Lineage;
 import waves.scheduler.raft.wire.Poll;
+import waves.scheduler.raft.wire.TermStarts;
 
 /** Disks that look sound from inside, and are not this member's. */
 class IdentityIT {
@@ -82,6 +88,73 @@ class IdentityIT {
       cluster.write(5);
       cluster.awaitAgreement();
     }
+  }
+
+  /** The record of a cold start is ordered by a clock, so one that was far ahead defeats it. */
+  @Test
+  void soIsABackupWhoseOwnColdStartHadAClockThatWasAhead() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(5);
+      cluster.awaitAgreement();
+      cluster.stop("s0", "s1", "s2");
+      for (String id : cluster.ids) {
+        cluster.network.backUp(id);
+        cluster.network.reboot(id);
+      }
+      List<String> backedUp = List.copyOf(cluster.acknowledged);
+      cluster.start(cluster.ids);
+      cluster.write(30);
+      cluster.awaitAgreement();
+      awaitTermRecords(cluster);
+      cluster.stop("s0", "s1", "s2");
+      setClockAhead(cluster.network.disk("s0").resolve("s0/identity"));
+      cluster.network.changeMachine("s0");
+      for (String id : cluster.ids) {
+        cluster.network.rewind(id);
+      }
+      cluster.acknowledged.retainAll(backedUp);
+      cluster.start(cluster.ids);
+      cluster.write(20);
+      cluster.awaitAgreement();
+
+      awaitTermRecords(cluster);
+      cluster.stop("s0");
+      cluster.network.changeMachine("s0");
+      cluster.network.reboot("s0");
+      cluster.start("s0");
+
+      await().until(cluster.journal("s0").failure::isDone);
+      assertThat(cluster.journal("s0").failure.join()).hasMessageContaining("gone on without");
+      cluster.stop("s0");
+      cluster.write(5);
+      cluster.network.wipe("s0");
+      cluster.start("s0");
+      cluster.awaitAgreement();
+    }
+  }
+
+  /** A follower learns where the leader's term began from its next poll, within a second. */
+  private static void awaitTermRecords(Cluster cluster) {
+    long term = cluster.log(cluster.leader()).health().term();
+    for (String id : cluster.ids) {
+      var file =
+          new StoredMessage<>(cluster.network.disk(id).resolve(id + "/terms"), TermStarts.parser());
+      await()
+          .until(() ->
+              file.read().getStartsList().stream().anyMatch(start -> start.getTerm() == term));
+    }
+  }
+
+  /** Rewrites a disk's identity as if its last cold start had been dated a day ahead. */
+  private static void setClockAhead(Path file) throws IOException {
+    long day = Duration.ofDays(1).toMillis() << Eras.GENERATION_RANDOM_BITS;
+    Lineage.Builder lineage = Lineage.parseFrom(Files.readAllBytes(file)).toBuilder();
+    ColdStart.Builder start = lineage.getColdStartsBuilderList().getLast();
+    start.setNumber(start.getNumber() + day);
+    long generation = lineage.getGenerationsOrThrow("s0") + day;
+    start.putGenerations("s0", generation);
+    lineage.putGenerations("s0", generation).setTookPart(generation);
+    Files.write(file, lineage.build().toByteArray());
   }
 
   @Test

@@ -28,6 +28,7 @@ class MachineTest {
         new Machine(
             raft,
             new Guard("s0", raft, mark, new DiskIdentity("s0", folder), journal::failed),
+            new TermHistory(raft, folder),
             new Delivery(journal, raft),
             new Snapshots(folder),
             SNAPSHOT_EVERY,

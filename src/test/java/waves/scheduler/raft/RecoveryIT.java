@@ -21,6 +21,32 @@ class RecoveryIT {
 
   @TempDir Path root;
 
+  @Test
+  void aReplicaThatCannotWriteItsTermStopsAndRejoinsOnceItCan() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      String follower = cluster.followers().getFirst();
+      cluster.network.cut(follower, true);
+      String leader = cluster.leader();
+      cluster.stop(leader);
+      cluster.start(leader);
+      cluster.write(5);
+      Path termFile = cluster.network.files(follower, "raft-meta").getFirst();
+      Path obstacle = Files.createDirectory(termFile.resolveSibling("raft-meta.tmp"));
+      Files.createFile(obstacle.resolve("content"));
+
+      cluster.network.cut(follower, false);
+
+      await().until(cluster.journal(follower).failure::isDone);
+      assertThat(cluster.journal(follower).failure.join()).hasMessageContaining("could not be written");
+      cluster.stop(follower);
+      Files.delete(obstacle.resolve("content"));
+      Files.delete(obstacle);
+      cluster.start(follower);
+      cluster.write(5);
+      cluster.awaitAgreement();
+    }
+  }
+
   /** The case of {@link PlainRatisIT#anOldDiskVotesAtOnceAndAcknowledgedWritesAreLost}. */
   @Test
   void anOldDiskWaitsForTheOnlyReplicaThatHasTheWrites() throws IOException {
