@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
@@ -31,6 +32,7 @@ import waves.planner.dispatch.WaveDispatcher;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
@@ -79,8 +81,11 @@ class StoredNightIT {
               "vm", "host", "home", "group", "dueIn", "attempts", "maxDowntimeS", "maxThrottle")
           .isEqualTo(then.vms());
       assertThat(states(now)).isEqualTo(states(then));
+      assertThat(
+              moved(then).size()
+                  + then.status().drains().stream().mapToInt(DrainStatus::moved).sum())
+          .isPositive();
       assertThat(moved(now))
-          .isNotEmpty()
           .usingRecursiveFieldByFieldElementComparatorOnFields(
               "startedEpochMs", "switchedEpochMs", "sentBytes", "throttleS", "pauseS")
           .isEqualTo(moved(then));
@@ -89,14 +94,50 @@ class StoredNightIT {
           .comparingOnlyFields("state", "deadlineEpochMs", "stagingGroups", "hosts.cordoned")
           .isEqualTo(then.status());
       assertThat(budgets(now)).isEqualTo(budgets(then));
+      assertThat(drains(now)).isEqualTo(drains(then));
+      assertThat(now.hosts())
+          .usingRecursiveFieldByFieldElementComparatorOnFields("host", "vms")
+          .isEqualTo(then.hosts());
+      assertThat(drained(now))
+          .usingRecursiveFieldByFieldElementComparatorOnFields("vm", "host", "switchedEpochMs")
+          .containsAll(drained(then));
 
-      Action evacuate = then.actions().getFirst();
-      var repeat = Command.newBuilder().setId(evacuate.id());
-      var asked =
-          Evacuate.newBuilder()
-              .setAnyway(true)
-              .setInventory(Inventories.encode(SiteReader.read(Path.of("examples/demo"))));
-      assertThat(client.command(repeat.setEvacuate(asked)).epochMs()).isEqualTo(evacuate.epochMs());
+      assertRepeatsGetTheirFirstAnswers(then, client);
+    }
+  }
+
+  private static void assertRepeatsGetTheirFirstAnswers(Night then, ApiClient client)
+      throws Exception {
+    var demo = Inventories.encode(SiteReader.read(Path.of("examples/demo")));
+    Map<String, Command.Builder> repeats =
+        Map.of(
+            "evacuate",
+            Command.newBuilder()
+                .setEvacuate(Evacuate.newBuilder().setAnyway(true).setInventory(demo)),
+            "survey",
+            Command.newBuilder().setSurvey(demo),
+            "drain",
+            Command.newBuilder()
+                .setDrain(
+                    AskDrain.newBuilder()
+                        .setName("rolling")
+                        .setAtOnce(1)
+                        .addHosts("a-3")
+                        .addHosts("a-1")));
+    List<Action> repeated =
+        Stream.concat(
+                Stream.of(then.actions().getFirst()),
+                then.actions().stream()
+                    .skip(1)
+                    .filter(action ->
+                        action
+                            .detail()
+                            .matches(
+                                "evacuate|drain --name rolling --at-once 1 --host a-3 --host a-1")))
+            .toList();
+    for (Action first : repeated) {
+      Command.Builder repeat = requireNonNull(repeats.get(first.kind())).clone().setId(first.id());
+      assertThat(client.command(repeat).epochMs()).as(first.detail()).isEqualTo(first.epochMs());
       assertThat(client.command(repeat.setSetPaused(false)).accepted()).isFalse();
     }
   }
@@ -174,6 +215,28 @@ class StoredNightIT {
   private static List<VmStatus.State> states(Night night) {
     return night.vms().stream()
         .map(vm -> vm.state() == VmStatus.State.BLOCKED ? VmStatus.State.WAITING : vm.state())
+        .toList();
+  }
+
+  /** The VMs that drains have moved. */
+  private static List<VmStatus> drained(Night night) {
+    return night.drained().stream().filter(vm -> vm.state() == VmStatus.State.MOVED).toList();
+  }
+
+  /** Whether a host that is out is empty takes its agent's word, and no agent runs here. */
+  private static List<String> drains(Night night) {
+    return night.status().drains().stream()
+        .flatMap(drain ->
+            drain.hosts().stream()
+                .map(host ->
+                    "%s to %s by %s, own pause %s: %s is %s"
+                        .formatted(
+                            drain.name(),
+                            drain.toHalls(),
+                            drain.deadlineEpochMs(),
+                            drain.hasOwnPause(),
+                            host.host(),
+                            host.stage().name().replace("EMPTYING", "EMPTY"))))
         .toList();
   }
 
