@@ -36,6 +36,7 @@ public final class Archive {
         Snapshots.take(ledger).toBuilder()
             .clearPast()
             .clearDiskTable()
+.clearRetiredIds()
             .clearEvents()
             .clearActions();
     record

@@ -93,6 +93,12 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
               .formatted(earlier.getId(), earlier.getDetail());
       return repeat && sameOptions ? earlier.getReply() : refusal(taken, epochMs).build();
     }
+    if (!command.getId().isEmpty() && ledger.history().retired().contains(command.getId())) {
+      String late =
+          "the id %s was used by a command so old that its answer is no longer kept, so nothing was done now; see `waves status`, and give a new command an id of its own"
+              .formatted(command.getId());
+      return refusal(late, epochMs).build();
+    }
     Reply.Builder reply;
     try {
       if (!entry.getVeto().isEmpty()) {

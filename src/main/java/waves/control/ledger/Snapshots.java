@@ -63,6 +63,7 @@ public final class Snapshots {
             .setLastAttempt(ledger.attempts().lastId())
             .addAllAllowances(ledger.attempts().allAllowances())
             .addAllActions(ledger.history().actions())
+            .addAllRetiredIds(ledger.history().retired().save())
             .addAllUsage(ledger.history().usageToSave())
             .addAllPast(ledger.archive().records())
             .setEvents(ledger.events().save())
@@ -95,7 +96,7 @@ public final class Snapshots {
   public static Snapshot forPlanning(Snapshot whole) {
     Snapshot.Builder part =
         whole.toBuilder().clearPast().clearEvents().clearActions().clearUsage().clearEra();
-    part.clearHostKeys().getRequestedBuilder().getSettingsBuilder().clearRevokedEpochMs();
+    part.clearRetiredIds().clearHostKeys().getRequestedBuilder().getSettingsBuilder().clearRevokedEpochMs();
     part.getObservedBuilder()
         .getAgentsBuilderList()
         .forEach(agent -> agent.clearNonce().clearAddresses());
@@ -124,6 +125,7 @@ public final class Snapshots {
     ledger.attempts().setLastId(in.getLastAttempt());
     in.getAllowancesList().forEach(ledger.attempts()::allow);
     in.getActionsList().forEach(ledger.history()::add);
+    ledger.history().retired().restore(in.getRetiredIdsList());
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());

@@ -369,7 +369,6 @@ class RankedRequestsTest {
   }
 
   @Test
-  @KnownBug(value = "late-repeat-takes-effect-again", failsWith = "the pause")
   void aLateRepeatUndoesNoLaterCommand() {
     log.give("id: 'old' set_paused: false");
     for (int n = 0; n < 10_000; n++) {
@@ -378,9 +377,15 @@ class RankedRequestsTest {
       pause.getCommandBuilder().setId("pause-" + n).setSetPaused(true);
       log.ledger.apply(pause.build());
     }
-    log.give("id: 'old' set_paused: false");
+    Entry.Builder repeat = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
+    repeat.getCommandBuilder().setId("old").setSetPaused(false);
 
-    assertThat(log.ledger.settings().getPaused()).as("the pause").isTrue();
+    for (Ledger ledger : List.of(log.ledger, Snapshots.restore(Snapshots.take(log.ledger)))) {
+      assertRefused(requireNonNull(ledger.apply(repeat.build()).reply()), "no longer kept");
+      assertThat(ledger.settings().getPaused()).as("the pause").isTrue();
+    }
+    log.give("id: 'new' set_paused: false");
+    assertThat(log.ledger.settings().getPaused()).isFalse();
   }
 
   @Test

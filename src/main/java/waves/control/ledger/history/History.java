@@ -19,6 +19,7 @@ public final class History {
   private static final int MOST_POINTS = 2_000;
 
   private final SequencedMap<String, Action> actions = new LinkedHashMap<>();
+  private final RetiredIds retired = new RetiredIds();
   private final List<Usage> usage = new ArrayList<>();
   private Usage latest = Usage.getDefaultInstance();
   private int namesInReplies;
@@ -49,11 +50,18 @@ public final class History {
     return actions.get(commandId);
   }
 
+  /** The ids of the commands that are too old to be among the {@link #actions}. */
+  public RetiredIds retired() {
+    return retired;
+  }
+
   public void add(Action action) {
     Action replaced = actions.put(action.getId(), action);
     namesInReplies += names(action) - (replaced == null ? 0 : names(replaced));
     if (actions.size() > MOST_ACTIONS) {
-      namesInReplies -= names(actions.pollFirstEntry().getValue());
+      Action oldest = actions.pollFirstEntry().getValue();
+      namesInReplies -= names(oldest);
+      retired.add(oldest.getId());
     }
     shortenReplies();
   }
