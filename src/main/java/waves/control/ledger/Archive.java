@@ -36,7 +36,7 @@ public final class Archive {
         Snapshots.take(ledger).toBuilder()
             .clearPast()
             .clearDiskTable()
-.clearRetiredIds()
+            .clearRetiredIds()
             .clearEvents()
             .clearActions();
     record

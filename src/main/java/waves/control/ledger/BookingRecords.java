@@ -6,6 +6,7 @@ import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingChanges;
+import waves.control.proto.CloudVm;
 import waves.control.proto.Outcome;
 import waves.site.Host;
 
@@ -54,6 +55,9 @@ public record BookingRecords(Ledger ledger, long epochMs) {
               .setSource(vm.host().name())
               .setDestination(host.name())
               .setBookedEpochMs(epochMs);
+      if (fleet.cloud().vm(vm.name()) instanceof CloudVm listed) {
+        booking.addAllMacs(listed.getMacsList());
+      }
       ledger.bookings().put(booking.build());
     }
   }

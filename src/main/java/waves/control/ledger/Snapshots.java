@@ -96,7 +96,11 @@ public final class Snapshots {
   public static Snapshot forPlanning(Snapshot whole) {
     Snapshot.Builder part =
         whole.toBuilder().clearPast().clearEvents().clearActions().clearUsage().clearEra();
-    part.clearRetiredIds().clearHostKeys().getRequestedBuilder().getSettingsBuilder().clearRevokedEpochMs();
+    part.clearRetiredIds()
+        .clearHostKeys()
+        .getRequestedBuilder()
+        .getSettingsBuilder()
+        .clearRevokedEpochMs();
     part.getObservedBuilder()
         .getAgentsBuilderList()
         .forEach(agent -> agent.clearNonce().clearAddresses());

@@ -62,6 +62,8 @@ public final class CloudClient {
    */
   private static final int LEAST_MICROVERSION = 71;
 
+  private static final int REASONS_MICROVERSION = 84;
+
   private static final int BEST_MICROVERSION = 96;
 
   enum Service {
@@ -225,6 +227,13 @@ public final class CloudClient {
         session.asMap().remove("", now);
       }
     }
+  }
+
+  /**
+   * Whether the events of a server's actions say why they failed. Call it after any call to Nova.
+   */
+  boolean givesReasons() {
+    return microversion >= REASONS_MICROVERSION;
   }
 
   private String version(Service service, String path, Session now) throws IOException {

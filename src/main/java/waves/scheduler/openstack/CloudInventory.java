@@ -8,6 +8,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -18,10 +19,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudHost;
@@ -29,6 +33,7 @@ import waves.control.proto.CloudVm;
 import waves.scheduler.CloudFollower;
 import waves.scheduler.openstack.ComputeServices.Compute;
 import waves.scheduler.openstack.Hypervisors.Hypervisor;
+import waves.scheduler.openstack.Hypervisors.Size;
 import waves.site.Json;
 import waves.site.Problems;
 import waves.site.imports.Export;
@@ -63,6 +68,9 @@ public final class CloudInventory implements CloudFollower.Source {
 
   /** Only the labels that some server has needed are worth logging. */
   private final Set<String> needed = new HashSet<>();
+
+  /** The sizes that servers have had. */
+  private final Set<Size> sizes = new LinkedHashSet<>();
 
   private final Map<String, List<String>> labelsByHost = new HashMap<>();
   private Layout layout = new Layout(List.of(), List.of());
@@ -128,7 +136,12 @@ public final class CloudInventory implements CloudFollower.Source {
     if (due) {
       sinceLayout.reset().start();
     }
+    boolean relabel = false;
+    for (String id : ids) {
+      relabel |= servers.byId().get(id) instanceof Server server && sizes.add(server.size());
+    }
     if (!next.equals(layout)) {
+      relabel = true;
       layout = next;
       providers =
           next.hypervisors().stream()
@@ -136,6 +149,8 @@ public final class CloudInventory implements CloudFollower.Source {
                   ImmutableMap.toImmutableMap(
                       Hypervisor::host, Hypervisor::provider, (_, later) -> later));
       ids.addAll(servers.byId().keySet());
+    }
+    if (relabel) {
       labelsByHost.clear();
       export(List.of(), OpenStack.Storage.SHARED, _ -> {})
           .hosts()
@@ -160,7 +175,7 @@ public final class CloudInventory implements CloudFollower.Source {
               json.path("hosts").valueStream().map(JsonNode::asText).toList()));
     }
     // A service names its host's zone even where no aggregate does.
-    Multimaps.index(listed.values(), Compute::zone)
+    Multimaps.index(Iterables.filter(listed.values(), Compute::isKnown), Compute::zone)
         .asMap()
         .forEach((zone, members) ->
             aggregates.add(
@@ -169,7 +184,13 @@ public final class CloudInventory implements CloudFollower.Source {
                     zone,
                     Json.MAPPER.nullNode(),
                     members.stream().map(Compute::host).toList())));
-    return new Layout(hypervisors.read(), aggregates);
+    // Nova leaves the hosts of a cell that is down out of its list, but they are still the cloud's.
+    Map<String, Hypervisor> byProvider = new LinkedHashMap<>();
+    hypervisors.read().forEach(host -> byProvider.put(host.provider(), host));
+    layout.hypervisors().stream()
+        .filter(host -> listed.get(host.host()) instanceof Compute compute && !compute.isKnown())
+        .forEach(host -> byProvider.putIfAbsent(host.provider(), host));
+    return new Layout(List.copyOf(byProvider.values()), aggregates);
   }
 
   private void followServers(Set<String> ids, CloudChanges.Builder changes) {
@@ -206,6 +227,7 @@ public final class CloudInventory implements CloudFollower.Source {
         .setVcpus(server.vcpus())
         .setApp(guest.app())
         .addAllIps(guest.ips())
+        .addAllMacs(server.macs())
         .setSpreadGroup(String.join("", guest.apart()))
         .setSoftSpreadGroup(String.join("", guest.softlyApart()))
         .addAllNeeds(
@@ -264,6 +286,12 @@ public final class CloudInventory implements CloudFollower.Source {
 
   private Export export(
       Collection<Server> some, OpenStack.@Nullable Storage storage, Consumer<String> notes) {
+    // A size that some host does not allow becomes a need, which the other hosts meet by a label.
+    List<Size> large =
+        sizes.stream()
+            .filter(size ->
+                !layout.hypervisors().stream().allMatch(host -> size.isWithin(host.largest())))
+            .toList();
     Map<JsonNode, ObjectNode> flavors = new HashMap<>();
     List<Map<String, Object>> rows = new ArrayList<>();
     Map<String, Servers.Group> groups = new HashMap<>();
@@ -273,7 +301,11 @@ public final class CloudInventory implements CloudFollower.Source {
               server.flavor(),
               own -> {
                 ObjectNode row = Json.MAPPER.createObjectNode().put("id", flavors.size());
-                own.forEachEntry(row::set);
+                own.deepCopy().forEachEntry(row::set);
+                if (large.contains(server.size())) {
+                  row.withObjectProperty("extra_specs")
+                      .put("trait:" + server.size().label(), "required");
+                }
                 return row.put("name", own.path("original_name").asText())
                     .set("properties", row.remove("extra_specs"));
               });
@@ -299,11 +331,21 @@ public final class CloudInventory implements CloudFollower.Source {
             layout.hypervisors(),
             host ->
                 Map.of(
-                    "hypervisor_hostname", host.host(),
-                    "state", closed(host.host()).isEmpty() ? "up" : "down",
-                    "vcpus", host.cores(),
-                    "memory_mb", host.memoryMb(),
-                    "traits", host.traits()));
+                    "hypervisor_hostname",
+                    host.host(),
+                    "state",
+                    closed(host.host()).isEmpty() ? "up" : "down",
+                    "vcpus",
+                    host.cores(),
+                    "memory_mb",
+                    host.memoryMb(),
+                    "traits",
+                    Stream.concat(
+                            host.traits().stream(),
+                            large.stream()
+                                .filter(size -> size.isWithin(host.largest()))
+                                .map(Size::label))
+                        .toList()));
     return OpenStack.of(
         rows, flavors.values(), machines, groups.values(), layout.aggregates(), storage, notes);
   }

@@ -25,6 +25,8 @@ final class ComputeServices {
   /** Has the same effect at the end of somebody else's reason. */
   static final String ALSO_EMPTIED = " (and emptied by waves)";
 
+  static final String CELL_DOWN = "its cell of Nova does not answer";
+
   private static final int LONGEST_REASON = 255;
 
   private static final Duration KEPT = Duration.ofSeconds(4);
@@ -42,6 +44,11 @@ final class ComputeServices {
       boolean enabled,
       String reason,
       String heartbeat) {
+    /** For a service in a cell that is down, Nova gives only the host's name. */
+    boolean isKnown() {
+      return !id.isEmpty();
+    }
+
     boolean isDrained() {
       return isBeingDrained() || (!enabled && reason.equals(EMPTIED));
     }
@@ -57,7 +64,9 @@ final class ComputeServices {
 
     /** Why Nova sends no guest there, unless it is only drained. Otherwise empty. */
     String closed() {
-      if (!enabled && !isDrained()) {
+      if (!isKnown()) {
+        return CELL_DOWN;
+      } else if (!enabled && !isDrained()) {
         return "it is disabled in Nova"
             + (reason.isEmpty() ? "" : " (" + CloudClient.brief(reason) + ")");
       }
@@ -104,6 +113,10 @@ final class ComputeServices {
     for (Compute compute : recent().values()) {
       boolean wanted = hosts.contains(compute.host());
       if (wanted ? !compute.enabled() : !(compute.isDrained() || compute.isMarked())) {
+        continue;
+      } else if (!compute.isKnown()) {
+        standing =
+            Standing.pending("%s is not yet disabled: %s".formatted(compute.host(), CELL_DOWN));
         continue;
       }
       try {

@@ -6,9 +6,12 @@ import static waves.scheduler.openstack.CloudClient.Service.PLACEMENT;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
@@ -25,9 +28,28 @@ final class Hypervisors {
    * One host, by the name of its compute service.
    *
    * @param memoryMb what guests may have in all, and so for {@code vcpus}
+   * @param largest the largest single guest that Placement allows there, however it overcommits
    */
   record Hypervisor(
-      String host, String provider, int cores, long memoryMb, long vcpus, List<String> traits) {}
+      String host,
+      String provider,
+      int cores,
+      long memoryMb,
+      long vcpus,
+      Size largest,
+      List<String> traits) {}
+
+  /** The size of one guest. */
+  record Size(long memoryMb, long vcpus) {
+    boolean isWithin(Size limit) {
+      return memoryMb <= limit.memoryMb && vcpus <= limit.vcpus;
+    }
+
+    /** The label of the hosts that allow a guest of this size. */
+    String label() {
+      return "FITS_%d_MB_%d_VCPUS".formatted(memoryMb, vcpus);
+    }
+  }
 
   /** A provider's generation rises with each change of it. */
   private record Version(String provider, long generation) {}
@@ -54,7 +76,7 @@ final class Hypervisors {
     generations(cloud).forEach((id, generation) -> versions.put(id, new Version(id, generation)));
     known.keySet().retainAll(Set.copyOf(versions.values()));
     try {
-      return cloud.list("/os-hypervisors/detail", "hypervisors").stream()
+      return list().stream()
           .filter(json -> json.path("hypervisor_type").asText().equalsIgnoreCase("QEMU"))
           .filter(json -> versions.containsKey(json.path("id").asText()))
           .gather(
@@ -65,6 +87,24 @@ final class Hypervisors {
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /**
+   * Nova drops a node that has no service from its page, and gives a short page no link to the
+   * next. So only a page with nothing new ends this list.
+   */
+  private Collection<JsonNode> list() throws IOException {
+    SequencedMap<String, JsonNode> byId = new LinkedHashMap<>();
+    for (int before = -1; byId.size() > before; ) {
+      before = byId.size();
+      String marker =
+          byId.isEmpty() ? "" : "?marker=" + CloudClient.escape(byId.lastEntry().getKey());
+      cloud.list(
+          "/os-hypervisors/detail" + marker,
+          "hypervisors",
+          json -> byId.put(json.path("id").asText(), json));
+    }
+    return byId.values();
   }
 
   private Hypervisor of(JsonNode json, Version version) {
@@ -88,6 +128,9 @@ final class Hypervisors {
         json.path("vcpus").asInt(),
         room(stock.path("MEMORY_MB")),
         room(stock.path("VCPU")) + room(stock.path("PCPU")),
+        new Size(
+            stock.at("/MEMORY_MB/max_unit").asLong(),
+            Math.max(stock.at("/VCPU/max_unit").asLong(), stock.at("/PCPU/max_unit").asLong())),
         traits(cloud, provider)
             .filter(trait -> !trait.equals("COMPUTE_STATUS_DISABLED") && !trait.equals(GUARD))
             .sorted()

@@ -9,6 +9,8 @@ import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -277,7 +279,9 @@ public final class Nova implements Cloud {
               .filter(text -> !text.isEmpty())
               .distinct()
               .collect(Collectors.joining("; "));
-      if (why.isEmpty() && !seen.isUnchangedFor(Duration.ofSeconds(1))) {
+      if (!cloud.givesReasons()) {
+        why = "Nova's API gives reasons only from 2.84 on, so search its logs for " + request;
+      } else if (why.isEmpty() && !seen.isUnchangedFor(Duration.ofSeconds(1))) {
         return Standing.pending("Nova has given the migration up");
       }
       String words =
@@ -401,7 +405,8 @@ public final class Nova implements Cloud {
       }
       seen.migrations.add(booking.getUuid());
       Standing room = reconciler.leftovers().apply();
-      for (String port : seen.ports) {
+      for (String port :
+          ImmutableSet.copyOf(Iterables.concat(seen.ports, reconciler.bookedPorts()))) {
         reconciler.unbindOrphan(port);
       }
       seen.ports = List.of();

@@ -69,11 +69,22 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
     return ports("&status=ACTIVE");
   }
 
+  /** The ports that the server had when it was booked. Nothing else ties them to a deleted one. */
+  List<String> bookedPorts() throws IOException {
+    List<String> ports = new ArrayList<>();
+    for (String mac : booking.getMacsList()) {
+      ports.addAll(portsWith("mac_address=" + CloudClient.escape(mac)));
+    }
+    return ports;
+  }
+
   private List<String> ports(String filter) throws IOException {
+    return portsWith("device_id=" + CloudClient.escape(booking.getUuid()) + filter);
+  }
+
+  private List<String> portsWith(String filter) throws IOException {
     return cloud
-        .get(
-            NEUTRON,
-            "/v2.0/ports?fields=id&device_id=" + CloudClient.escape(booking.getUuid()) + filter)
+        .get(NEUTRON, "/v2.0/ports?fields=id&" + filter)
         .path("ports")
         .findValuesAsText("id");
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domain its name in libvirt
  * @param node the hypervisor on its host
+ * @param macs the hardware addresses of its ports
  * @param flavor as it was when the server got it
  */
 record Server(
@@ -30,6 +31,7 @@ record Server(
     String image,
     String pinnedZone,
     List<String> addresses,
+    List<String> macs,
     JsonNode flavor) {
   static final String DOMAIN = "OS-EXT-SRV-ATTR:instance_name";
   private static final Interner<JsonNode> FLAVORS = Interners.newWeakInterner();
@@ -49,6 +51,9 @@ record Server(
         json.at("/image/id").asText(""),
         json.path("pinned_availability_zone").asText(""),
         json.path("addresses").findValuesAsText("addr"),
+        json.path("addresses").findValuesAsText("OS-EXT-IPS-MAC:mac_addr").stream()
+            .distinct()
+            .toList(),
         FLAVORS.intern(json.path("flavor")));
   }
 
@@ -75,6 +80,10 @@ record Server(
 
   boolean isMigrating() {
     return task.equals("migrating");
+  }
+
+  Hypervisors.Size size() {
+    return new Hypervisors.Size(flavor.path("ram").asLong(), vcpus());
   }
 
   long memoryBytes() {

@@ -68,6 +68,10 @@ final class Vacancies {
         hosts.stream().sorted(Comparator.comparingLong(one -> last(one).number())).toList()) {
       if (!(computes.get(host) instanceof Compute compute)) {
         found.put(host, ofStranger(host, computes.keySet()));
+      } else if (!compute.isKnown()) {
+        found.put(
+            host,
+            Standing.pending("%s may have servers: %s".formatted(host, ComputeServices.CELL_DOWN)));
       } else if (compute.enabled()
           || (!closed.contains(host) && (compute.isDrained() || !isOff(compute)))) {
         found.put(

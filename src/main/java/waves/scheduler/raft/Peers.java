@@ -167,7 +167,7 @@ final class Peers implements AutoCloseable {
                           answering.contains(sender)
                               && lineageCheck.isOtherDisk(sender, poll.getLineage()));
               revocations.tell(poll, full);
-terms.tell(poll, full);
+              terms.tell(poll, full);
               reply.onNext(full.build());
               reply.onCompleted();
             },
@@ -185,12 +185,15 @@ terms.tell(poll, full);
                 .setRefusedTerm(guard.refusedTerm())
                 .setSender(config.id())
                 .setLineage(lineageCheck.own())
-                .setRevokedDigest(revocations.digest()).setTermStartsDigest(terms.digest())
+                .setRevokedDigest(revocations.digest())
+                .setTermStartsDigest(terms.digest())
                 .build());
     lineageCheck.claims().answered(id, report.getIdIsTaken(), PeerHealth.nowMs());
     if (!lineageCheck.takesReport(id, report)) {
       throw Status.UNAVAILABLE
-          .withDescription("its disk is another cluster's, has been replaced, or has a log that forked from this one")
+          .withDescription(
+              "its disk is another cluster's, has been replaced, or has a log that forked from this"
+                  + " one")
           .asException();
     }
     return report;
@@ -219,7 +222,7 @@ terms.tell(poll, full);
           Report report = ask(id, link);
           answering.add(id);
           revocations.heard(id, report);
-terms.heard(report);
+          terms.heard(report);
           peerHealth.answered(id, report, askedMs, PeerHealth.nowMs());
           calm = guard.caughtUp() && report.getCaughtUp();
           guard.heard(id, report);

@@ -88,7 +88,8 @@ public final class RatisLog implements ReplicatedLog {
     tenure = new Tenure(raft, peerHealth, submitter, delivery);
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
-    machine = new Machine(raft, guard, terms, delivery, snapshots, snapshotEveryEntries, this::fail);
+    machine =
+        new Machine(raft, guard, terms, delivery, snapshots, snapshotEveryEntries, this::fail);
     var newcomers = new Newcomers(raft);
     var intake = new Intake(raft, snapshots, newcomers, machine::installing);
     elections =

@@ -1,7 +1,6 @@
 package waves.scheduler.raft;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -144,14 +143,17 @@ final class TermHistory {
     TermIndex end = log.logEnd();
     return end.getTerm() >= theirs.getTerm()
         && (end.getIndex() < theirs.getIndex()
-            || log.entryAt(theirs.getIndex()).filter(own -> !own.equals(first(theirs))).isPresent());
+            || log.entryAt(theirs.getIndex())
+                .filter(own -> !own.equals(first(theirs)))
+                .isPresent());
   }
 
   /** Keeps only what this replica's own log has, so that the record never outruns a backup. */
   private void add(List<TermStart> starts) {
     List<TermStart> news =
         starts.stream()
-            .filter(start -> !known.byTerm().containsKey(start.getTerm()) && log.holds(first(start)))
+            .filter(
+                start -> !known.byTerm().containsKey(start.getTerm()) && log.holds(first(start)))
             .toList();
     if (!news.isEmpty()) {
       synchronized (this) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.Booking;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudHost;
 import waves.control.proto.CloudVm;
@@ -51,6 +52,22 @@ class CloudRowsTest {
     fixture.survey(LedgerFixture.without(SITE, "lone"));
     log(CloudChanges.newBuilder().addDeletedVms("lone"));
     assertThat(fixture.get("lone").listed()).isEqualTo(row("lone").withLimits(0.1, 0.5));
+  }
+
+  @Test
+  void aBookingKeepsThePortsOfAGuestThatIsDeleted() {
+    CloudChanges.Builder listed = server("lone");
+    listed.getVmsBuilder(0).addMacs("fa:16:3e:00:00:07");
+    log(listed);
+    fixture.move("lone", false);
+    Entry.Builder book = Entry.newBuilder();
+    book.getBookingsBuilder().addOpensBuilder().setVm("lone").setDestination("b1");
+    fixture.apply(book);
+    log(CloudChanges.newBuilder().addDeletedVms("lone"));
+
+    assertThat(fixture.ledger.bookings().all())
+        .flatMap(Booking::getMacsList)
+        .containsExactly("fa:16:3e:00:00:07");
   }
 
   @Test

@@ -87,11 +87,42 @@ class CloudInventoryTest {
   }
 
   @Test
+  void readsTheHostsThatFollowAShortPage() {
+    poll();
+    assertThat(rows.all().getHostsList()).map(CloudHost::getName).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aServerNeedsAHostThatAllowsItsSizeHoweverMuchThatOvercommits() {
+    poll();
+    mock.boot("6", "a").withObjectProperty("flavor").put("ram", 6144);
+    poll();
+
+    assertThat(host("b").getMemoryBytes()).isGreaterThan(vm("6").getMemoryBytes());
+    assertThat(vm("5").getNeedsList()).isEmpty();
+    assertThat(vm("6").getNeedsList())
+        .containsExactly("FITS_6144_MB_2_VCPUS")
+        .isSubsetOf(host("c").getLabelsList());
+    assertThat(host("b").getLabelsList()).doesNotContainAnyElementsOf(vm("6").getNeedsList());
+  }
+
+  @Test
+  void aHostInACellThatIsDownIsKeptAndTakesNoGuests() {
+    poll();
+    mock.loseCellOf("c");
+    mock.pass(30);
+    poll();
+
+    assertThat(host("c").getClosed()).isEqualTo("its cell of Nova does not answer");
+  }
+
+  @Test
   void readsEveryPageAndThenOnlyWhatHasChanged() {
     poll();
     assertThat(rows.vms()).hasSize(5);
     assertThat(vm("5").getMemoryBytes()).isEqualTo(1L << 30);
     assertThat(vm("5").getIpsList()).containsExactly("192.0.2.7");
+    assertThat(vm("5").getMacsList()).containsExactly(MockCloud.MAC);
     assertThat(host("a").getMemoryBytes()).isEqualTo(12L << 30);
 
     poll();

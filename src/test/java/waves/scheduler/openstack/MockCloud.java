@@ -42,6 +42,7 @@ import waves.site.Json;
  */
 final class MockCloud extends Ticker implements AutoCloseable {
   static final String PASSWORD = "0123-secret";
+  static final String MAC = "fa:16:3e:00:00:07";
   private static final List<String> HOSTS = List.of("a", "b", "c");
   private static final int PAGE = 2;
 
@@ -68,6 +69,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   /** The hosts whose driver refuses no arrival. */
   final Set<String> oldDrivers = ConcurrentHashMap.newKeySet();
 
+  volatile String version = "2.100";
   volatile String token = "token-1";
   volatile String lastAction = "live-migration";
   volatile String portStatus = "ACTIVE";
@@ -117,10 +119,10 @@ final class MockCloud extends Ticker implements AutoCloseable {
             {'id':'%s','hostId':'','status':'ACTIVE','tenant_id':'project','image':'',
              'OS-EXT-SRV-ATTR:instance_name':'instance-%1$s','OS-EXT-STS:vm_state':'active',
              'OS-EXT-STS:task_state':null,'OS-EXT-STS:power_state':1,
-             'addresses':{'net':[{'addr':'192.0.2.7'}]},
+             'addresses':{'net':[{'addr':'192.0.2.7','OS-EXT-IPS-MAC:mac_addr':'%s'}]},
              'flavor':{'original_name':'small','ram':1024,'vcpus':2,'extra_specs':{}}}\
             """,
-            id));
+            id, MAC));
     allocations.put(id, host);
     bindings.put(host, "ACTIVE");
     return place(id, host);
@@ -142,6 +144,11 @@ final class MockCloud extends Ticker implements AutoCloseable {
 
   ObjectNode service(String host) {
     return requireNonNull(services.get(host));
+  }
+
+  /** From now on Nova lists that host's service as it does one in a cell that is down. */
+  void loseCellOf(String host) {
+    services.put(host, json("{'binary':'nova-compute','host':'%s','status':'UNKNOWN'}", host));
   }
 
   /** Lets time pass, in which no service reports. */
@@ -225,7 +232,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
             .mapToObj(i -> i % 2 == 0 ? parts.get(i) : "*")
             .collect(Collectors.joining("/"));
     return switch (method + " " + route) {
-      case "GET " -> json("{'version':{'version':'2.100'}}");
+      case "GET " -> json("{'version':{'version':'%s'}}", version);
       case "GET servers/*" -> id.equals("detail") ? page(query) : show(id);
       case "POST servers/*/action" -> act(id, body);
       case "DELETE servers/*/migrations/*" -> abortIds.add(String.valueOf(lastRequestId));
@@ -254,7 +261,14 @@ final class MockCloud extends Ticker implements AutoCloseable {
           Map.of(
               "hypervisors",
               Lists.transform(
-                  HOSTS,
+                  // Its pages are short and have no links, as when Nova has dropped a node from
+                  // each.
+                  HOSTS.stream()
+                      .filter(host ->
+                          service(host).has("id")
+                              && host.compareTo(query.getOrDefault("marker", "")) > 0)
+                      .limit(PAGE)
+                      .toList(),
                   host ->
                       json(
                           "{'id':'%s','hypervisor_type':'QEMU','vcpus':8,'service':{'host':'%1$s'}}",
@@ -271,9 +285,10 @@ final class MockCloud extends Ticker implements AutoCloseable {
       case "GET resource_providers/*/inventories" ->
           json(
               """
-              {'inventories':{'VCPU':{'total':8,'reserved':0,'allocation_ratio':4},
-               'MEMORY_MB':{'total':8704,'reserved':512,'allocation_ratio':1.5}}}\
-              """);
+              {'inventories':{'VCPU':{'total':8,'reserved':0,'allocation_ratio':4,'max_unit':8},
+               'MEMORY_MB':{'total':8704,'reserved':512,'allocation_ratio':1.5,'max_unit':%d}}}\
+              """,
+              id.equals("b") ? 4096 : 8704);
       case "GET resource_providers/*/traits" ->
           Map.of(
               "traits",
@@ -293,7 +308,11 @@ final class MockCloud extends Ticker implements AutoCloseable {
                 (_, _) -> Iterators.getNext(claim.get("allocations").fieldNames(), null)));
         yield Map.of();
       }
-      case "GET ports" -> json("{'ports':[{'id':'port'}]}");
+      case "GET ports" ->
+          MAC.equals(query.get("mac_address"))
+                  || servers.containsKey(query.getOrDefault("device_id", ""))
+              ? json("{'ports':[{'id':'port'}]}")
+              : json("{'ports':[]}");
       case "GET ports/*" ->
           json(
               "{'port':{'device_id':'%s','device_owner':'%s','admin_state_up':true,'status':'%s'}}",

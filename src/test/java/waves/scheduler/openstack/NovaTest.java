@@ -29,6 +29,7 @@ class NovaTest {
           .setId(1)
           .setVm("instance-s")
           .setUuid("s")
+          .addMacs(MockCloud.MAC)
           .setSource("a")
           .setDestination("b")
           .setBookedEpochMs(mock.now().toEpochMilli())
@@ -138,6 +139,27 @@ class NovaTest {
     assertThat(nova.ask(booking, inherited))
         .isEqualTo(
             Standing.hostRefused("Nova's migration 2 ended as error: No valid host was found"));
+  }
+
+  @Test
+  void saysWhereToFindTheReasonThatAnOlderNovaWithholds() throws IOException {
+    mock.version = "2.83";
+    askAndConduct("error", /* newLeader= */ false);
+
+    assertThat(nova.ask(booking, inherited).why()).contains("2.84", "search its logs for r");
+  }
+
+  @Test
+  void aHostInACellThatIsDownIsNeitherDisabledNorCalledEmpty() throws IOException {
+    mock.loseCellOf("c");
+    Set<String> hosts = Set.of("c");
+
+    assertThat(nova.closeHosts(hosts))
+        .isEqualTo(Standing.pending("c is not yet disabled: its cell of Nova does not answer"));
+    assertThat(nova.keepEmpty(hosts, hosts, Set.of()))
+        .containsEntry(
+            "c", Standing.pending("c may have servers: its cell of Nova does not answer"));
+    assertThat(mock.writes()).isEmpty();
   }
 
   @Test
@@ -312,7 +334,6 @@ class NovaTest {
   }
 
   @Test
-  @KnownBug(value = "deleted-server-leaves-a-port-binding", failsWith = "the bindings")
   void norUnderANewLeader() throws IOException {
     assertNoBindingOutlivesADeletion(true);
   }

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import waves.KnownBug;
 import waves.scheduler.raft.wire.ColdStart;
 import waves.scheduler.raft.wire.Lineage;
 

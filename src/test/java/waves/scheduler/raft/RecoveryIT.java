@@ -37,7 +37,8 @@ class RecoveryIT {
       cluster.network.cut(follower, false);
 
       await().until(cluster.journal(follower).failure::isDone);
-      assertThat(cluster.journal(follower).failure.join()).hasMessageContaining("could not be written");
+      assertThat(cluster.journal(follower).failure.join())
+          .hasMessageContaining("could not be written");
       cluster.stop(follower);
       Files.delete(obstacle.resolve("content"));
       Files.delete(obstacle);
