@@ -34,3 +34,11 @@ In each case every empty rack is unknown until the VM's row names a store.
 has a local file open and also pipes to another machine passes for local. Neither leaves a drain of single hosts in doubt, as [before](bugs/server-with-no-agent-leaves-rack-safe.md).
 
 **Tests.** `UnheardHostsTest`, `ServedDisksTest`, `ProxiesTest`, on made-up tables and in the simulator.
+
+## Three leads of the same kind
+
+| lead | finding |
+| --- | --- |
+| A host is given back while it is down, if its program cuts the power during the command's read | True, by reading. `--when-empty` judged an ended program by a read that could predate its end. It now reports only those that had ended before the read began. No test forces that race. |
+| A drained host that serves a `moves_to` store still receives disks | True. Such a host is now not empty while a request may send disks to a store that has its address (`ServedDisksTest.aHostIsNotEmptyWhileAnotherDrain…`). A request that is made while its program already runs is not held back, since the log lacks hosts' addresses. |
+| A `prepare` that outlasts a change of target hall seeds a store in a safe rack | False, by reading. A preparation takes every store of the emptied hall as leaving, and no disk goes to such a store. A change of that hall ends it. |

@@ -244,6 +244,27 @@ class ServedDisksTest {
   }
 
   @Test
+  void aHostIsNotEmptyWhileAnotherDrainMaySendDisksToAStoreThatItServes() {
+    Site site =
+        Drill.hall(2)
+            .site()
+            .withStores(
+                List.of(
+                    new Store("old", "b", List.of("r0"), 0, "new"),
+                    new Store("new", "a", List.of("r2"), 0, "", List.of(), List.of(A1))));
+    Drill drill = listing((host, listing) -> listing.addServesAt(host.equals("a2") ? A1 : host));
+    drill.survey(site);
+    assertThat(after(drill, AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
+        .containsExactly("a2");
+
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0")));
+    assertThat(drill.lookAtRacks().status().drains())
+        .filteredOn(drain -> drain.name().equals("a2"))
+        .singleElement()
+        .satisfies(drain -> assertThat(drain.reason()).contains("may send disks to store new"));
+  }
+
+  @Test
   void aSilentHostHoldsUpOnlyTheDrainOfAHostThatAcceptsDisks() {
     for (String accepting : List.of("a2", "a1")) {
       acceptingHost = accepting;

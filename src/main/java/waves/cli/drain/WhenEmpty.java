@@ -1,5 +1,6 @@
 package waves.cli.drain;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -135,6 +136,9 @@ final class WhenEmpty implements AutoCloseable {
 
   /** Takes the steps that are due. Each may be repeated, if the cluster's answer is lost. */
   Watch.Frame next() throws IOException {
+    // A program may cut its host's power as it ends. Only a read that began later can show that.
+    Map<String, LocalRun> over =
+        Map.copyOf(Maps.filterValues(started, run -> !run.process().isAlive()));
     List<DrainStatus> all = client.drains();
     DrainStatus drain =
         all.stream()
@@ -145,9 +149,8 @@ final class WhenEmpty implements AutoCloseable {
     boolean busy = !started.isEmpty();
     boolean paused = drain.state() == State.PAUSED;
     Set<String> own = Set.copyOf(started.keySet());
-    for (var run : Map.copyOf(started).entrySet()) {
-      Process process = run.getValue().process();
-      if (!process.isAlive() && report(drain, run.getKey(), process.exitValue())) {
+    for (var run : over.entrySet()) {
+      if (report(drain, run.getKey(), run.getValue().process().exitValue())) {
         started.remove(run.getKey());
       }
     }

@@ -170,14 +170,16 @@ public final class Witnesses {
   }
 
   private Finding ofStore(Store store) {
-    return disks
-        .ofStore(store)
-        .and(
-            ledger.diskRules().filled().get(store.name()) instanceof String drain
-                ? new Finding(
-                    Finding.Kind.RESERVED,
-                    "drain %s may send disks to store %s".formatted(drain, store.name()))
-                : Finding.CLEAR);
+    return disks.ofStore(store).and(awaitedDisks(store));
+  }
+
+  /** Reserves a store that an open drain or evacuation may send disks to. */
+  private Finding awaitedDisks(Store store) {
+    return ledger.diskRules().filled().get(store.name()) instanceof String drain
+        ? new Finding(
+            Finding.Kind.RESERVED,
+            "drain %s may send disks to store %s".formatted(drain, store.name()))
+        : Finding.CLEAR;
   }
 
   /** The log has no VMs on a host that files have dropped, so its listing says all. */
@@ -210,12 +212,15 @@ public final class Witnesses {
             && host.hall().equals(ledger.fleet().site().evacuation().from())
             && isVacant(host.rack());
     Finding own = disks.ofHost(name);
+    for (Store store : ledger.fleet().site().stores()) {
+      own = disks.isServerOf(name, store) ? own.and(awaitedDisks(store)) : own;
+    }
     Finding ofRack = own;
     Finding ofDrain = own;
-    boolean hasStorage = inVacantRack && disks.acceptsDisks(name);
+    boolean hasStorage = (inVacantRack || drained) && disks.acceptsDisks(name);
     for (Store store : ledger.fleet().site().stores()) {
       if (store.standsIn(host.hall(), host.rack())) {
-        hasStorage |= inVacantRack;
+        hasStorage |= inVacantRack || drained;
         ofRack = ofRack.and(ofStore(store));
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }

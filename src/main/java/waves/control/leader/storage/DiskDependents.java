@@ -407,6 +407,11 @@ public final class DiskDependents {
       return own.getServesAtCount() == 0 ? anywhere : servedBy(host).and(anywhere).and(untold);
     }
 
+    /** Whether the host has one of the addresses that the files give this store. */
+    public boolean isServerOf(String host, Store store) {
+      return addresses(store).anyMatch(servesAt(host)::contains);
+    }
+
     /** Whether a guest anywhere could begin to use a disk on this host, without telling it. */
     public boolean acceptsDisks(String host) {
       return listings.get(host) instanceof Listing own
