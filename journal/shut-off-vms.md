@@ -39,3 +39,18 @@ The order that seems safe:
 
 From step 2 to step 4 no host can start the VM, for as long as its disks take to read, or a failed node stays down. An NVRAM, a TPM's state,
 snapshots and a saved image would each have to be copied or refused.
+
+## Until they move, they occupy their host
+
+Naming them was not enough: a rack was safe, and `--when-empty` ran, with VMs in it that could not be started afterwards. Each now keeps its host occupied until the operator leaves it there.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| What does `leave --host` cover? | the host; the VMs that are shut off there now | The VMs. One that a tenant shuts down later is a new loss, which nobody has weighed. |
+| How long does it last? | for good; until the VM starts; until its drain gives the host back | The second, and the third too if only a drain has the host. Leaving a VM for a reboot must not cover the hall's closing a year later. |
+| Does a drain's `--leave-shut-off` make an evacuated rack safe? | yes; no | No, for the same reason. |
+| Where is the rule? | in `PowerOff`; among the leader's witnesses | The witnesses, which see the listing made for that read, and can weigh each drain's option. |
+
+Only names are listed, so a shut-off VM is still taken for a leftover if another VM of its name runs elsewhere. `leave` covers the first 1,000 of a host.
+
+**Tests.** `ShutOffVmsTest`.

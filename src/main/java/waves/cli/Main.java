@@ -65,6 +65,7 @@ public final class Main {
           "steer.CancelCommand",
           "steer.BudgetCommand",
           "steer.CordonCommand",
+          "steer.LeaveCommand",
           "steer.ExcludeCommand",
           "steer.ScheduleCommand",
           "steer.StagingCommand",

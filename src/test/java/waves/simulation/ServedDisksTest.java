@@ -11,6 +11,7 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Guest;
+import waves.control.proto.Leave;
 import waves.control.proto.Listing;
 import waves.control.proto.OpenFile.Trace;
 import waves.planner.assessment.Assessment;
@@ -223,6 +224,9 @@ class ServedDisksTest {
     drill.ask(Command.newBuilder().setResolveHostOff("a2").setAnyway(true));
 
     assertThat(after(drill, AskDrain.newBuilder().addHosts("a2")).hostWords())
+        .isEqualTo("emptying: a2; shut off, and so left behind: old on a2");
+    drill.ask(Command.newBuilder().setLeave(Leave.newBuilder().addVms("old")));
+    assertThat(drill.lookAtRacks().status().drains().getFirst().hostWords())
         .isEqualTo("empty: a2; shut off, and so left behind: old on a2");
     drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setAnyway(true)));
     assertThat(drill.pass(30).lookAtRacks().status().racks().shutOff())
@@ -474,23 +478,6 @@ class ServedDisksTest {
   }
 
   @Test
-  void aVmThatIsShutOffIsNamedAndKeepsNoRackUnsafe() {
-    Drill drill =
-        listing(
-                (host, listing) -> {
-                  if (host.equals("a0")) {
-                    listing.addShutOff("old").addShutOff("vm1");
-                  }
-                })
-            .evacuate()
-            .pass(30);
-    assertSafe(drill, "r0", "r1", "r2");
-    assertThat(drill.lookAtRacks().status().racks().shutOff()).containsExactly("old on a0");
-    assertThat(drill.ledger().events().after(0, 1000))
-        .anyMatch(event -> event.getRack().equals("r0") && event.getReason().contains("old on a0"));
-  }
-
-  @Test
   void aStoreBlocksItsVmsAndItsRackOnlyWhileItStandsInWhatIsEmptied() {
     World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.withStore("nfs") : vm);
     Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r2"), 0, "")));
@@ -566,7 +553,8 @@ class ServedDisksTest {
   @Test
   void aDrainNamesTheVmsThatAreShutOffOnItsHosts() {
     Drill drill = listing((_, listing) -> listing.addShutOff("old"));
-    assertThat(drained(drill, AskDrain.newBuilder().addHosts("b1")).hostWords())
+    assertThat(
+            drained(drill, AskDrain.newBuilder().addHosts("b1").setLeaveShutOff(true)).hostWords())
         .isEqualTo("empty: b1; shut off, and so left behind: old on b1");
 
     Site site = Drill.hall(2).site();

@@ -74,6 +74,12 @@ final class DrainCommand extends SteeringCommand {
           "Call a host empty though it serves guests' disks, as their storage survives its loss.")
   boolean redundantStorage;
 
+  @Option(
+      names = "--leave-shut-off",
+      description =
+          "Call a host empty though it holds shut-off VMs, as for a reboot. They stay there.")
+  boolean leaveShutOff;
+
   @Option(names = "--watch", description = "Follow it until it is done. Leaving changes nothing.")
   boolean watch;
 
@@ -224,6 +230,7 @@ final class DrainCommand extends SteeringCommand {
             .setRunner(program == null ? "" : WhenEmpty.runner())
             .setPriority(priority)
             .setRedundantStorage(redundantStorage)
+            .setLeaveShutOff(leaveShutOff)
             .setAtOnce(atOnce == null ? 0 : atOnce);
     if (within != null && drain.getWithinS() <= 0) {
       throw new BadInput("--within must be above 0.");

@@ -320,6 +320,9 @@ public final class StatusText {
     if (racks.shutOffCount() > 0) {
       out.println(
           "Shut off, and so left behind: " + Notice.names(racks.shutOff(), racks.shutOffCount()));
+      out.println(
+          "    A rack is safe only once you have moved them, or left them there with `waves leave"
+              + " VM`.");
     }
     if (!racks.unknown().isEmpty()) {
       out.println(

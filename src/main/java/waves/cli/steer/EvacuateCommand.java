@@ -52,6 +52,11 @@ final class EvacuateCommand extends SteeringCommand {
       description = "Let a declared group cross in several commits, if it must.")
   boolean allowStaging;
 
+  @Option(
+      names = "--leave-shut-off",
+      description = "Call its racks safe though they hold shut-off VMs, which stay there.")
+  boolean leaveShutOff;
+
   @Mixin Like like;
   @Mixin AcceptUnknown acceptUnknown;
 
@@ -81,7 +86,8 @@ final class EvacuateCommand extends SteeringCommand {
         .setInventory(inventory.get())
         .addAllRacks(racks)
         .addAllHosts(hosts)
-        .setAllowStaging(allowStaging);
+        .setAllowStaging(allowStaging)
+        .setLeaveShutOff(leaveShutOff);
     if (start != null) {
       request.setStartEpochMs(When.epochMs(start));
     }

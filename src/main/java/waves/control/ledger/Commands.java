@@ -60,6 +60,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           Command.BodyCase.SET_BUDGET,
           Command.BodyCase.ALLOW_STAGING,
           Command.BodyCase.CORDON,
+          Command.BodyCase.LEAVE,
           Command.BodyCase.REVOKE);
 
   Reply apply(Entry entry, @Nullable Intake prepared) {
@@ -254,6 +255,9 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       }
       case DELETE_SET_ASIDE -> {
         return new TransferRecords(ledger, epochMs).delete(command.getDeleteSetAside());
+      }
+      case LEAVE -> {
+        return new ShutOffVms(ledger).apply(command.getLeave(), new EventRecords(ledger, epochMs));
       }
       case SET_SCHEDULE -> evacuations.schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());

@@ -125,7 +125,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setClock(Request.Clock.newBuilder().setWithinS(asked.getWithinS()))
         .setAtOnce(asked.getAtOnce())
         .setRunner(asked.getRunner())
-        .setRedundantStorage(asked.getRedundantStorage());
+        .setRedundantStorage(asked.getRedundantStorage())
+        .setLeaveShutOff(asked.getLeaveShutOff());
   }
 
   /** The command that asks for this drain. */
@@ -141,6 +142,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setAtOnce(drain.getAtOnce())
         .setRunner(drain.getRunner())
         .setRedundantStorage(drain.getRedundantStorage())
+        .setLeaveShutOff(drain.getLeaveShutOff())
         .build();
   }
 
@@ -253,6 +255,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         known.toBuilder()
             .setPriority(asked.getPriority())
             .setRedundantStorage(asked.getRedundantStorage())
+            .setLeaveShutOff(asked.getLeaveShutOff())
             .setRunner(runner);
     if (!asCommand(next).equals(asked.toBuilder().setRunner(runner).build())) {
       throw new Refusal(

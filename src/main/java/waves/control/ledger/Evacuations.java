@@ -70,6 +70,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
     Request.Builder drain =
         Request.newBuilder()
             .setKind(Request.Kind.EVACUATE)
+            .setLeaveShutOff(request.getLeaveShutOff())
             .setSubject(empties)
             .addAllToHalls(next.toHalls())
             .setWithFiles(intake != null);
@@ -232,6 +233,10 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
 
   /** Begins the way back, or asks again for its VMs if this evacuation is one already. */
   private Reply.Builder goBack(Evacuate request) throws Refusal {
+    if (request.getLeaveShutOff()) {
+      throw new Refusal(
+          "a return cannot leave shut-off VMs beforehand; use `waves leave` for them");
+    }
     boolean outgrown = hasOutgrownReturn();
     if (outgrown && ledger.fleet().requests().all().stream().noneMatch(Request::getWithFiles)) {
       throw new Refusal(

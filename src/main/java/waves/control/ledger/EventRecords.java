@@ -110,6 +110,11 @@ public record EventRecords(Ledger ledger, long epochMs) {
         .setReason(ledger.transfers().isPreparing() ? "asked for" : "ended");
   }
 
+  /** The event's host is the VM's owner as ever, and a shut-off VM has none. */
+  void ofLeaving(String vm, String host, boolean undone) {
+    ofVm(Kind.LEFT_SHUT_OFF, vm, (undone ? "no longer left on " : "left on ") + host);
+  }
+
   void ofVm(Kind kind, String vm, String reason) {
     add(about(kind, vm).setReason(reason));
   }

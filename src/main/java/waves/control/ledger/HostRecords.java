@@ -109,7 +109,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   private void succeed(String host, AgentState.Builder next, String reason) {
     AgentState before = ledger.agent(host);
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
-    next.addAllForwards(before.getForwardsList());
+    next.addAllForwards(before.getForwardsList()).addAllLeft(before.getLeftList());
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
     ledger.transfers().awaiting(host).stream()
         .filter(transfer -> transfer.getSource().equals(host))
@@ -137,10 +137,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     }
     if (own && record.hasShutOff()) {
       ledger.putAgent(
-          ledger.agent(agent.getHost()).toBuilder()
-              .clearShutOff()
-              .addAllShutOff(record.getShutOff().getVmsList())
-              .build());
+          ShutOffVms.relisted(ledger.agent(agent.getHost()), record.getShutOff().getVmsList()));
     }
     if (own && record.hasForwards()) {
       ledger.putAgent(

@@ -55,6 +55,7 @@ public record EventLine(
     HOST_OUT,
     HOST_BACK,
     PREPARATION,
+    LEFT_SHUT_OFF,
     /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
     RESET,
     CAUGHT_UP,

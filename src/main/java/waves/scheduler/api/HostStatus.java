@@ -47,7 +47,7 @@ public record HostStatus(
   public enum State {
     /** Its hypervisor says that it holds no guest, and no move involves it. */
     EMPTY,
-    /** It holds a guest, or serves the disk of one. */
+    /** It holds a guest or a shut-off VM that was not left there, or serves the disk of one. */
     OCCUPIED,
     /** Its agent or its hypervisor does not answer, or a VM that it should hold was never seen. */
     @JsonEnumDefaultValue

@@ -36,7 +36,10 @@ public record RackStatus(String rack, State state, List<HostStatus> hosts, List<
         .toList();
   }
 
-  /** Its VMs that do not run, each with its host. They do not keep it from being safe. */
+  /**
+   * Its VMs that do not run, each with its host. Each keeps it from being safe until it is left
+   * there.
+   */
   public List<String> shutOff() {
     return hosts.stream()
         .flatMap(host -> host.shutOff().stream().map(vm -> vm + " on " + host.host()))

@@ -217,6 +217,10 @@ final class DrainRows {
   /** What keeps the host from being empty, and needs a person. */
   private @Nullable String risk(Request drain, String name) {
     Finding disks = evidence(name).disksAtRisk(drain);
+    Finding shutOff = evidence(name).shutOffAtRisk(drain);
+    if (!shutOff.isClear()) {
+      return shutOff.reason() + ". To leave all such VMs, repeat the drain with --leave-shut-off";
+    }
     return disks.isClear()
         ? hosts.containsKey(name) ? null : objection(drain, name)
         : disks.reason()

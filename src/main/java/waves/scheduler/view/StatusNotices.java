@@ -202,7 +202,10 @@ final class StatusNotices {
           new Notice(Tone.PLAIN, "on your word", Notice.names(racks.safeOnWord()), text, null));
     }
     if (racks.shutOffCount() > 0) {
-      String text = "They are not moved, and cannot be started once their racks are off.";
+      String text =
+          "They are not moved, and cannot be started once their racks are off. A rack is safe only"
+              + " once you have moved them, or left them there with `waves leave VM` or `evacuate"
+              + " --leave-shut-off`.";
       notices.add(
           new Notice(
               Tone.PLAIN,

@@ -15,30 +15,44 @@ import waves.control.proto.Request;
  * @param outsiders whether a host that the inventory lacks may stand in its rack
  * @param rackDisks what it and the stores of its rack serve
  * @param drainDisks what it and the stores that its drains take down serve
+ * @param shutOff whether it holds shut-off VMs that no `waves leave` covers
+ * @param rackLeavesShutOff the request that empties its rack leaves all shut-off VMs behind
  */
 public record Evidence(
-    Finding proof, Finding cloud, Finding outsiders, Finding rackDisks, Finding drainDisks) {
+    Finding proof,
+    Finding cloud,
+    Finding outsiders,
+    Finding rackDisks,
+    Finding drainDisks,
+    Finding shutOff,
+    boolean rackLeavesShutOff) {
   private static final Finding UNASKED = Finding.unknown("no leader has checked it");
 
   /** For a host that no witness was asked about. */
-  public static final Evidence NONE = new Evidence(UNASKED, UNASKED, UNASKED, UNASKED, UNASKED);
+  public static final Evidence NONE =
+      new Evidence(UNASKED, UNASKED, UNASKED, UNASKED, UNASKED, Finding.CLEAR, false);
 
   /** What the log says of the guests of a host that files have dropped. */
   public static final Verdict NO_VMS = new Verdict(State.EMPTY, null);
 
   /** Whether it may lose power with its rack, given the verdict on its own guests. */
   public Verdict forRack(Verdict guests) {
-    return weigh(guests, rackDisks);
+    return weigh(guests, rackDisks.and(rackLeavesShutOff ? Finding.CLEAR : shutOff));
   }
 
   /** Whether it is empty for a drain that has it out. */
   public Verdict forDrain(Verdict guests, Request drain) {
-    return weigh(guests, disksAtRisk(drain));
+    return weigh(guests, disksAtRisk(drain).and(shutOffAtRisk(drain)));
   }
 
   /** The operator may have said that the storage survives the drain. */
   public Finding disksAtRisk(Request drain) {
     return drain.getRedundantStorage() ? Finding.CLEAR : drainDisks;
+  }
+
+  /** The operator may have said that the drain leaves shut-off VMs where they are. */
+  public Finding shutOffAtRisk(Request drain) {
+    return drain.getLeaveShutOff() ? Finding.CLEAR : shutOff;
   }
 
   private Verdict weigh(Verdict guests, Finding disks) {

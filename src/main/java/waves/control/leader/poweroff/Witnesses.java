@@ -21,6 +21,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.SafeRacks;
+import waves.control.ledger.ShutOffVms;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Listing;
 import waves.control.proto.Request;
@@ -31,7 +32,10 @@ import waves.site.Store;
 
 /** Gathers the {@link Evidence} on hosts and stores at one moment, for one round of listings. */
 public final class Witnesses {
+  private static final int MOST_NAMED = 3;
+
   final SafeRacks racks;
+  private final ShutOffVms shutOffVms;
   private final Ledger ledger;
   private final AgentRegistry registry;
   private final RackCheck check;
@@ -68,6 +72,7 @@ public final class Witnesses {
     this.cloud = cloud;
     this.round = round;
     racks = new SafeRacks(ledger);
+    shutOffVms = new ShutOffVms(ledger);
     disks = registry.dependents.testify();
     outsiders = check.outsiders(round);
     unheard = Suppliers.memoize(() -> check.unheardUsers(round));
@@ -200,7 +205,22 @@ public final class Witnesses {
                       Shell.option("waves drain --skip", name)));
     }
     Finding served = forDrains(disks.ofHost(name), name);
-    return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served);
+    return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served, shutOff(name), false);
+  }
+
+  private Finding shutOff(String host) {
+    List<String> vms = shutOffVms.notLeft(host, registry.currentListing(host));
+    return vms.isEmpty()
+        ? Finding.CLEAR
+        : Finding.occupied(
+            "%s holds shut-off VMs: %s%s. Start them so that they move, move them by hand, or leave them there with `%s`"
+                .formatted(
+                    host,
+                    String.join(", ", Iterables.limit(vms, MOST_NAMED)),
+                    vms.size() > MOST_NAMED
+                        ? " and %,d more".formatted(vms.size() - MOST_NAMED)
+                        : "",
+                    Shell.option("waves leave --host", host)));
   }
 
   private Evidence of(Host host) {
@@ -217,10 +237,10 @@ public final class Witnesses {
     }
     Finding ofRack = own;
     Finding ofDrain = own;
-    boolean hasStorage = (inVacantRack || drained) && disks.acceptsDisks(name);
+    boolean hasStorage = inVacantRack && disks.acceptsDisks(name);
     for (Store store : ledger.fleet().site().stores()) {
       if (store.standsIn(host.hall(), host.rack())) {
-        hasStorage |= inVacantRack || drained;
+        hasStorage |= inVacantRack;
         ofRack = ofRack.and(ofStore(store));
         ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
       }
@@ -239,13 +259,16 @@ public final class Witnesses {
           ofDrain.and(
               outByOneRack.contains(name) ? disks.inAnyRack(host.hall()) : disks.inAnyHall());
     }
+    Finding shutOff = vacant ? shutOff(name) : Finding.CLEAR;
     ofRack = ofRack.and(disks.anywhere()).and(disks.inAnyRack(host.hall()));
     return new Evidence(
         drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
         vacant ? cloud.apply(host) : Finding.CLEAR,
         inVacantRack || outByRack.contains(name) ? outsiders.apply(host) : Finding.CLEAR,
         hasStorage ? unlessUnheard(ofRack, name::equals) : ofRack,
-        drained ? forDrains(ofDrain, name) : Finding.CLEAR);
+        drained ? forDrains(ofDrain, name) : Finding.CLEAR,
+        shutOff,
+        !shutOff.isClear() && shutOffVms.rackLeavesAll(host));
   }
 
   PowerOff.Verdict forRack(Host host) {

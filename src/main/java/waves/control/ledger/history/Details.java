@@ -104,6 +104,10 @@ public final class Details {
       case EXCLUDE ->
           toggle("exclude", command.getExclude().getExcluded())
               + each(" ", command.getExclude().getVmsList());
+      case LEAVE ->
+          toggle("leave", !command.getLeave().getUndo())
+              + each(" --host ", command.getLeave().getHostsList())
+              + each(" ", command.getLeave().getVmsList());
       case SET_VM_LIMITS -> limits(command.getSetVmLimits());
       case RESOLVE_HOST_OFF -> "resolve --host-off " + command.getResolveHostOff();
       case RESOLVE_VM -> "resolve " + command.getResolveVm();
@@ -117,6 +121,7 @@ public final class Details {
     return (asked.getBack() ? "return" : "evacuate")
         + only(asked.hasStartEpochMs(), " --start " + time(asked.getStartEpochMs()))
         + only(asked.getAllowStaging(), " --allow-staging")
+        + only(asked.getLeaveShutOff(), " --leave-shut-off")
         + only(asked.getLikeCount() > 0, " --like PLAN")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
@@ -131,6 +136,7 @@ public final class Details {
         + only(asked.getPriority() != 0, " --priority " + asked.getPriority())
         + only(asked.getAtOnce() != 0, " --at-once " + asked.getAtOnce())
         + only(asked.getRedundantStorage(), " --redundant-storage")
+        + only(asked.getLeaveShutOff(), " --leave-shut-off")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
   }

@@ -1,0 +1,135 @@
+package waves.control.ledger;
+
+import static waves.site.Problems.quote;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.AgentState;
+import waves.control.proto.Leave;
+import waves.control.proto.LeftVm;
+import waves.control.proto.Listing;
+import waves.control.proto.Reply;
+import waves.control.proto.Request;
+import waves.site.Host;
+
+/**
+ * Shut-off VMs are not migrated, so each keeps its host from being empty until the operator leaves
+ * it there on purpose. That decision is logged with the host. It ends when the VM is started or
+ * removed, or when the drain for which it was made gives the host back.
+ */
+public record ShutOffVms(Ledger ledger) {
+  /** The host's shut-off VMs that no `waves leave` covers, by its listing or else by the log. */
+  public List<String> notLeft(String host, @Nullable Listing listing) {
+    Set<String> left = new HashSet<>();
+    for (LeftVm one : ledger.agent(host).getLeftList()) {
+      if (one.getDrain() == 0 || drainsOf(host).contains(one.getDrain())) {
+        left.add(one.getVm());
+      }
+    }
+    return Census.shutOff(ledger, host, listing).stream().filter(vm -> !left.contains(vm)).toList();
+  }
+
+  /**
+   * Whether the host's rack may be safe with any shut-off VMs in it, by {@code --leave-shut-off}. A
+   * drain's option does not overrule an evacuation, since that drain may be for a mere reboot.
+   */
+  public boolean rackLeavesAll(Host host) {
+    Fleet fleet = ledger.fleet();
+    long evacuation = fleet.scopes().emptying(host);
+    List<Request> requests =
+        evacuation != 0
+            ? List.of(fleet.requests().get(evacuation))
+            : fleet.hostDrains().havingOut(host.name());
+    return !requests.isEmpty() && requests.stream().allMatch(Request::getLeaveShutOff);
+  }
+
+  /** Applies `waves leave`. */
+  Reply.Builder apply(Leave command, EventRecords events) throws Refusal {
+    List<AgentState> changed = requireKnown(command);
+    int count = 0;
+    for (AgentState agent : changed) {
+      String host = agent.getHost();
+      List<String> vms = named(command, host);
+      List<LeftVm> left = new ArrayList<>(agent.getLeftList());
+      left.removeIf(one -> vms.contains(one.getVm()));
+      long drain = occasion(host);
+      for (String vm : vms) {
+        if (!command.getUndo()) {
+          left.add(LeftVm.newBuilder().setVm(vm).setDrain(drain).build());
+        }
+        events.ofLeaving(vm, host, command.getUndo());
+      }
+      ledger.putAgent(agent.toBuilder().clearLeft().addAllLeft(left).build());
+      count += vms.size();
+    }
+    return Reply.newBuilder()
+        .setVms(count)
+        .setMessage(count == 0 ? "no VM is listed as shut off there" : "");
+  }
+
+  /** Returns the hosts on which the command names a shut-off VM. */
+  private List<AgentState> requireKnown(Leave command) throws Refusal {
+    if (command.getVmsCount() + command.getHostsCount() == 0) {
+      throw new Refusal("name the shut-off VMs to leave, or their hosts with --host");
+    }
+    for (String host : command.getHostsList()) {
+      if (ledger.agent(host).getIncarnation() == 0 && ledger.fleet().findHost(host) == null) {
+        throw new Refusal("there is no host " + quote(host));
+      }
+    }
+    Set<String> found = new HashSet<>();
+    List<AgentState> hosts = new ArrayList<>();
+    for (AgentState agent : ledger.agents()) {
+      List<String> vms = named(command, agent.getHost());
+      if (!vms.isEmpty()) {
+        found.addAll(vms);
+        hosts.add(agent);
+      }
+    }
+    for (String vm : command.getVmsList()) {
+      if (!found.contains(vm)) {
+        throw new Refusal(
+            "no host lists %s as shut off; `waves racks` and `waves drains` name the VMs that are"
+                .formatted(quote(vm)));
+      }
+    }
+    return hosts;
+  }
+
+  private List<String> named(Leave command, String host) {
+    return Census.shutOff(ledger, host, null).stream()
+        .filter(vm -> command.getHostsList().contains(host) || command.getVmsList().contains(vm))
+        .toList();
+  }
+
+  /** The drain with whose turn a decision made now ends, or 0 if only the VM's start ends it. */
+  private long occasion(String name) {
+    boolean isEvacuated =
+        ledger.fleet().findHost(name) instanceof Host host
+            && ledger.fleet().scopes().emptying(host) != 0;
+    return isEvacuated || drainsOf(name).isEmpty() ? 0 : drainsOf(name).getLast();
+  }
+
+  /** The ids of the drains that have the host out, or have yet to take it out. */
+  private List<Long> drainsOf(String host) {
+    return ledger.fleet().hostDrains().open().stream()
+        .filter(drain -> drain.getOutList().contains(host) || drain.getWaitingList().contains(host))
+        .map(Request::getId)
+        .toList();
+  }
+
+  /** The host's record with a new list of its shut-off VMs, and no decision about any other. */
+  static AgentState relisted(AgentState agent, List<String> shutOff) {
+    Set<String> still = Set.copyOf(shutOff);
+    return agent.toBuilder()
+        .clearShutOff()
+        .addAllShutOff(shutOff)
+        .clearLeft()
+        .addAllLeft(Iterables.filter(agent.getLeftList(), one -> still.contains(one.getVm())))
+        .build();
+  }
+}
