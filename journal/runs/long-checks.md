@@ -38,6 +38,7 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | `.ci/run`, idle but for its first five minutes | b2c4c446 | passed |
 | `bench/faults` | b2c4c446 | **10 of 7,014 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-at-b2c4c446)) |
 | `checks/promises`, `disks` 207171, on six cores | b2c4c446 | **failed** `report-costs`, with a throttle of 3.2 s for 4.9, and `kept-raw`, with a guest whose bytes the relays did not see. Both are untraced |
+| the same, on four cores, with [its two faults mended](../changed-checkers.md#checkspromises---scenario-disks) | 2e6d66cb | passed all 53 items |
 | `storm` 310901 | b2c4c446 | **failed** `reasons`, for the cause above |
 | the scripts `stopped-guest-forgotten-at-failover` and `bytes-land-after-lowered-budget` | b2c4c446 | their **set-ups fail**, as before |
 | `five`, `crashes`, `snapshots`, `drains`, `return`, `steering`, `defects` | b2c4c446 | passed. The other scenarios, `checks/disks` and a whole hall gave no verdict on this code, for lack of time |
