@@ -2,6 +2,7 @@ package waves.agent;
 
 import com.google.common.base.Ticker;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -217,13 +218,26 @@ final class Guests {
         failure -> LOG.debug("sample failed vm={}", vm, failure));
   }
 
-  /** Empty if the guest has no disk that could move, or its counters cannot be read. */
+  /**
+   * By store, how fast the guest writes its movable disks there. Empty if it has none, or if the
+   * rate of one is not known.
+   */
   private Map<String, Double> readDiskWrites(String vm) {
+    List<GuestDisk> disks = movableDisks.getOrDefault(vm, List.of());
+    if (disks.isEmpty()
+        || !(hypervisor.capability(DiskMoves.class).orElse(null) instanceof DiskMoves moves)) {
+      return Map.of();
+    }
     try {
-      return !movableDisks.getOrDefault(vm, List.of()).isEmpty()
-              && hypervisor.capability(DiskMoves.class).orElse(null) instanceof DiskMoves moves
-          ? diskWrites.read(vm, moves.writtenBytes(vm))
-          : Map.of();
+      Map<String, Double> byDisk = diskWrites.read(vm, moves.writtenBytes(vm));
+      Map<String, Double> byStore = new HashMap<>();
+      for (GuestDisk disk : disks) {
+        if (!(byDisk.get(disk.getName()) instanceof Double rate)) {
+          return Map.of();
+        }
+        byStore.merge(disk.getStore(), rate, Double::sum);
+      }
+      return byStore;
     } catch (IOException e) {
       LOG.debug("cannot count the disks' writes vm={}", vm, e);
       return Map.of();

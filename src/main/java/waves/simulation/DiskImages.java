@@ -116,12 +116,16 @@ public final class DiskImages {
         .toList();
   }
 
-  /** By device, how fast the guest writes. The model puts all its writes on its first disk. */
+  /** By store, how fast the guest writes. The model puts all its writes on its first disk. */
   public synchronized Map<String, Double> writeRates(String vm, World world) {
     Map<String, Double> rates = new HashMap<>();
-    for (String device : inUse.row(vm).keySet()) {
-      rates.put(device, device.equals(DISK) ? world.disk(vm).writes().totalBytesPerS() : 0);
-    }
+    inUse
+        .row(vm)
+        .forEach((device, image) ->
+            rates.merge(
+                image.store,
+                device.equals(DISK) ? world.disk(vm).writes().totalBytesPerS() : 0,
+                Double::sum));
     return rates;
   }
 

@@ -368,7 +368,7 @@ public final class HostAgent {
     effects.sample(sample.getVm(), sample.getWindowS());
   }
 
-  /** Passes on a sample of a guest's memory writes, and by disk the rates of its disk writes. */
+  /** Passes on a sample of a guest's memory writes, and by store the rates of its disk writes. */
   public void sampled(
       String vm,
       double windowS,

@@ -4,7 +4,6 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import waves.control.ledger.Fleet;
 import waves.control.proto.Sampled;
 import waves.site.Store;
 
@@ -14,18 +13,13 @@ final class DiskWriteSamples {
 
   /**
    * How fast the guest writes the disks that a move may have to copy: local ones, and those on a
-   * store with a {@code moves_to}. Empty if it has none, or the sample lacks one of them.
+   * store with a {@code moves_to}. Empty if it has none, or its agent gave no rates.
    */
-  static OptionalDouble toCopy(Fleet fleet, Sampled sample) {
-    Map<String, Double> rates = sample.getDiskWriteBytesPerSMap();
-    if (rates.isEmpty()) {
-      return OptionalDouble.empty();
-    }
-    List<Store> stores = fleet.site().stores();
+  static OptionalDouble toCopy(List<Store> stores, Sampled sample) {
     DoubleSummaryStatistics copied =
-        fleet.get(sample.getVm()).observed().getDisksList().stream()
-            .filter(disk -> disk.getStore().isEmpty() || mayLeave(disk.getStore(), stores))
-            .mapToDouble(disk -> rates.getOrDefault(disk.getName(), Double.NaN))
+        sample.getDiskWriteBytesPerSMap().entrySet().stream()
+            .filter(store -> store.getKey().isEmpty() || mayLeave(store.getKey(), stores))
+            .mapToDouble(Map.Entry::getValue)
             .summaryStatistics();
     return copied.getCount() > 0 && copied.getMin() >= 0 && Double.isFinite(copied.getSum())
         ? OptionalDouble.of(copied.getSum())

@@ -374,7 +374,7 @@ public final class Leader {
     if (owns(host, sampled.getVm())) {
       planner.tell(dispatcher ->
           dispatcher.sampled(sampled.getVm(), sampled.getWindowS(), sampled.getDirtyBytes(), nowS));
-      DiskWriteSamples.toCopy(ledger.fleet(), sampled)
+      DiskWriteSamples.toCopy(ledger.fleet().site().stores(), sampled)
           .ifPresent(rate ->
               planner.tell(dispatcher -> dispatcher.sampledDiskWrites(sampled.getVm(), rate)));
     }

@@ -88,7 +88,7 @@ final class StandInDisks {
       }
       case DISK_WRITES -> {
         double bytesPerS =
-            images.writeRates(request.vm(), world).getOrDefault(DiskImages.DISK, 0.0);
+            images.writeRates(request.vm(), world).getOrDefault(images.storeOf(request.vm()), 0.0);
         return Reply.done(request.id(), bytesPerS * (double) (System.nanoTime() - startedNs) / 1e9);
       }
       case FOLDERS -> {
