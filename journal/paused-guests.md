@@ -58,6 +58,14 @@ Under libvirt it must be paused by a user, be `paused` in QEMU, hold its disks, 
 an attempt that ends with its copy stopped says so in its note, and a completed outgoing migration that is not the agent's own counts against it too.
 Only a second copy that an agent of 7eb84657 paused under bare QEMU can bear no sign. The leader's rule about the log's host covers that, unless the log was wiped.
 
+## A running guest that is paused during its copy
+
+Under bare QEMU that attempt ends at the pre-switchover point, and the next moves the guest paused. Under libvirt the copy is drained to its end, since libvirt
+resumes the guest of a broken one. That leaves `postmigrate`, so the guest stays, paused and whole, until it has been resumed.
+
+The fence could refuse libvirt's resume, and the copy could then be broken. That was not built. A script that suspends a guest and resumes it a second later has its resume
+held back until the job ends. It would then meet the fence and fail, and the guest would stay paused against its owner's wish.
+
 ## What else it needed
 
 QEMU writes an arriving NVRAM only when the guest first runs. A paused arrival that was then destroyed would have booted on the template.
