@@ -11,7 +11,7 @@ from typing import Callable, NamedTuple
 from .hosts import Host
 
 # libvirt's numbers for a call: its program, and its procedure.
-MONITOR, FINISH, BEGIN = (0x20008087, 1), (0x20008086, 306), (0x20008086, 302)
+MONITOR, DESTROY, BEGIN, FINISH = (0x20008087, 1), (0x20008086, 12), (0x20008086, 302), (0x20008086, 306)
 
 
 def serve(path: str, handle: Callable[[socket.socket], None]) -> None:

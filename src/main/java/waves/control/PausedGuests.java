@@ -1,6 +1,7 @@
 package waves.control;
 
 import java.util.function.Predicate;
+import waves.control.proto.AttemptReport;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestOrBuilder;
 import waves.control.proto.GuestState;
@@ -39,5 +40,20 @@ public final class PausedGuests {
       }
     }
     return read.build();
+  }
+
+  /**
+   * An agent of an earlier release refuses an idle guest by failing to read its description. That
+   * says nothing of the other guests that its host can take, and is put in an operator's words.
+   */
+  public static AttemptReport explained(AttemptReport ofDestination) {
+    return ofDestination.getFailure().startsWith("Unrecognized field \"paused\"")
+        ? ofDestination.toBuilder()
+            .setRefusedGuest(true)
+            .setFailure(
+                "the guest is paused or asleep, and the destination's agent is too old to keep it"
+                    + " so: upgrade that agent")
+            .build()
+        : ofDestination;
   }
 }

@@ -46,6 +46,7 @@ import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.QemuVersion;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.StorageProbe;
@@ -505,6 +506,9 @@ final class QemuGuest implements DrivenGuest {
       custody(qmp).beginReceiving(attempt, described.idle());
       PendingStart.forget(folder, vm);
       monitor.requireFitToMigrate();
+      if (described.idle() instanceof Idle idle) {
+        idle.requireFit(vm, QemuVersion.of(qmp.call("query-version")));
+      }
       room.admit(vm, qmp);
       diskMoves.requireOpened(attempt, qmp);
       OpenDisks.read(qmp, volumes, _ -> false)

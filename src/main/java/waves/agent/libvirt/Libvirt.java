@@ -104,8 +104,13 @@ public final class Libvirt implements Closeable {
           "libvirt %d.%d, which is too old: moving a guest needs libvirt 9.0 or later"
               .formatted(own / 1_000_000, own / 1000 % 1000));
     }
+    return qemuVersion().objection();
+  }
+
+  /** That of the QEMU which this host would start now. */
+  QemuVersion qemuVersion() throws IOException {
     int qemu = (int) call(Procedure.QEMU_VERSION, new XdrWriter()).hyper();
-    return new QemuVersion(qemu / 1_000_000, qemu / 1000 % 1000, qemu % 1000).objection();
+    return new QemuVersion(qemu / 1_000_000, qemu / 1000 % 1000, qemu % 1000);
   }
 
   List<Domain> all() throws IOException {

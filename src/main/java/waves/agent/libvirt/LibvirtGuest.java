@@ -712,6 +712,9 @@ final class LibvirtGuest implements DrivenGuest {
       throw new IOException("this host already has a copy of " + vm);
     }
     requireFit(libvirt.objection());
+    if (description.paused() instanceof Idle idle) {
+      idle.requireFit(vm, libvirt.qemuVersion());
+    }
     arrival = null;
     var reception =
         new Reception(

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.ResumeRefusedException;
 
 /**
@@ -24,12 +25,23 @@ public enum Idle {
    */
   ASLEEP("suspended to RAM");
 
+  private static final int LEAST_QEMU = 10;
   private static final Duration ENDS_WITHIN = Duration.ofSeconds(30);
 
   private final String words;
 
   Idle(String words) {
     this.words = words;
+  }
+
+  /** Refuses a destination whose QEMU could not take the guest's disks without running it. */
+  public void requireFit(String vm, QemuVersion destination) throws GuestRefusedException {
+    if (destination.major() < LEAST_QEMU) {
+      throw GuestRefusedException.because(
+          vm,
+          "it has %s, and a guest that is %s needs QEMU 10.0 or later"
+              .formatted(destination, words));
+    }
   }
 
   /** Why this guest cannot be moved in its present state, if it cannot. */

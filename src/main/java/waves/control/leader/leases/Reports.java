@@ -1,6 +1,7 @@
 package waves.control.leader.leases;
 
 import org.jspecify.annotations.Nullable;
+import waves.control.PausedGuests;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Compressibility;
 import waves.control.proto.DiskMatch;
@@ -71,7 +72,7 @@ public final class Reports {
   }
 
   public void hearDestination(AttemptReport report) {
-    destination = report;
+    destination = PausedGuests.explained(report);
     destinationStep = report.getStep();
   }
 
