@@ -50,6 +50,7 @@ No step or record is new. "Resume" means to give the guest back to its owner. To
 
 - The listing says `PAUSED` with a flag, so an older leader refuses the guest as before. A new leader reads it as running, unless the log has the VM on another host.
 - The source's description has a field that an older destination refuses. Otherwise that agent would resume the guest.
+  Tried against 7eb84657, that refusal first counted against the host, and closed it to running guests too. The leader now holds it against the guest.
 - The source's progress says that the guest is idle. The leader then logs no pause, and allows the switchover 10 s.
 
 ## Telling a paused guest from an old copy
