@@ -169,7 +169,7 @@ class LabIT {
         .contains("\"cluster\" : \"" + out().resolve("cluster.json"));
     assertThatEveryProcessIsListedAndTheFolderIsTaken();
     succeed("lab", "hall", "power-off", out(), "b");
-    steer("evacuate", site());
+    steer("evacuate", site(), "--accept-unknown");
     steer("budget", "only", 4);
     succeed("lab", "hall", "create", out(), "late", "a", "--memory-gib", 0.5, "--vcpus", 3);
     succeed("lab", "hall", "shutdown", out(), "vm-2");
