@@ -23,6 +23,9 @@ A request with a name is listed, steered and reported by itself. `return --drain
 
 Format 5's two sequences become one by putting a drain's number in the upper half of the id. A table of new numbers was the first idea, but a follower converts attempts without a ledger.
 
+The ledger did not shrink as hoped. It had 14,214 lines, 14,358 once its packages were split, and 13,959 without format 4. One kind of request brought it to about 14,240, since the
+rules stayed and the records gained counts. The fixes below and `return --drain` added about 500.
+
 ### What is still apart
 
 - The evacuation's requests share one clock and one pause, which are in the settings, and one record. `schedule` sets them before any request exists.
@@ -37,6 +40,10 @@ Format 5's two sequences become one by putting a drain's number in the upper hal
 | mixed 9500596 | Files grouped cancelled VMs with a drained one. Each got an `Undo`, and one kept it after leaving the group. | That a group follows is a mark on its split. Who follows is derived from the present members. A member that files added after the drain's move, or that a cancel stopped, starts no following. |
 | mixed 9500770 | A reboot on another host erased a move back, since a different `evacuate` was the latest to cover that host. | A move back overrules every earlier `evacuate` that covers the host on which it was met. |
 | cached 77000072 | Files revived lost members on a host that was off, and the group went on through a cancel. | A group goes on through a cancel only if it is split without its presumed members. |
+| mixed 4200009 | A drain's switchover dropped a move back that had been met, and was then reverted, so an older `evacuate` took the VM. | The overruled request is kept until the VM lands. |
+| mixed 4200005 | A cancel came between a move back's commit and its landing. The landing passed for a drain's move, which the next `move --back` undid. | The attempt notes whose move it is when it commits. |
+
+The last two came from 200 fresh mixed trials, after the first three were mended.
 
 Deriving has one cost. A follower whose mates ahead have all stopped now stays, where its stored request took it to an empty hall.
 
@@ -44,7 +51,7 @@ Deriving has one cost. A follower whose mates ahead have all stopped now stays, 
 
 Any `evacuate`, `move` or new drain used to open the closed hosts of the halls that it might fill. Now `cordon --undo` opens a host, and a swap of the halls or `drain --to` a hall.
 A swap is known by where that hall's last `evacuate` sent its guests. `drain --to` was kept since it names the hall, and the promise lists it.
-The price is that a trial `move` or a `prepare` under swapped files needs a `cordon --undo` for each host first. The blocked VM's reason names them.
+The price is that a trial `move` or a `prepare` under swapped files needs a `cordon --undo` first. The blocked VM's reason names the hosts, and `--hall` opens all at once.
 
 ## A group turns with a host for every member
 
@@ -58,3 +65,6 @@ Two waits could last for good without being called blocked. A VM that no host ta
 
 A report summed the memory of the rows whose state was `moved` at that moment. So a later drain, a deletion or a second hop changed it. A journey now counts its switchovers and their memory,
 and notes if its VM was given up or died. A row's state may still turn to `gone`, and its figures stay.
+
+An urgent drain beside an evacuation read "late" though it ended in time. Its forecast counted all moves under way as ahead of it, though those of a lower priority give way.
+On `examples/drains` with links of 2 Gbps it forecast 28 s for a drain that took 3 s. They are no longer counted.

@@ -189,6 +189,39 @@ class RequestRecordsTest {
   }
 
   @Test
+  void anUrgentDrainIsNotCalledLateForTheMovesThatGiveWayToIt() throws IOException {
+    drill = new Drill(World.asGuessed(SiteReader.read(Path.of("examples/drains"), _ -> {})));
+    drill.survey(drill.simulation.scene.world.site());
+    give("set_budget { link: 'a-b' bytes_per_s: 2.5e8 }");
+    give("set_budget { link: 'a-core' bytes_per_s: 2.5e8 }");
+    drill.evacuate().pass(5);
+    drill.ask(
+        TextFormat.parse(
+            "drain { name: 'sick' hosts: 'b-3' to_halls: 'hall-c' within_s: 15 }", Command.class)
+            .toBuilder());
+
+    for (int i = 0; i < 10; i++) {
+      drill.pass(0.5);
+      assertThat(drain("sick").late()).isFalse();
+    }
+    assertThat(drain("sick").left()).isZero();
+  }
+
+  @Test
+  void aVmThatNeedsAClosedHostIsBlockedWithItsName() throws IOException {
+    drill.evacuate().pass(60);
+    Site swapped = Drill.hall(1).site().withEvacuation(new Evacuation("b", "a", 3600.0, null));
+    assertThat(drill.survey(swapped).fits()).as("the swapped evacuation fits").isTrue();
+    give("move { vms: 'vm0' }");
+    assertThat(vm("vm0"))
+        .returns(VmStatus.State.BLOCKED, VmStatus::state)
+        .returns("waves cordon --undo a0", VmStatus::fix);
+
+    give("cordon { host: 'a1' }");
+    assertThat(drill.runs("vm0")).endsWith("a1");
+  }
+
+  @Test
   void aDrainNamesTheGuestsThatDiedWithItsHost() throws IOException {
     survey(Drill.hall(2, vm -> vm.on("a0")));
     give("set_paused: true");

@@ -64,6 +64,9 @@ final class ScriptedCommands {
     CommandLine.ParseResult given = parser.parseArgs(words).subcommand();
     if (given.hasMatchedOption("--when-empty")) {
       throw new BadInput("a rehearsal runs no program; say how long it takes with --back-after");
+    } else if (words[0].equals("cordon") && given.hasMatchedOption("--hall")) {
+      throw new BadInput(
+          "a rehearsal opens hosts one by one; give a `cordon --undo HOST` for each");
     }
     Command.Builder command = Command.newBuilder();
     named.<SteeringCommand>getCommand().ask(command, null);

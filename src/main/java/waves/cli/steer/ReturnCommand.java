@@ -13,6 +13,7 @@ import waves.cli.status.SteeringCommand;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.Evacuate;
+import waves.planner.work.Goal;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
@@ -48,7 +49,7 @@ final class ReturnCommand extends SteeringCommand {
   /** The drain whose VMs are to return, or null for the evacuation's. */
   private @Nullable String drainToUndo(ApiClient client) throws IOException {
     if (drain != null) {
-      return drain;
+      return drain.equals(Goal.EVACUATION) ? null : drain;
     }
     Status status = client.status();
     List<DrainStatus> drains = client.drains();

@@ -36,6 +36,7 @@ import waves.planner.work.Controls;
 import waves.planner.work.Goal;
 import waves.site.Host;
 import waves.site.Link;
+import waves.site.Shell;
 import waves.site.Units;
 
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
@@ -274,7 +275,10 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       }
       case STEER_DRAIN -> {
         SteerDrain change = command.getSteerDrain();
-        if (change.getEnd() && change.getName().equals(Goal.EVACUATION)) {
+        if (change.getSendBack()) {
+          return withPause(
+              new DrainReturns(ledger, epochMs).ask(change, Set.copyOf(entry.getNotEmptyList())));
+        } else if (change.getEnd() && change.getName().equals(Goal.EVACUATION)) {
           return requests().endEvacuation();
         }
         if (change.getName().equals(Goal.EVACUATION) && (change.getResume() || change.hasPause())) {
@@ -285,9 +289,6 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           new ProgramRuns(ledger).end(change.getProgramEnded());
         } else if (change.hasRetry()) {
           drains.retry(requests().lookUp(change.getRetry()), change.getName());
-        } else if (change.getSendBack()) {
-          return withPause(
-              new DrainReturns(ledger, epochMs).ask(change, Set.copyOf(entry.getNotEmptyList())));
         } else {
           drains.steer(change, Set.copyOf(entry.getNotEmptyList()));
         }
@@ -354,7 +355,23 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
             .addAllStagingGroupsAhead(groupsAhead));
   }
 
+  private void reopenHall(Cordon change) throws Refusal {
+    if (change.getCordoned() || !change.getHost().isEmpty()) {
+      throw new Refusal(
+          "a hall can only be opened, and with no host; run `%s`"
+              .formatted(Shell.option("waves cordon --undo --hall", change.getHall())));
+    } else if (ledger.fleet().files().hostsOf(change.getHall()).isEmpty()) {
+      throw new Refusal("the inventory has no host in a hall named " + change.getHall());
+    }
+    ledger.reopenHalls(change.getHall()::equals);
+    ledger.revise();
+  }
+
   private void cordon(Cordon change) throws Refusal {
+    if (!change.getHall().isEmpty()) {
+      reopenHall(change);
+      return;
+    }
     Set<String> before = ledger.controls().cordoned();
     // A cordon outlasts an inventory that leaves its host out, and can still be lifted.
     String host =

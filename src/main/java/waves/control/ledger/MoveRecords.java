@@ -107,6 +107,7 @@ record MoveRecords(
     Fleet fleet = ledger.fleet();
     VmState vm = fleet.get(attempt.getVm());
     attempt.clearDrains().addAllDrains(vm.drains()).setDrainsOnly(vm.drainsOnly());
+    attempt.setOwnMove(new MovesBack(ledger).meets(attempt.build()));
     Journeys.begin(fleet, vm);
     fleet
         .hostDrains()
@@ -242,7 +243,7 @@ record MoveRecords(
         && fleet.get(vm.name()).unmet()
         && !hasMateToMove(vm)) {
       // The host drain came later, so the evacuation does not fetch the VM again.
-      fleet.assign(vm.name(), Membership.Builder::clearRequest);
+      fleet.assign(vm.name(), next -> next.setOverruledRequest(next.getRequest()).clearRequest());
     }
     fleet
         .hostDrains()
@@ -528,6 +529,12 @@ record MoveRecords(
         .count(attempt.getDrainsList(), drain -> drain.setMoved(drain.getMoved() - 1));
     if (noCopy || off) {
       Journeys.lose(fleet, attempt.getVm(), attempt.getDrainsList());
+    }
+    Membership member = fleet.get(attempt.getVm()).evacuation();
+    if (member.getOverruledRequest() != 0) {
+      long request =
+          member.getRequest() != 0 || noCopy ? member.getRequest() : member.getOverruledRequest();
+      fleet.assign(attempt.getVm(), next -> next.setRequest(request).clearOverruledRequest());
     }
     told.ofMove(Kind.REVERTED, attempt, reason);
     new MovesBack(ledger).follow(attempt.getVm());

@@ -99,7 +99,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   }
 
   private DrainedFrom originAfter(Attempt attempt) {
-    if (!attempt.getDrainsOnly() || meets(attempt)) {
+    if (!attempt.getDrainsOnly() || attempt.getOwnMove() || meets(attempt)) {
       return DrainedFrom.getDefaultInstance();
     }
     DrainedFrom earlier = fleet.get(attempt.getVm()).observed().getDrainedFrom();
@@ -288,9 +288,12 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   void landed(Attempt attempt, long epochMs) {
     String name = attempt.getVm();
     DrainedFrom origin = originAfter(attempt);
+    if (fleet.get(name).evacuation().getOverruledRequest() != 0) {
+      fleet.assign(name, Membership.Builder::clearOverruledRequest);
+    }
     if (meets(attempt)) {
       fleet.request(name, RequestedVm.Builder::clearMove);
-    } else if (!MoveRecords.isInHall(fleet, attempt)) {
+    } else if (!attempt.getOwnMove() && !MoveRecords.isInHall(fleet, attempt)) {
       fleet.observe(
           name,
           row ->

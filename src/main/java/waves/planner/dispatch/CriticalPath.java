@@ -83,13 +83,17 @@ final class CriticalPath {
     /** The requests that have moves on paths with no room. */
     final Set<String> shut = new HashSet<>();
 
-    final RequestEnds requests = new RequestEnds();
+    final RequestEnds requests;
 
     @Nullable QueueEntry last;
     double bytes;
     double portS;
     double rawPortS;
     double hostS;
+
+    Count(Controls controls) {
+      requests = new RequestEnds(request -> controls.termsOf(request).priority());
+    }
   }
 
   private final ClusterView cluster;
@@ -253,7 +257,7 @@ final class CriticalPath {
   }
 
   private Count begin(Collection<CommitGroup> groups) {
-    var count = new Count();
+    var count = new Count(cluster.controls());
     underWay.clear();
     for (CommitGroup group : groups) {
       for (Migration migration : group.members()) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /**
  * Works out when each request will end, during one count of the queue. A request waits for the
@@ -14,8 +15,8 @@ final class RequestEnds {
   /** Enough to find when the links come free to within a few hundredths. */
   private static final int STEPS = 12;
 
-  /** What a move under way has yet to send, and the fastest that it can. */
-  private record Flow(double bytes, double topBytesPerS) {}
+  /** What a move under way has yet to send, the fastest that it can, and its request's priority. */
+  private record Flow(double bytes, double topBytesPerS, int priority) {}
 
   /** What one request still needs. */
   private static final class Need {
@@ -31,11 +32,17 @@ final class RequestEnds {
 
   private final List<Flow> underWay = new ArrayList<>();
   private final Map<String, Need> needs = new HashMap<>();
+  private final ToIntFunction<String> priorities;
   private double queuedBytes;
+
+  RequestEnds(ToIntFunction<String> priorities) {
+    this.priorities = priorities;
+  }
 
   /** Counts a move that has begun. */
   void addUnderWay(List<String> requests, double bytes, double topBytesPerS, double portsS) {
-    underWay.add(new Flow(bytes, topBytesPerS));
+    int priority = requests.stream().mapToInt(priorities).max().orElse(0);
+    underWay.add(new Flow(bytes, topBytesPerS, priority));
     requests.forEach(request -> need(request, portsS));
   }
 
@@ -70,8 +77,10 @@ final class RequestEnds {
    */
   Map<String, Double> leftS(double roomBytesPerS) {
     Map<String, Double> leftS = new HashMap<>();
-    needs.forEach(
-        (request, need) -> leftS.put(request, Math.max(need.portsS, linksS(need, roomBytesPerS))));
+    needs.forEach((request, need) ->
+        leftS.put(
+            request,
+            Math.max(need.portsS, linksS(need, priorities.applyAsInt(request), roomBytesPerS))));
     if (!leftS.isEmpty()) {
       leftS.put(
           Collections.max(leftS.entrySet(), Map.Entry.comparingByValue()).getKey(),
@@ -82,14 +91,14 @@ final class RequestEnds {
 
   /**
    * A long move under way takes only its own stream's share of the links, so the time at which they
-   * come free is approached from above.
+   * come free is approached from above. A move of a lower priority gives way, and takes none.
    */
-  private double linksS(Need need, double roomBytesPerS) {
+  private double linksS(Need need, int priority, double roomBytesPerS) {
     double freeS = Double.POSITIVE_INFINITY;
     for (int step = 0; step < STEPS; step++) {
       double bytes = need.aheadBytes;
       for (Flow flow : underWay) {
-        bytes += Math.min(flow.bytes, flow.topBytesPerS * freeS);
+        bytes += flow.priority < priority ? 0 : Math.min(flow.bytes, flow.topBytesPerS * freeS);
       }
       freeS = bytes / roomBytesPerS;
     }

@@ -93,7 +93,7 @@ public final class NoRoom {
             .toList();
     if (!shut.isEmpty()) {
       return new Obstacle(
-          "no open host can take it. A closed one could (%s), but its rack was evacuated and may have lost its power. Open each host that is to take guests"
+          "no open host can take it. A closed one could (%s), but its rack was evacuated and may have lost its power. Open each host that is to take guests, or all with `cordon --undo --hall`"
               .formatted(
                   String.join(", ", Iterables.limit(shut, MOST_NAMED))
                       + (shut.size() > MOST_NAMED

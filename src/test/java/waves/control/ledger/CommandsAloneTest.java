@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.Entry;
+import waves.control.proto.Revert;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Site;
@@ -88,6 +89,37 @@ class CommandsAloneTest {
   }
 
   @Test
+  void aDrainsSwitchoverThatIsRevertedDoesNotEraseAMoveBack() {
+    log.give("evacuate {}", "drain { hosts: 'a1' }", "move { vms: 'lone' back: true }");
+    long attempt = log.admit("lone", "b1", false);
+    log.commit(attempt);
+    log.apply(
+        Entry.newBuilder()
+            .setRevert(
+                Revert.newBuilder()
+                    .setAttempt(attempt)
+                    .setIncarnation(log.ledger.agent("b1").getIncarnation())));
+    log.give("steer_drain { name: 'a1' end: true }");
+
+    assertThat(log.hostOf("lone")).isEqualTo("a1");
+    assertThat(log.boundFor("lone")).isEmpty();
+  }
+
+  @Test
+  void aMoveBackThatIsCancelledInItsSwitchoverIsNotItselfUndone() {
+    log.give("drain { hosts: 'a1' to_halls: 'b' }");
+    log.cross("lone", "b1", false);
+    log.give("steer_drain { name: 'a1' end: true }", "move { vms: 'lone' back: true }");
+    long attempt = log.admit("lone", "a1", false);
+    log.commit(attempt);
+    log.cancel("lone");
+    log.settle(attempt, "a1", "b1");
+    log.give("move { vms: 'lone' back: true }");
+
+    assertThat(log.boundFor("lone")).isEmpty();
+  }
+
+  @Test
   void aMemberThatOnlyFilesReviveDoesNotOverrideACancel() {
     log.give("evacuate {}");
     log.cross("db1", "b1", true);
@@ -117,6 +149,30 @@ class CommandsAloneTest {
       log.give("cordon { host: 'a3' }");
     }
     assertThat(log.admit("far", "a3", false)).isPositive();
+  }
+
+  @Test
+  void aWholeHallIsOpenedByItsName() {
+    log = surveyed(RACKS);
+    log.give(
+        "evacuate { racks: 'last' }",
+        "cancel { everything: true }",
+        "drain { hosts: 'a1' }",
+        "cordon { hall: 'b' }");
+    assertRefused(log.send("cordon { hall: 'a' cordoned: true }"), "only be opened");
+    assertRefused(log.send("cordon { hall: 'z' }"), "z");
+    assertThat(log.admit("lone", "a3", false)).isZero();
+
+    log.give("cordon { hall: 'a' }");
+    assertThat(log.admit("lone", "a3", false)).isPositive();
+  }
+
+  @Test
+  void aReturnOfADrainNamedEvacuationDoesNotEndTheEvacuation() {
+    log.give("evacuate {}");
+    assertRefused(
+        log.send("steer_drain { name: 'evacuation' end: true send_back: true }"), "no drain");
+    assertThat(log.get("lone").due()).isTrue();
   }
 
   @Test

@@ -10,9 +10,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Archive;
 import waves.control.ledger.Invariants;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.RandomEntries;
 import waves.control.ledger.Snapshots;
+import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.VmState;
+import waves.control.proto.Journey;
+import waves.control.proto.Request;
 import waves.control.proto.Snapshot;
 import waves.released.ReleasedLedger;
 import waves.released.format3.Recording;
@@ -58,6 +63,7 @@ class Format5ConversionTest {
                         old.excluded(),
                         old.goal() == null || held ? List.of() : old.goal().halls()));
           }
+          checkRequestsAndRecords(then, now, where);
           assertThat(now.archive().records()).hasSameSizeAs(then.archive().records());
           now.archive().records().forEach(Archive::open);
         });
@@ -98,6 +104,63 @@ class Format5ConversionTest {
             assertThat(restored.apply(entries.next(), null).faults()).as(where).isEmpty();
           }
         });
+  }
+
+  private static void checkRequestsAndRecords(
+      waves.released.format5.Ledger then, Ledger now, String where) {
+    var oldDrains = then.fleet().hostDrains().all();
+    List<Request> drains = now.fleet().hostDrains().all();
+    assertThat(drains).as(where).hasSameSizeAs(oldDrains);
+    for (int i = 0; i < drains.size(); i++) {
+      var old = oldDrains.get(i);
+      Request drain = drains.get(i);
+      assertThat(
+              List.of(
+                  drain.getName(),
+                  drain.getWaitingList(),
+                  drain.getOutList(),
+                  drain.getBackList(),
+                  drain.getPaused(),
+                  drain.getMoved(),
+                  drain.getRunsCount(),
+                  HostDrains.deadlineEpochMs(drain)))
+          .as(where)
+          .isEqualTo(
+              List.of(
+                  old.getAsked().getName(),
+                  old.getWaitingList(),
+                  old.getOutList(),
+                  old.getBackList(),
+                  old.getPaused(),
+                  old.getMoved(),
+                  old.getRunsCount(),
+                  waves.released.format5.HostDrains.deadlineEpochMs(old)));
+      for (var oldVm : then.fleet().all()) {
+        VmState vm = now.fleet().get(oldVm.name());
+        assertThat(vm.drains().contains(drain.getId()))
+            .as(where)
+            .isEqualTo(oldVm.drains().contains(old.getId()));
+        if (waves.released.format5.DrainJourneys.of(oldVm, old.getId())
+            instanceof waves.released.format5.proto.Journey journey) {
+          assertThat(Journeys.of(vm, drain.getId()))
+              .as(where)
+              .returns(journey.getAttempts(), Journey::getAttempts)
+              .returns(journey.getSwitchedEpochMs(), Journey::getSwitchedEpochMs)
+              .returns(journey.getSentBytes(), Journey::getSentBytes);
+        }
+      }
+    }
+    for (var oldVm : then.fleet().all()) {
+      VmState vm = now.fleet().get(oldVm.name());
+      assertThat(List.of(vm.askedHall(), vm.move().hall(), vm.move().home(), vm.undoing()))
+          .as("%s, %s", where, vm.name())
+          .isEqualTo(
+              List.of(
+                  oldVm.askedHall(),
+                  oldVm.request().getUndo().getToHall(),
+                  oldVm.request().getUndo().getToHost(),
+                  oldVm.undoing()));
+    }
   }
 
   private static void eachState(int format, Check check) throws IOException {

@@ -100,7 +100,10 @@ public final class Details {
                   ? " --all"
                   : " " + command.getAllowStaging().getGroup());
       case CORDON ->
-          toggle("cordon", command.getCordon().getCordoned()) + " " + command.getCordon().getHost();
+          toggle("cordon", command.getCordon().getCordoned())
+              + (command.getCordon().getHall().isEmpty()
+                  ? " " + command.getCordon().getHost()
+                  : " --hall " + command.getCordon().getHall());
       case EXCLUDE ->
           toggle("exclude", command.getExclude().getExcluded())
               + each(" ", command.getExclude().getVmsList());

@@ -80,6 +80,8 @@ public final class Requests {
   /** Counts the memberships that a VM gains and loses between two of its rows. */
   public void followMembers(RequestedVm old, RequestedVm next) {
     followMember(old.getEvacuation().getRequest(), next.getEvacuation().getRequest());
+    followMember(
+        old.getEvacuation().getOverruledRequest(), next.getEvacuation().getOverruledRequest());
     followMember(old.getMove().getRequest(), next.getMove().getRequest());
   }
 
