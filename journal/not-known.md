@@ -46,4 +46,7 @@ The wider factors were kept, since four failures say little about the next. So 2
 16% later than before in the median hall, and 58% at the 95th percentile. On 900 seeds that played no part in the rules (500001 to 500900), 711 halls fit, and no plain "Fits" was wrong. 17 are not known at any deadline, and 3 more at their own.
 That sample is weak evidence: none of the 711 would have been wrong by the earlier margins either, where one or two were to be expected.
 
+On 900 more (700001 to 700900), 717 fit, of which 23 and 4 are not known in those two ways. **One plain "Fits" is wrong:** 700790 takes 183 s for a forecast of 64 s and a doubt of 34 s. It leaves no VM.
+Its cause has not been traced, and no rule was changed for it.
+
 Halls that did not fit before, for a narrow window or deadline, still exit with 3.

@@ -60,3 +60,5 @@ and 23 more whose nights keep every window. That trades one wrong answer for 23.
 ## No plain "Fits" for these halls
 
 The halls that are left now get the answer [not known](../not-known.md), which has the seeds, the causes and the cost. Seeds 830 and 285 still lose a window and end late.
+
+**Still open.** Of 1,800 fresh halls, no plain "Fits" left a VM, and one (700790) ended after the least deadline that gets that answer.
