@@ -1,5 +1,7 @@
 package waves.agent.qemu;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -28,6 +30,9 @@ public record Descriptors(Path process) {
 
   /** The {@linkplain #keyOf keys} of the open files, or empty if the agent may not see them. */
   public Optional<Set<String>> keys() throws IOException {
+    if (!isQemu()) {
+      return Optional.empty();
+    }
     Set<String> keys = new HashSet<>();
     try {
       for (Path descriptor : MoreFiles.listFiles(process.resolve("fd"))) {
@@ -42,11 +47,27 @@ public record Descriptors(Path process) {
   /** A relative name counts from QEMU's working directory, if the agent may see that. */
   public String absolute(String name) {
     try {
-      return name.startsWith("/")
+      return name.startsWith("/") || !isQemu()
           ? name
           : Files.readSymbolicLink(process.resolve("cwd")) + "/" + name;
     } catch (IOException hidden) {
       return name;
+    }
+  }
+
+  /**
+   * QEMU reports its thread's id in its own process namespace. If that is a container's, the id can
+   * belong to an unrelated process here, whose files say nothing about the guest.
+   */
+  private boolean isQemu() {
+    try {
+      String program = Files.readSymbolicLink(process.resolve("exe")).toString();
+      String ownId = "NSpid:.*\\s" + process.getFileName();
+      return program.matches(".*(qemu|kvm)[^/]*")
+          && Files.readAllLines(process.resolve("status"), ISO_8859_1).stream()
+              .anyMatch(line -> line.matches(ownId));
+    } catch (IOException goneOrHidden) {
+      return false;
     }
   }
 

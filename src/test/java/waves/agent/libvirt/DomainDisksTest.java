@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.storage.Disk;
@@ -59,15 +60,33 @@ class DomainDisksTest {
 
   @Test
   void theBackingFilesOfAClosedImageAreReadFromItsHeader(@TempDir Path folder) throws IOException {
+    assertThat(chainOver("base", folder))
+        .containsExactly(Disk.file(folder + "/top", false), Disk.file(folder + "/base", true));
+  }
+
+  @Test
+  void optionsStandForAFileOnlyIfTheyCanOpenNothingElse(@TempDir Path folder) throws IOException {
+    assertThat(chainOver("json:{'driver':'raw','file':{'driver':'file','filename':'/a'}}", folder))
+        .endsWith(Disk.file("/a", true));
+    for (String doubtful :
+        List.of(
+            "json:{'filename':'/a','file.driver':'file','file.filename':'/b'}",
+            "json:{'file.driver':'nbd','file.filename':'/a'}",
+            "json:{'file.driver':")) {
+      assertThat(chainOver(doubtful, folder).getLast().hasPath()).as(doubtful).isFalse();
+    }
+  }
+
+  private static List<Disk> chainOver(String backing, Path folder) throws IOException {
+    byte[] name = backing.replace('\'', '"').getBytes(UTF_8);
     Files.write(
         folder.resolve("top"),
         ByteBuffer.allocate(512)
             .putInt(0, 0x514649fb)
             .putLong(8, 200)
-            .putInt(16, 4)
-            .put(200, "base".getBytes(UTF_8))
+            .putInt(16, name.length)
+            .put(200, name)
             .array());
-    assertThat(BackingFiles.chainOf(Disk.file(folder + "/top", false)))
-        .containsExactly(Disk.file(folder + "/top", false), Disk.file(folder + "/base", true));
+    return BackingFiles.chainOf(Disk.file(folder + "/top", false));
   }
 }

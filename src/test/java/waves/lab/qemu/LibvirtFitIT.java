@@ -125,6 +125,29 @@ final class LibvirtFitIT {
         .withMessageContaining("base has been replaced");
   }
 
+  @Test
+  void aBackingFileMayBeNamedByOptions() throws IOException {
+    Path top = root.resolve("by-options");
+    String options =
+        "json:{'file.driver':'file','file.filename':'%s'}"
+            .replace('\'', '"')
+            .formatted(image("named"));
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", "-Fraw", "-b" + options, top.toString()));
+    boot("optioned", DEVICES, DISK.formatted("qcow2", top, ""));
+    assertTaken("optioned");
+  }
+
+  @Test
+  void theDataOfARawBackingFileIsNotTakenForAHeader() throws IOException {
+    Path base = root.resolve("looks-like-qcow2");
+    Path top = root.resolve("over-raw");
+    Programs.run(
+        List.of("qemu-img", "create", "-fqcow2", "-uFraw", "-b/none", base.toString(), "1M"));
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", "-Fraw", "-b" + base, top.toString()));
+    boot("nesting", DEVICES, DISK.formatted("qcow2", top, ""));
+    assertTaken("nesting");
+  }
+
   /** The source's agent is honest here, and a hostile one would send the same description. */
   @Test
   @KnownBug(value = "destination-cannot-tell-whose-a-disk-is", failsWith = "the arrival")
