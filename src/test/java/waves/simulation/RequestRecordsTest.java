@@ -222,6 +222,26 @@ class RequestRecordsTest {
   }
 
   @Test
+  void aDrainsReturnCountsAnExcludedVmAndItsRepeatQueuesACancelledOne() throws IOException {
+    String back = "steer_drain { name: 'a' end: true send_back: true }";
+    survey(Drill.hall(2));
+    give("drain { hall: 'a' to_halls: 'b' }");
+    give("exclude { vms: 'vm0' excluded: true }");
+    give("set_paused: true");
+    give(back);
+    give("cancel { vms: 'vm1' }");
+    give("set_paused: false");
+    assertThat(drain("return-a")).returns(DrainStatus.State.BLOCKED, DrainStatus::state);
+    assertThat(report("return-a").vms()).map(VmRow::state).containsExactly("excluded", "cancelled");
+    var retry = TextFormat.parse("steer_drain { retry: 'vm1' }", Command.class).toBuilder();
+    assertThat(drill.ask(retry).getMessage()).contains("repeat that `waves return`");
+
+    give(back);
+    assertThat(drill.runs("vm1")).endsWith("a1");
+    assertThat(drain("return-a")).returns(0, DrainStatus::givenUp).returns(1, DrainStatus::left);
+  }
+
+  @Test
   void aDrainNamesTheGuestsThatDiedWithItsHost() throws IOException {
     survey(Drill.hall(2, vm -> vm.on("a0")));
     give("set_paused: true");

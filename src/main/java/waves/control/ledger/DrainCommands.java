@@ -337,6 +337,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   /** Lifts the cancel of a VM and its group against one drain, or against all if none is named. */
   void retry(VmState named, String name) throws Refusal {
     Fleet fleet = ledger.fleet();
+    new DrainReturns(ledger, epochMs).requireNotCancelled(named);
     long only = name.isEmpty() ? 0 : lookUp(name, "").getId();
     for (VmState vm : fleet.withMates(List.of(named))) {
       var held =

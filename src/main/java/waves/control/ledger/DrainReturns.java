@@ -9,6 +9,7 @@ import waves.control.proto.Journey;
 import waves.control.proto.Reply;
 import waves.control.proto.Request;
 import waves.control.proto.SteerDrain;
+import waves.site.Shell;
 
 /**
  * Applies {@code return} to a drain: ends the drain, and opens a request that takes each VM in the
@@ -26,12 +27,10 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
     String name = HostDrains.returnOf(drain.getName());
     String hall = drain.getSubject().getHall();
     Request earlier = fleet.hostDrains().find(name);
-    if (earlier != null && earlier.getEndedEpochMs() == 0) {
-      if (earlier.hasSubject() || earlier.getId() < drain.getId()) {
-        throw new Refusal(
-            "%s is still open; wait for it, or end it with `waves drain --end`".formatted(name));
-      }
-      return reply(name, members(earlier).size(), "was asked for already");
+    boolean repeats = earlier != null && earlier.getEndedEpochMs() == 0;
+    if (earlier != null && repeats && (earlier.hasSubject() || earlier.getId() < drain.getId())) {
+      throw new Refusal(
+          "%s is still open; wait for it, or end it with `waves drain --end`".formatted(name));
     }
     long brought = earlier != null && earlier.getId() > drain.getId() ? earlier.getId() : -1;
     List<VmState> away =
@@ -44,6 +43,15 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
             .stream()
             .filter(vm -> !vm.host().hall().equals(hall))
             .toList();
+    if (repeats) {
+      // A repeat queues the VMs again that a cancel has taken out of it.
+      List<VmState> cancelled =
+          away.stream().filter(vm -> vm.request().getMove().getRequest() != brought).toList();
+      requireReturnable(change, drain, cancelled);
+      enrol(brought, drain, cancelled);
+      cancelled.forEach(vm -> Journeys.begin(fleet, fleet.get(vm.name())));
+      return reply(name, away.size(), "was asked for already");
+    }
     requireReturnable(change, drain, away);
     if (away.isEmpty() && brought < 0) {
       throw new Refusal(
@@ -96,13 +104,37 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
                         .setWindowsFromEpochMs(epochMs))
                 .build());
     fleet.hostDrains().forgetOldest();
-    for (VmState vm : away) {
-      new MovesBack(ledger).end(vm);
-      var move = MovesBack.undo(vm, hall, firstHost(vm, drain.getId()), epochMs);
-      fleet.request(vm.name(), row -> row.setMove(move.asMemberOf(id)));
-    }
+    enrol(id, drain, away);
     ledger.reopenHalls(hall::equals);
     new EventRecords(ledger, epochMs).ofDrain(Kind.DRAIN, name, "", "asked for");
+  }
+
+  private void enrol(long request, Request drain, List<VmState> vms) {
+    for (VmState vm : vms) {
+      new MovesBack(ledger).end(vm);
+      var move =
+          MovesBack.undo(
+              vm,
+              drain.getSubject().getHall(),
+              firstHost(vm, drain.getId()),
+              fleet.requests().get(request).getClock().getWindowsFromEpochMs());
+      fleet.request(vm.name(), row -> row.setMove(move.asMemberOf(request)));
+    }
+  }
+
+  /** Refuses to retry a VM that a cancel has taken out of an open return, as only a repeat can. */
+  void requireNotCancelled(VmState vm) throws Refusal {
+    for (Request request : fleet.hostDrains().open()) {
+      if (!request.hasSubject()
+          && vm.drains().isEmpty()
+          && Journeys.of(vm, request.getId()) instanceof Journey journey
+          && journey.getEnding() == Journey.Ending.GIVEN_UP) {
+        throw new Refusal(
+            "a cancel took %s out of %s; repeat that `waves return`, or run `%s`"
+                .formatted(
+                    vm.name(), request.getName(), Shell.command("waves move --back", vm.name())));
+      }
+    }
   }
 
   /** The host from which the request moved the VM, or empty if it has not moved it. */

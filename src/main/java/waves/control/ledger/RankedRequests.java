@@ -112,8 +112,9 @@ record RankedRequests(
 
   /** The requests with a name that have yet to move the VM, oldest first. */
   List<Long> drains() {
+    boolean isYetToGo = vm.present() && vm.move().fromHost().equals(vm.host().name());
     List<Long> named =
-        vm.undoing() && named() instanceof Request own ? List.of(own.getId()) : List.of();
+        isYetToGo && named() instanceof Request own ? List.of(own.getId()) : List.of();
     return claims.isEmpty()
         ? named
         : Streams.concat(
