@@ -244,6 +244,8 @@ record RandomDisksAndClouds(RandomEntries dice, Ledger ledger) {
       steer.setEnd(true).setSendBack(!steer.getName().startsWith("return-"));
     } else if (dice.oneIn(3)) {
       command.getSteerDrainBuilder().setRetry(dice.any(VMS));
+    } else if (dice.oneIn(6)) {
+      command.getLeaveBuilder().addHosts("a1").setUndo(dice.oneIn(3));
     } else if (dice.oneIn(2)) {
       command.setSetPreparing(!dice.oneIn(3));
     } else if (dice.oneIn(2)) {
