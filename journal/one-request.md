@@ -68,3 +68,8 @@ and notes if its VM was given up or died. A row's state may still turn to `gone`
 
 An urgent drain beside an evacuation read "late" though it ended in time. Its forecast counted all moves under way as ahead of it, though those of a lower priority give way.
 On `examples/drains` with links of 2 Gbps it forecast 28 s for a drain that took 3 s. They are no longer counted.
+
+## Left open
+
+A restore that is found late can show that an aborted move had crossed, which renews a move back that had been met. Random logs 30 and 270 then let the VM into a rack that had been called safe.
+Such a VM now keeps off every evacuated or closed host but the one that it left. An empty host that no evacuation ever covered is still open to it.

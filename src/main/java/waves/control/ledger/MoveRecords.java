@@ -297,6 +297,9 @@ record MoveRecords(
       put(attempt.toBuilder().clearDoubted().setOutcome(Outcome.COMMITTED));
       Fleet fleet = ledger.fleet();
       fleet.changeJourney(attempt, Journey.Builder::clearLastFailure);
+      if (fleet.get(attempt.getVm()).standing() == Standing.MET) {
+        fleet.assign(attempt.getVm(), next -> next.setFromHost(attempt.getSource()));
+      }
       switchOver(attempt, Commit.getDefaultInstance());
       review(fleet.get(attempt.getVm()).group(), attempt);
       followScope(attempt);

@@ -80,7 +80,15 @@ final class VmStates {
     if (!move.hall().isEmpty()) {
       vm = vm.withOwnHosts(observed.getJourney().getHome(), member.getHome(), move.home());
     }
-    if (askedBack) {
+    if (askedBack && !member.getFromHost().isEmpty()) {
+      // A ruling has renewed a move back that had been met. Other hosts may have been called safe
+      // since.
+      List<String> closed =
+          fleet.scopes().closedIn(List.of(hall), files).stream()
+              .filter(other -> !other.equals(member.getFromHost()))
+              .toList();
+      vm = vm.withRules(vm.rules().withEmptiedHosts(closed));
+    } else if (askedBack) {
       vm =
           vm.withRules(
               vm.rules().withEmptiedHosts(fleet.scopes().emptiedAfter(drain.getId(), files)));
