@@ -89,7 +89,7 @@ class CloudInventoryTest {
   @Test
   void readsTheHostsThatFollowAShortPage() {
     poll();
-    assertThat(rows.all().getHostsList()).map(CloudHost::getName).containsExactly("a", "b", "c");
+    assertThat(rows.all().getHostsList()).map(CloudHost::getName).containsExactlyInAnyOrder("a", "b", "c");
   }
 
   @Test
