@@ -163,6 +163,11 @@ class Cluster:
     def guests_file(self):
         return next((self.lab / "evidence").glob("hypervisor-*"))
 
+    def ended_guests(self):
+        """The guests of which the hypervisors saw a copy crash or be deleted. No other can have been lost."""
+        return {event["vm"] for path in (self.lab / "evidence").glob("hypervisor-*") for event in lines(path)
+                if event["event"] in ("Crashed", "Deleted")}
+
     def follow_guests(self, done):
         """Yields the hypervisor's events as it writes them, and for each whether it came after this call."""
         with self.guests_file().open() as file:

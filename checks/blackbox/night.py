@@ -148,7 +148,8 @@ class Night:
         wait_until(lambda: self.idle() and len(self.status()["racks"]["safe"]) == 2, SETTLE_LIMIT_S)
         self.look("emptied")
         if self.idle():
-            cluster.cli(["status", "--watch"], expect=1 if self.status()["vms"]["lost"] else 0)
+            lost = self.status()["vms"]["lost"]
+            cluster.cli(["status", "--watch"], expect=1 if 0 < lost <= len(cluster.ended_guests()) else 0)
         self.report("emptied")
         (restart or (lambda: self.damage.kill(cluster.members, 0, "kill-all")))()
         wait_until(cluster.ready, SETTLE_LIMIT_S)

@@ -102,11 +102,19 @@ final class Faults {
     return spans.stream().anyMatch(span -> span.overlaps(fromS, toS) && span.onNodeOf(hosts));
   }
 
-  /** Whether the host was without power or cut off from the network for all of this time. */
+  /**
+   * Whether the host was without power or cut off from the leader for all of this time. A cut from
+   * only one scheduler counts while no other fault can have made another scheduler the leader.
+   */
   boolean keptSilent(String host, double fromS, double toS) {
     RangeSet<Double> silent = TreeRangeSet.create();
     for (Span span : spans) {
-      if (SILENCING.contains(span.began.action()) && span.names(List.of(host))) {
+      boolean hides =
+          SILENCING.contains(span.began.action())
+              || (span.began.action().equals("leader-cut")
+                  && leaderless.stream()
+                      .noneMatch(other -> other.overlaps(span.began.atS(), toS)));
+      if (hides && span.names(List.of(host))) {
         silent.add(Range.closed(span.began.atS(), span.endS));
       }
     }

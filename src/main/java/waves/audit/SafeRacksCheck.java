@@ -126,7 +126,7 @@ final class SafeRacksCheck {
               night.since(read.sentS()), rack, name(copy), stay.host, night.since(stay.fromS));
         }
       } else if (!(restsOnWord(read, rack, stay.host) && isDisowned(read.atS(), stay))
-          && !(read.onWord().contains(rack) && wasSilentSinceDeclaredOff(read, stay.host))
+          && !(read.onWord().contains(rack) && wasBootedUnseen(read, stay))
           && reported.add(copy)) {
         findings.lack(
             "at %.3f s %s was called safe, while %s held %s",
@@ -180,18 +180,18 @@ final class SafeRacksCheck {
   }
 
   /**
-   * Whether faults have kept the host silent from the operator's word that it is off until the
-   * read. If it regained power and booted a guest behind a network cut, that word has become false
-   * with no sign that the cluster could see. The manual lists this among its assumptions.
+   * Whether the guest booted on a host that faults have kept silent from the operator's word that
+   * it is off until the read. That word has then become false with no sign that the cluster could
+   * see, and the manual assumes that it is true. A copy that the cluster sent there has no excuse.
    */
-  private boolean wasSilentSinceDeclaredOff(RacksRead read, String host) {
-    return night.requests.stream()
+  private boolean wasBootedUnseen(RacksRead read, Stay stay) {
+    return !stay.received && night.requests.stream()
         .anyMatch(request ->
             request.action() == Action.HOST_OFF
                 && request.outcome() == Outcome.ACKNOWLEDGED
-                && request.names().contains(host)
+                && request.names().contains(stay.host)
                 && request.atS() <= read.sentS()
-                && night.faults.keptSilent(host, request.atS(), read.sentS()));
+                && night.faults.keptSilent(stay.host, request.atS(), read.sentS()));
   }
 
   /** Whether a command that can send the guest there may have been committed after the read. */

@@ -63,8 +63,9 @@ final class Injector {
     boolean partsLog = hasScheduler(cut.one()) && hasScheduler(cut.other());
     if (partsLog || !hosts.isEmpty()) {
       halls.network.partitions.add(cut);
+      boolean partsAll = log.replicas.stream().allMatch(one -> cut.one().contains(one.node));
       last(
-          "partition",
+          partsLog || partsAll ? "partition" : "leader-cut",
           Scope.NETWORK,
           partsLog ? List.of() : hosts,
           forS,

@@ -169,6 +169,24 @@ class SafeRacksCheckTest {
     assertThat(verdict(bootedBehind("storm", 49, 60).racksOnWord(56, "a2"))).isEqualTo(BROKEN);
   }
 
+  @Test
+  void aCutFromTheLeaderAloneHidesAHostOnlyWhileThatSchedulerLeads() {
+    assertThat(verdict(bootedBehind("leader-cut", 49, 60).racksOnWord(56, "a2"))).isEqualTo(HELD);
+    assertThat(verdict(failedOverBehind("leader-cut").racksOnWord(56, "a2"))).isEqualTo(BROKEN);
+    assertThat(verdict(failedOverBehind("partition").racksOnWord(56, "a2"))).isEqualTo(HELD);
+  }
+
+  @Test
+  void aCutDoesNotExcuseAGuestThatTheClusterSentToAHostDeclaredOff() {
+    History sent =
+        bootedBehind("cut", 49, 60).add(new Event.Receiving(52, "solo", "a2")).racksOnWord(56, "a2");
+    assertThat(verdict(sent)).isEqualTo(BROKEN);
+  }
+
+  private static History failedOverBehind(String fault) {
+    return bootedBehind(fault, 49, 60).fault("kill", 51, 52, Event.Scope.SCHEDULERS, "scheduler-0");
+  }
+
   private static History bootedBehind(String fault, double fromS, double toS) {
     return bootedUnderTheWord()
         .fault("power-cut", 30, 50, Event.Scope.HYPERVISORS, "a2")
