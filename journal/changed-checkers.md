@@ -142,3 +142,31 @@ Seed 207171 failed two items again, and both were the check's. The same record p
 | `report-costs` counts a row's throttle over the same moves as its bytes and its pause (`is_of`) | `writer` had 2.03 s for "8.24". Of those, 5.8 s were in three attempts of a later drain within the new hall, which are in that drain's record and not in the evacuation's row. | The tolerances are unchanged. A new doctored record, with a throttle that the row omits, must fail. |
 
 The flag "bytes and throttle are lower bounds" is still ignored. It was not the cause, and honouring it would loosen the check, which already excuses a source that was killed.
+
+## A model-run review of the changes since 7eb84657
+
+Its reader wrote none of them. Two were looser than their causes, and are now narrower.
+
+| change | as strict? |
+| --- | --- |
+| a rack that is safe on the operator's word | **No.** It also excused a copy that the cluster itself had sent to the silent host. And it took every simulated partition to hide a host, though one kind cuts it only from the scheduler that leads at the time. Now only a boot is excused, and that kind, recorded as `leader-cut`, counts only while no fault can have changed the leader. Night 9500774 still passes. |
+| `status --watch` at the end of a black-box scenario may exit with 1 | **No.** The product's own count of lost VMs chose the expected status, so a false "lost" passed. That count is now believed only up to the number of guests that the hypervisors saw end. |
+| `status --watch` exits with 1, and not 3, for a VM that no hypervisor lists | Yes. One exact status replaces another, as the manual says. |
+| `return` from several halls | Yes. It permits, and does not demand, the move of a VM that left the same hall earlier. A refused `return` permits nothing. |
+| a group that is moved back between two crossings | Yes. It needs a command that was not refused, between the two, and the split's limit still applies. |
+| the simulated stop, and the simulated operator's status | Yes. Neither excuses anything, and the second judges more of the product. |
+| events against status | Yes. Each block's event is still demanded, at most 1.5 s later. |
+| paused guests in the audit and in the trials' leftovers | Yes. Only a guest that the hypervisor's own record shows as paused is exempt from the pause limit, and `wrong state` is a new breach. |
+| hindsight gives no VM a host with fewer cores than vCPUs | Yes. It is the product's new placement rule, with the same exception for a VM whose own host is as small. |
+| nine stored halls with four times the cores | Yes. Each also went from 4 vCPUs a core to 1, so every host has exactly the room that it had. |
+| `kept-raw`, `compressed` and `report-costs` | Yes. The tolerances are unchanged, and the throttle is counted over the same moves as the row's other figures. |
+| `docs/promises.md` | No promise is weaker. Shut-off VMs, Ceph's monitors, silent hosts and closed hosts each make "safe" harder to get, or to lose. `cordon --undo --hall` is a new command among those that may refill a rack. |
+
+Labs that were steered by hand then showed two false breaches of `durable`. Both rules are replaced, and their author has had no second reader.
+
+| false breach | now | test |
+| --- | --- | --- |
+| Every move of a `return --drain` was "never asked for", since the evidence had only the drain's end. | The command also stands for a `move --back` of the guests that were on that drain's hosts and are now in another hall. | `theAuditKnowsThatTheReturn…` |
+| Status now calls a VM moved once a drain has moved it within the hall. The lab's client took that for a claim that it had left the hall. | Such a VM counts as not asked for, which is a breach if the evacuation does want it. A VM that is due elsewhere and called moved is judged as before. | `ClientTest` |
+
+No fault trial gives `return --drain` yet.

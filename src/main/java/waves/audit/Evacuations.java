@@ -58,8 +58,13 @@ final class Evacuations {
    * The request with what it stands for. A return from several halls swaps none: it ends the
    * emptying, and moves back all that left.
    */
-  static Stream<Request> spelledOut(Night night, Request asked) {
-    if (asked.action() != Action.RETURN || night.site.evacuation().targets().size() <= 1) {
+  static Stream<Request> spelledOut(Night night, Request asked, List<Request> all) {
+    if (asked.action() == Action.RETURN_DRAIN) {
+      List<String> away = awayByDrain(night, asked, all);
+      return away.isEmpty()
+          ? Stream.of(asked)
+          : Stream.of(asked, as(asked, Action.MOVE_BACK, away, asked.outcome()));
+    } else if (asked.action() != Action.RETURN || night.site.evacuation().targets().size() <= 1) {
       return Stream.of(asked);
     }
     List<String> left =
@@ -73,6 +78,29 @@ final class Evacuations {
         asked,
         as(asked, Action.CANCEL, List.of(), asked.outcome()),
         as(asked, Action.MOVE_BACK, left, asked.outcome()));
+  }
+
+  /** The guests that have been on the hosts of the drain that is returned, and left their hall. */
+  private static List<String> awayByDrain(Night night, Request back, List<Request> all) {
+    List<Request> drains =
+        all.stream()
+            .filter(one -> one.action() == Action.DRAIN && one.outcome() != Outcome.REFUSED)
+            .filter(one -> one.sentS() <= back.atS())
+            .filter(one -> one.names().getFirst().equals(back.names().getFirst()))
+            .toList();
+    return night.guests().stream()
+        .filter(
+            guest -> drains.stream().anyMatch(drain -> hasLeft(night, guest, drain, back.atS())))
+        .map(guest -> guest.vm().name())
+        .toList();
+  }
+
+  private static boolean hasLeft(Night night, GuestHistory guest, Request drain, double byS) {
+    List<String> hosts = drain.names().subList(1, drain.names().size());
+    String hall = night.hall(guest.hostAt(byS));
+    return guest.stays.stream()
+        .filter(stay -> stay.fromS <= byS && drain.sentS() <= stay.toS)
+        .anyMatch(stay -> hosts.contains(stay.host) && !night.hall(stay.host).equals(hall));
   }
 
   /** One night before the first change, and one after each. The events are in time order. */
@@ -293,7 +321,15 @@ final class Evacuations {
   /** Whether the request may still be in force in the next evacuation. */
   private static boolean outlasts(Request request) {
     return switch (request.action()) {
-      case EVACUATE, EVACUATE_HOSTS, MOVE, MOVE_BACK, CANCEL, END_EVACUATION, HALLS, DEADLINE ->
+      case EVACUATE,
+          EVACUATE_HOSTS,
+          MOVE,
+          MOVE_BACK,
+          RETURN_DRAIN,
+          CANCEL,
+          END_EVACUATION,
+          HALLS,
+          DEADLINE ->
           false;
       default -> true;
     };

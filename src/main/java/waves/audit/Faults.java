@@ -112,8 +112,7 @@ final class Faults {
       boolean hides =
           SILENCING.contains(span.began.action())
               || (span.began.action().equals("leader-cut")
-                  && leaderless.stream()
-                      .noneMatch(other -> other.overlaps(span.began.atS(), toS)));
+                  && leaderless.stream().noneMatch(other -> other.overlaps(span.began.atS(), toS)));
       if (hides && span.names(List.of(host))) {
         silent.add(Range.closed(span.began.atS(), span.endS));
       }

@@ -119,10 +119,8 @@ public final class Night {
 
     List<Event.Run> runs = only(Event.Run.class, events);
     List<Event.FaultBegan> began = only(Event.FaultBegan.class, events);
-    requests =
-        only(Event.Request.class, events).stream()
-            .flatMap(asked -> Evacuations.spelledOut(this, asked))
-            .toList();
+    List<Event.Request> given = only(Event.Request.class, events);
+    requests = given.stream().flatMap(asked -> Evacuations.spelledOut(this, asked, given)).toList();
     racksReads = only(Event.RacksRead.class, events);
     images =
         run == null

@@ -185,13 +185,14 @@ final class SafeRacksCheck {
    * see, and the manual assumes that it is true. A copy that the cluster sent there has no excuse.
    */
   private boolean wasBootedUnseen(RacksRead read, Stay stay) {
-    return !stay.received && night.requests.stream()
-        .anyMatch(request ->
-            request.action() == Action.HOST_OFF
-                && request.outcome() == Outcome.ACKNOWLEDGED
-                && request.names().contains(stay.host)
-                && request.atS() <= read.sentS()
-                && night.faults.keptSilent(stay.host, request.atS(), read.sentS()));
+    return !stay.received
+        && night.requests.stream()
+            .anyMatch(request ->
+                request.action() == Action.HOST_OFF
+                    && request.outcome() == Outcome.ACKNOWLEDGED
+                    && request.names().contains(stay.host)
+                    && request.atS() <= read.sentS()
+                    && night.faults.keptSilent(stay.host, request.atS(), read.sentS()));
   }
 
   /** Whether a command that can send the guest there may have been committed after the read. */

@@ -117,7 +117,10 @@ public final class Asks {
       case END ->
           asked.getName().equals(Goal.EVACUATION)
               ? one(Action.END_EVACUATION, List.of())
-              : one(Action.END_DRAIN, name);
+              : asked.getSendBack()
+                  ? List.of(
+                      new Ask(Action.END_DRAIN, name, 0), new Ask(Action.RETURN_DRAIN, name, 0))
+                  : one(Action.END_DRAIN, name);
       case DONE -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getDone()));
       case SKIP -> one(Action.GIVE_BACK, List.of(asked.getName(), asked.getSkip()));
       case PAUSE, PROGRAM_FAILED -> one(Action.PAUSE_DRAIN, name);

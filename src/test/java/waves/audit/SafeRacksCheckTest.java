@@ -179,7 +179,9 @@ class SafeRacksCheckTest {
   @Test
   void aCutDoesNotExcuseAGuestThatTheClusterSentToAHostDeclaredOff() {
     History sent =
-        bootedBehind("cut", 49, 60).add(new Event.Receiving(52, "solo", "a2")).racksOnWord(56, "a2");
+        bootedBehind("cut", 49, 60)
+            .add(new Event.Receiving(52, "solo", "a2"))
+            .racksOnWord(56, "a2");
     assertThat(verdict(sent)).isEqualTo(BROKEN);
   }
 

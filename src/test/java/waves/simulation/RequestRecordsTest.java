@@ -107,6 +107,27 @@ class RequestRecordsTest {
   }
 
   @Test
+  void aVmThatAwaitsItsTurnIsNotToldToMoveToAnotherHall() throws IOException {
+    survey(Drill.hall(2));
+    give("drain { name: 'roll' hosts: ['a0', 'a1'] at_once: 1 }");
+
+    assertThat(vm("vm1"))
+        .returns(VmStatus.State.WAITING, VmStatus::state)
+        .returns(null, VmStatus::fix);
+  }
+
+  @Test
+  void theAuditKnowsThatTheReturnOfADrainWasAskedFor() throws IOException {
+    survey(Drill.hall(2));
+    give("drain { hall: 'a' to_halls: 'b' }");
+    give("drain { hosts: '%s' }".formatted(drill.runs("vm0").getLast()));
+    give("steer_drain { name: 'a' end: true send_back: true }");
+
+    assertThat(drill.runs("vm0")).hasSize(4).endsWith("a0");
+    drill.finish();
+  }
+
+  @Test
   void aSecondMoveIsCountedAndIsNoRetry() throws IOException {
     rollHalfWay();
     give("steer_drain { done: 'a0' }");

@@ -372,6 +372,10 @@ public sealed interface Event {
     DRAIN_WHOLE,
     /** End the named drain, which gives all its hosts back. */
     END_DRAIN,
+    /**
+     * It comes with {@link #END_DRAIN}, and moves back the VMs that have left that drain's hall.
+     */
+    RETURN_DRAIN,
     PAUSE_DRAIN,
     RESUME_DRAIN,
     /**

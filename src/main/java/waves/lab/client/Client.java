@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Standing;
@@ -93,18 +94,22 @@ public final class Client implements AutoCloseable {
   }
 
   private void record(double sentS, VmStatus vm) {
-    Standing standing = standing(vm.state(), site.get().evacuation().from().equals(vm.dueIn()));
+    Standing standing = standing(vm.state(), vm.hall(), vm.dueIn(), site.get().evacuation().from());
     evidence.accept(new Event.StatusRead(sentS, nowS(), vm.vm(), vm.host(), standing, vm.reason()));
   }
 
-  /** The audit knows only of moves out of the hall, so a VM that was moved back is not wanted. */
-  static Standing standing(VmStatus.State state, boolean sentBack) {
+  /**
+   * To the audit, "moved" claims that a VM has left the hall that is being emptied. Status makes no
+   * such claim for a VM that was moved back, or that only a drain has moved within that hall.
+   */
+  static Standing standing(VmStatus.State state, String hall, @Nullable String dueIn, String from) {
+    boolean stays = from.equals(dueIn == null ? hall : dueIn);
     return switch (state) {
       case STAYING, EXCLUDED, CANCELLED, GONE, UNKNOWN -> Standing.UNREQUESTED;
       case WAITING -> Standing.WAITING;
       case MOVING, STOPPED, IN_DOUBT -> Standing.MOVING;
       case BLOCKED -> Standing.BLOCKED;
-      case MOVED -> sentBack ? Standing.UNREQUESTED : Standing.MOVED;
+      case MOVED -> stays ? Standing.UNREQUESTED : Standing.MOVED;
     };
   }
 }

@@ -239,6 +239,7 @@ record VmRows(
         reason.text(),
         inQueue
                 && !vm.drainsOnly()
+                && !awaitsTurn(vm)
                 && waits.rest() == null
                 && !waits.of(vm.name()).startsWith(Waits.FOR_WINDOW)
             ? Shell.command("waves move --first", vm.name())
