@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * One VM: where it is, what it waits for, and what its moves have cost.
  *
  * @param host its owner, by the log
- * @param home where it was before its first move
+ * @param home where it was before the first move of the request that these figures are of
  * @param group its declared group, or empty
- * @param dueIn the hall that it was asked to be in
+ * @param dueIn the hall that the evacuation asks it to be in; null if only a drain moves it
  * @param moves its switchovers that stand, and {@code movedBytes} the sum of its memory in them
  * @param via the first hosts at which it stopped over between two of those
  * @param switchedTo where that switchover took it. Another drain may have taken it on since
