@@ -170,3 +170,10 @@ Labs that were steered by hand then showed two false breaches of `durable`. Both
 | Status now calls a VM moved once a drain has moved it within the hall. The lab's client took that for a claim that it had left the hall. | Such a VM counts as not asked for, which is a breach if the evacuation does want it. A VM that is due elsewhere and called moved is judged as before. | `ClientTest` |
 
 No fault trial gives `return --drain` yet.
+
+## Replaced after b255322d
+
+| check (trial) | what was wrong | now | test |
+| --- | --- | --- | --- |
+| a drain's repeat (mixed 88100252) | A paused drain still waited for a host that files had invented, so it was open, and its repeat took no host back, as the manual says. The audit knew only of invented hosts that were out, and took the repeat for a new drain. | Such a host also keeps the drain open if a read before the repeat showed it waiting, and no files or command can have ended that since. The repeat then excuses no move either. | `anInventedHostThatAwaitsItsTurn…` |
+| a command that is committed after its client gave up (disks 88000289) | An `evacuate` with the old halls was committed a second after a swap, and swapped them back. The simulator knew that, but recorded it as unanswered, so the audit could judge nothing. | It is recorded as acknowledged. That is stricter: the audit demands its effect, which it only allowed before. | `theEvidenceCoversACommand…` |

@@ -134,7 +134,7 @@ final class DrainHistory {
       if (asked.action() != Action.DRAIN
           || drains.stream()
               .anyMatch(
-                  drain -> drain.isNamedIn(asked) && drain.hasAnInventedHostOut(asked, requests))) {
+                  drain -> drain.isNamedIn(asked) && drain.hasAnInventedHost(asked, requests))) {
         continue;
       }
       List<DrainHistory> open =
@@ -157,17 +157,34 @@ final class DrainHistory {
   }
 
   /** Files can put a host that does not exist in its racks. That keeps it open like any other. */
-  private boolean hasAnInventedHostOut(Request repeat, List<Request> requests) {
+  private boolean hasAnInventedHost(Request repeat, List<Request> requests) {
     return requests.stream()
         .filter(files -> files.action() == Action.INVENT && files.sentS() < repeat.sentS())
         .flatMap(files -> files.names().stream())
-        .filter(host -> seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < repeat.sentS())
+        .filter(host ->
+            seenOutS.getOrDefault(host, Double.POSITIVE_INFINITY) < repeat.sentS()
+                || stillWaitsFor(host, repeat))
         .anyMatch(host ->
             later.stream()
                 .filter(one -> isNamedIn(one) && one.sentS() <= repeat.atS())
                 .noneMatch(one ->
                     one.action() == Action.END_DRAIN
                         || (one.action() == Action.GIVE_BACK && one.names().contains(host))));
+  }
+
+  /**
+   * Whether a read before the repeat showed the host waiting for its turn, and no files can have
+   * dropped it between the two.
+   */
+  private boolean stillWaitsFor(String host, Request repeat) {
+    return reads.stream()
+        .filter(read -> asked.atS() < read.sentS() && read.atS() < repeat.sentS())
+        .filter(read -> in(read) instanceof DrainShown shown && shown.waiting().contains(host))
+        .anyMatch(read ->
+            later.stream()
+                .filter(files -> files.action() == Action.HALLS && files.sentS() <= repeat.atS())
+                .allMatch(files ->
+                    files.outcome() == Outcome.ACKNOWLEDGED && files.atS() < read.sentS()));
   }
 
   @Nullable DrainShown in(DrainsRead read) {

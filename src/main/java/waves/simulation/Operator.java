@@ -103,9 +103,9 @@ final class Operator {
                 Veto.NONE,
                 reply -> {
                   if (once.givenUp && reply.getResult() == Reply.Result.ACCEPTED) {
-                    // The audit has an unanswered command take effect by the time of its record.
+                    // Its client has given up, but the audit must know that it has taken effect.
                     once.givenUp = false;
-                    once.record(null);
+                    once.record(reply);
                   } else if (reply.getResult() == Reply.Result.NOT_IN_FORCE) {
                     notInForce.add(command.getId());
                   } else if (reply.getResult() != Reply.Result.NOT_LEADER) {

@@ -88,12 +88,25 @@ class DrainsAuditTest {
             .ask(27, Action.END_DRAIN, 0, "patch"));
   }
 
-  /** A drain gives b3 back and is asked for again. The evacuation then sends a guest there. */
+  @Test
+  void anInventedHostThatAwaitsItsTurnKeepsADrainOpenUntilFilesMayHaveDroppedIt() {
+    String words = "a drain had its destination out";
+    breaks("durable", words, filledAfterARepeat("ghost", ""));
+    History invented = filledAfterARepeat("ghost", "").ask(22, Action.INVENT, 0, "ghost");
+    holds(invented);
+    breaks("durable", words, invented.ask(27, Action.HALLS, 0, "a", "b"));
+  }
+
   private static History filledAfterARepeat() {
+    return filledAfterARepeat("", "ghost");
+  }
+
+  /** A drain gives b3 back and is asked for again. The evacuation then sends a guest there. */
+  private static History filledAfterARepeat(String waiting, String emptying) {
     return History.withGroupMoved()
         .threeHalls()
         .ask(23, Action.DRAIN, 0, "patch", "b3")
-        .drain(24, "", "ghost", "b3")
+        .drain(24, waiting, emptying, "b3")
         .ask(25, Action.GIVE_BACK, 0, "patch", "b3")
         .ask(28, Action.DRAIN, 0, "patch", "b3")
         .move("solo", "a1", "b3", 40, 0.05);

@@ -149,9 +149,11 @@ class SimulationTest {
     double committedS =
         drill.until(() -> drill.ledger().controls().paused()).simulation.scene.nowS();
 
-    Event.Request last = drill.pass(1).events(Event.Request.class).getLast();
+    List<Event.Request> requests = drill.pass(1).events(Event.Request.class);
 
-    assertThat(last.outcome()).isEqualTo(Event.Outcome.UNANSWERED);
-    assertThat(last.atS()).isBetween(committedS - 0.001, committedS);
+    assertThat(requests)
+        .extracting(Event.Request::outcome)
+        .endsWith(Event.Outcome.UNANSWERED, Event.Outcome.ACKNOWLEDGED);
+    assertThat(requests.getLast().atS()).isBetween(committedS - 0.001, committedS);
   }
 }
