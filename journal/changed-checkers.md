@@ -145,7 +145,7 @@ The flag "bytes and throttle are lower bounds" is still ignored. It was not the 
 
 ## A model-run review of the changes since 7eb84657
 
-Its reader wrote none of them. Two were looser than their causes, and are now narrower.
+Its reader wrote none of them. Three were looser than their causes, and are now narrower.
 
 | change | as strict? |
 | --- | --- |
@@ -160,6 +160,10 @@ Its reader wrote none of them. Two were looser than their causes, and are now na
 | hindsight gives no VM a host with fewer cores than vCPUs | Yes. It is the product's new placement rule, with the same exception for a VM whose own host is as small. |
 | nine stored halls with four times the cores | Yes. Each also went from 4 vCPUs a core to 1, so every host has exactly the room that it had. |
 | `kept-raw`, `compressed` and `report-costs` | Yes. The tolerances are unchanged, and the throttle is counted over the same moves as the row's other figures. |
+| `RandomRequestsTest` excuses `return --drain` | **No.** That command, or the end of any return, excused the end of every VM's request, and guests for any hall. It now covers only that drain's VMs, their groups and its hall. |
+| `RandomRequestsTest` reads only stored moves back, and skips groups that are split by a presumed member | Yes, for the new rules. A follower has no stored request to lose, and must still have a goal. Such a group no longer goes on through a cancel. |
+| `Format5ConversionTest` lets a goal go in the conversion | Yes. It does so only for a cancelled VM with a presumed mate, which is that same rule. |
+| `DrainReachTest`, `TurningBackTest`, `RankedRequestsTest`, `LoggedCosts` | Yes. The first demands more closed hosts. The second has a larger host and the same assertions. The third no longer stops the mate that a follower follows, which [now ends the following](one-request.md). The last skips only paused guests. |
 | `docs/promises.md` | No promise is weaker. Shut-off VMs, Ceph's monitors, silent hosts and closed hosts each make "safe" harder to get, or to lose. `cordon --undo --hall` is a new command among those that may refill a rack. |
 
 Labs that were steered by hand then showed two false breaches of `durable`. Both rules are replaced, and their author has had no second reader.

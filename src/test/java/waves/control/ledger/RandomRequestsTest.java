@@ -175,7 +175,10 @@ class RandomRequestsTest {
     private static boolean asksFor(Host host, Command command, Fleet fleet, long lastDrain) {
       long drain = fleet.hostDrains().lastId();
       return command.getMove().getBack()
-          || command.getSteerDrain().getSendBack()
+          || (command.getSteerDrain().getSendBack()
+              && fleet.hostDrains().find(HostDrains.returnOf(command.getSteerDrain().getName()))
+                  instanceof Request back
+              && back.getToHallsList().contains(host.hall()))
           || command.getEvacuate().getBack()
           || (command.hasEvacuate() && fleet.files().toHalls().contains(host.hall()))
           || (command.hasExclude() && !command.getExclude().getExcluded())
@@ -194,10 +197,11 @@ class RandomRequestsTest {
           Fleet fleet = ledger.fleet();
           VmTable vms = fleet.copyOfAll();
           List<Request> drains = fleet.hostDrains().open();
+          List<Request> named = List.copyOf(fleet.hostDrains().all());
           String paused = fleet.evacuationPaused();
           return command -> {
             vms.stream()
-                .filter(vm -> !mayEnd(command, vm, vms))
+                .filter(vm -> !mayEnd(command, vm, vms, named))
                 .forEach(vm -> checkKept(vm, ledger, command));
             drains.forEach(drain ->
                 checkKept(drain, fleet.hostDrains().get(drain.getId()), command.getSteerDrain()));
@@ -209,12 +213,9 @@ class RandomRequestsTest {
   }
 
   /** Whether the command speaks of the VM or its group. */
-  private static boolean mayEnd(Command command, VmState vm, VmTable all) {
+  private static boolean mayEnd(Command command, VmState vm, VmTable all, List<Request> named) {
     Cancel cancel = command.getCancel();
     return command.hasEvacuate()
-        || command.getSteerDrain().getSendBack()
-        || (command.getSteerDrain().getEnd()
-            && command.getSteerDrain().getName().startsWith("return-"))
         || cancel.getEverything()
         || cancel.getGroupsList().contains(vm.group())
         || all.stream()
@@ -222,7 +223,17 @@ class RandomRequestsTest {
                 one.id() == vm.id() || (!vm.group().isEmpty() && one.group().equals(vm.group())))
             .anyMatch(one ->
                 cancel.getVmsList().contains(one.name())
-                    || command.getMove().getVmsList().contains(one.name()));
+                    || command.getMove().getVmsList().contains(one.name())
+                    || named.stream()
+                        .anyMatch(drain -> covers(command.getSteerDrain(), drain, one)));
+  }
+
+  /** Whether the command ends a return that has the VM, or returns a drain that has moved it. */
+  private static boolean covers(SteerDrain steer, Request drain, VmState vm) {
+    return steer.getEnd()
+        && steer.getName().equals(drain.getName())
+        && (vm.request().getMove().getRequest() == drain.getId()
+            || (steer.getSendBack() && Journeys.of(vm, drain.getId()) != null));
   }
 
   private static void checkKept(VmState was, Ledger ledger, Command command) {
