@@ -67,6 +67,22 @@ resumes the guest of a broken one. That leaves `postmigrate`, so the guest stays
 The fence could refuse libvirt's resume, and the copy could then be broken. That was not built. A script that suspends a guest and resumes it a second later has its resume
 held back until the job ends. It would then meet the fence and fail, and the guest would stay paused against its owner's wish.
 
+## What the owner does while the guest waits
+
+An idle guest has no libvirt job, and may wait long at its pre-switchover point. Trials that ran one `virsh` command there found three faults.
+
+| command | what happened | now |
+| --- | --- | --- |
+| `snapshot-create-as`, or the monitor's `savevm` | It failed, but first stored `finish-migrate` as the run state that the stream carries. The guest arrived in that state, its source was dropped, and **`cont` was refused for good**. Seen three times in three. | A job's event ends the attempt. `savevm` has no event, so the destination checks the run state too: before `READY` under bare QEMU, and after Finish under libvirt, which allows no monitor command earlier. The guest then goes back. |
+| `backup-begin` | The abort took libvirt's backup job for another client's migration, and waited for its end. A sleeping guest could not be woken meanwhile. | A backup does not count as such a job. |
+| `blockpull`, `blockcopy` | The owner's job could be cancelled, and the guest moved without it. | The job's event, or a look after the latches are closed, ends the attempt and leaves the job. |
+
+A resize, a checkpoint, an external snapshot, `managedsave` and a reset did no harm.
+
+An owner who destroys the source's copy after the commit and boots the guest there again leaves two guests, as for a running one. On a shared disk, the
+destination can then neither take the disk nor be fenced, and keeps trying. To refuse it without a fence was tried and dropped. There is no source to go back to,
+and the note would claim that the copy never ran while its owner could resume it.
+
 ## What else it needed
 
 QEMU writes an arriving NVRAM only when the guest first runs. A paused arrival that was then destroyed would have booted on the template.

@@ -108,7 +108,7 @@ final class Custody {
             idle,
             false));
     if (idle == Idle.ASLEEP) {
-      qmp.call("stop");
+      Idle.keepFromWaking(qmp);
     }
   }
 

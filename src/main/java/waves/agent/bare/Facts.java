@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.bare.Note.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
+import waves.agent.qemu.BlockJobs;
 import waves.agent.qemu.DiskRisks;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.Idle;
@@ -63,7 +64,7 @@ final class Facts {
     List<String> reasons = new ArrayList<>();
     qmp.objection().ifPresent(why -> reasons.add("it is under " + why));
     (idle == null ? RunState.obstacle(qmp) : idle.obstacle(wary)).ifPresent(reasons::add);
-    Hardware.obstacle(qmp).ifPresent(reasons::add);
+    BlockJobs.obstacle(qmp).ifPresent(reasons::add);
     if (reasons.isEmpty()) {
       MemoryRisks.obstacle(qmp, _ -> false).ifPresent(reasons::add);
       TpmStates.obstacle(qmp).ifPresent(reasons::add);

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import waves.agent.qemu.BlockJobs;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.QemuCommands;
@@ -43,19 +43,8 @@ record Hardware(
     return new Hardware(images, Disks.sizes(drives), devices, DiskLatches.otherNodes(qmp));
   }
 
-  /** A job does not travel, and one that runs while the disks are given up can skip its writes. */
-  static Optional<String> obstacle(QemuCommands qmp) throws IOException {
-    return qmp.call("query-block-jobs")
-        .valueStream()
-        .filter(job -> !job.path("status").asText().equals("concluded"))
-        .findFirst()
-        .map(job ->
-            "its block job %s (%s) has yet to end"
-                .formatted(job.path("device").asText(), job.path("type").asText()));
-  }
-
   void requireUnchanged(String vm, QemuCommands qmp) throws IOException {
-    if (obstacle(qmp).orElse(null) instanceof String why) {
+    if (BlockJobs.obstacle(qmp).orElse(null) instanceof String why) {
       throw new IOException(vm + " cannot move: " + why);
     } else if (!equals(read(qmp))) {
       throw new IOException("the disks or devices of " + vm + " were changed after its move began");

@@ -531,6 +531,7 @@ final class QemuGuest implements DrivenGuest {
     }
     under.awaitFullState();
     if (described.idle() != null) {
+      Idle.requireResumable(monitor.require());
       DiskLatches.fence(monitor.require()); // Its owner could take this copy for the paused guest.
     }
   }

@@ -174,8 +174,9 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
   }
 
   /**
-   * Follows Finish, after which the owner may resume the guest. So the guest is refused only behind
-   * a fence, which QEMU accepts only if the guest has not taken its disks, and so has not run.
+   * Follows Finish, after which the owner may resume the guest. So the guest is refused only if
+   * nobody can resume it, or behind a fence, which QEMU accepts only if the guest has not taken its
+   * disks, and so has not run.
    */
   private void landPaused(Domain domain, Note note) throws IOException {
     QemuCommands qmp = libvirt.monitor(domain);
@@ -184,9 +185,12 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
     }
     DiskLatches.open(qmp);
     try {
+      Idle.requireResumable(qmp);
       takeDisks(domain);
     } catch (ResumeRefusedException refusal) {
-      DiskLatches.fence(qmp);
+      if (Idle.isResumable(qmp)) {
+        DiskLatches.fence(qmp);
+      }
       notes.write(note.at(Stage.REFUSED));
       throw refusal;
     }
@@ -403,8 +407,9 @@ record Custody(String vm, Libvirt libvirt, Notes notes, Ownership ownership) {
     }
   }
 
+  /** A backup is no migration and never resumes the guest, and it may last for hours. */
   private void requireNoJob(Domain domain) throws IOException {
-    if (libvirt.hasJob(domain)) {
+    if (libvirt.hasJob(domain) && !libvirt.hasBackup(domain)) {
       throw new IOException("libvirt is still busy with a job on " + vm);
     }
   }

@@ -3,6 +3,7 @@ package waves.agent.libvirt;
 import java.io.IOException;
 import java.nio.file.Path;
 import waves.agent.hypervisor.Progress;
+import waves.agent.qemu.BlockJobs;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.FlashWatch;
 import waves.agent.qemu.Idle;
@@ -14,7 +15,8 @@ import waves.agent.qemu.RunState;
 /**
  * Sends an {@link Idle} guest by monitor commands. libvirt's Perform would complete the migration,
  * and its job would hold back the owner's {@code virsh resume}. With no job, libvirt also never
- * resumes the guest by itself, whatever fails.
+ * resumes the guest by itself, whatever fails. Nor does it keep the owner's snapshots and block
+ * jobs out, so the copy gives way to them.
  */
 final class IdleDeparture extends Departure {
   private final QemuCommands qmp;
@@ -42,6 +44,8 @@ final class IdleDeparture extends Departure {
       copy.flash.heard();
     } else if (event.equals("RESUME")) {
       copy.abandon(Outgoing.RESUMED);
+    } else if (event.equals(Outgoing.JOB_EVENT)) {
+      copy.yieldToJob();
     } else if (event.equals("RESET") || event.equals("POWERDOWN")) {
       copy.abandon("the guest was reset or told to shut down during its copy");
     }
@@ -57,7 +61,11 @@ final class IdleDeparture extends Departure {
     copy.stop(() -> {
       requireSameDevices();
       notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));
-      DiskLatches.close(qmp, latchImage, false).deactivateDisks();
+      DiskLatches latches = DiskLatches.close(qmp, latchImage, false);
+      if (BlockJobs.obstacle(qmp).orElse(null) instanceof String why) {
+        throw new IOException(domain.name() + " cannot move: " + why);
+      }
+      latches.deactivateDisks();
     });
   }
 

@@ -235,6 +235,16 @@ public final class Libvirt implements Closeable {
     return call(Procedure.JOB_INFO, on(domain)).integer() != 0;
   }
 
+  /** Whether the domain's job is one that {@code virsh backup-begin} has begun. */
+  boolean hasBackup(Domain domain) throws IOException {
+    try {
+      var _ = call(Procedure.BACKUP_XML, on(domain).integer(0));
+      return true;
+    } catch (Refused none) {
+      return false;
+    }
+  }
+
   public String xml(Domain domain, int flags) throws IOException {
     return call(Procedure.XML, on(domain).integer(flags)).string();
   }

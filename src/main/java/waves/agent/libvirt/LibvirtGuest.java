@@ -46,6 +46,7 @@ import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.OpenImages;
+import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
@@ -65,7 +66,12 @@ import waves.agent.storage.Tokens;
 final class LibvirtGuest implements DrivenGuest {
   /** Those of QEMU's events that it must hear. */
   static final String EVENTS =
-      "STOP|RESUME|RESET|POWERDOWN|" + FlashWatch.EVENT + "|" + LiveDeparture.CAUSES;
+      String.join(
+          "|",
+          "STOP|RESUME|RESET|POWERDOWN",
+          Outgoing.JOB_EVENT,
+          FlashWatch.EVENT,
+          LiveDeparture.CAUSES);
 
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtGuest.class);
   static final Duration HUNG_AFTER = Duration.ofSeconds(5);
@@ -460,7 +466,7 @@ final class LibvirtGuest implements DrivenGuest {
   Description describe() throws IOException {
     Domain domain = requireInService();
     // The copy of an agent that has just died lasts until its keeper has looked at the guest.
-    var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
+    awaitEndOfJob(domain);
     requireFit(objection(domain));
     images.requireStorageAnswers(client().monitor(domain));
     Idle idle = idleness(domain);
@@ -622,7 +628,7 @@ final class LibvirtGuest implements DrivenGuest {
           // Its owner may have suspended it just before the job began to hold that back.
           RunState.requireRunning(vm, libvirt.monitor(domain));
         } else if (idle == Idle.ASLEEP) {
-          libvirt.monitor(domain).call("stop");
+          Idle.keepFromWaking(libvirt.monitor(domain));
         }
         Departure begun =
             idle == null
@@ -632,11 +638,21 @@ final class LibvirtGuest implements DrivenGuest {
         departure = begun;
         return begun;
       } catch (IOException e) {
-        libvirt.close(); // That ends the job.
+        libvirt.close(); // That ends the job, which a listing would take for an obstacle.
+        awaitEndOfJob(domain);
         throw e;
       }
     } finally {
       jobs.unlock();
+    }
+  }
+
+  /** libvirt ends the job of a client that has hung up only some time later. */
+  private void awaitEndOfJob(Domain domain) {
+    try {
+      var _ = Polling.holdsWithin(ORPHAN_ENDS, () -> !client().hasJob(domain));
+    } catch (IOException e) {
+      LOG.debug("cannot tell whether the job on {} has ended", vm, e);
     }
   }
 

@@ -204,11 +204,7 @@ public record DiskLatches(QemuCommands qmp, List<String> disks, BlockGraph graph
       }
     }
     List<String> jobs =
-        qmp.call("query-block-jobs")
-            .valueStream()
-            .filter(job -> !job.path("status").asText().equals("concluded"))
-            .map(job -> job.path("device").asText())
-            .toList();
+        BlockJobs.unfinished(qmp).stream().map(job -> job.path("device").asText()).toList();
     for (String job : jobs) {
       qmp.call("job-cancel", Map.of("id", job));
     }

@@ -68,6 +68,33 @@ public enum Idle {
     return new BlockGraph(qmp).permissions.stream().anyMatch(List::isEmpty);
   }
 
+  /**
+   * Stops a sleeping guest, so that it cannot wake during its copy. One that has just woken must
+   * not be stopped, since the whole copy would be its downtime.
+   */
+  public static void keepFromWaking(QemuCommands qmp) throws IOException {
+    if (!RunState.of(qmp).equals("suspended")) {
+      throw new IOException("the guest woke up as its copy began");
+    }
+    qmp.call("stop");
+  }
+
+  /**
+   * False for an arrival that nobody could ever resume. QEMU sends the run state that it last
+   * stored, and an internal snapshot stores it again even if it then fails. If that is tried while
+   * the source waits for its switchover, the guest arrives in {@code finish-migrate} and stays so.
+   */
+  public static boolean isResumable(QemuCommands arrival) throws IOException {
+    return !RunState.of(arrival).equals("finish-migrate");
+  }
+
+  public static void requireResumable(QemuCommands arrival) throws IOException {
+    if (!isResumable(arrival)) {
+      throw new ResumeRefusedException(
+          "a snapshot was tried during the guest's copy, so QEMU could never resume it here");
+    }
+  }
+
   /** Does for a paused guest what {@code cont} does before it runs one: takes its disks. */
   public static void takeDisks(QemuCommands qmp) throws IOException {
     try {

@@ -35,6 +35,9 @@ public final class Outgoing implements ReadableByteChannel {
 
   public static final String RESUMED = "the guest was resumed during its copy";
 
+  /** The event with which QEMU tells of any job, a snapshot's as well as a block job. */
+  public static final String JOB_EVENT = "JOB_STATUS_CHANGE";
+
   /** The capabilities that hold a copy. */
   public static final List<String> HOLD = List.of("return-path", SWITCHOVER_ACK);
 
@@ -252,6 +255,9 @@ public final class Outgoing implements ReadableByteChannel {
         || (switchesOver && !idle && status.equals("pre-switchover"))) {
       abandon("the guest was stopped, or suspended itself, during its copy");
       requireOpen();
+    } else if (idle && RunState.of(qmp).equals("running")) {
+      abandon(RESUMED); // Its event came before the driver had this copy to tell.
+      requireOpen();
     }
     flash.review();
     Progress progress = rounds.read(migration, readBytes.get(), nowS());
@@ -357,13 +363,17 @@ public final class Outgoing implements ReadableByteChannel {
       abandon(RESUMED);
     } else if (name.equals("STOP") && !stopping) {
       abandon("the guest was stopped during its copy");
-    } else if (name.equals("JOB_STATUS_CHANGE")
-        && event.at("/data/status").asText().equals("created")) {
-      hasBlockJob = true;
-      abandon("a block job was begun during its copy");
+    } else if (name.equals(JOB_EVENT) && event.at("/data/status").asText().equals("created")) {
+      yieldToJob();
     } else if (name.equals(FlashWatch.EVENT)) {
       flash.heard();
     }
+  }
+
+  /** Ends the copy, because somebody has begun a job on the guest's disks. */
+  public void yieldToJob() {
+    hasBlockJob = true;
+    abandon("a block job was begun during its copy");
   }
 
   @Override

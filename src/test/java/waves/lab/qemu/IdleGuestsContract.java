@@ -166,7 +166,7 @@ interface IdleGuestsContract {
   }
 
   /** Returns once nothing is left but the final copy. */
-  private void sendMemory(String vm, long attempt, Side from, Side to) throws IOException {
+  default void sendMemory(String vm, long attempt, Side from, Side to) throws IOException {
     long memoryBytes = agent(from).guest(vm).orElseThrow().memoryBytes();
     shake(vm, attempt, from, to);
     WritableByteChannel in = agent(to).startReceiving(vm, attempt, memoryBytes);
@@ -184,13 +184,13 @@ interface IdleGuestsContract {
         .until(() -> agent(from).progress(vm), sent -> sent.idle() && sent.round() > 1);
   }
 
-  private void sendRest(String vm, long attempt, Side from, Side to) throws IOException {
+  default void sendRest(String vm, long attempt, Side from, Side to) throws IOException {
     agent(from).stopAndFinish(vm);
     agent(to).awaitFullState(vm);
     agent(from).capability(ChangeCheck.class).orElseThrow().requireUnchanged(vm, attempt);
   }
 
-  private void moveIdle(String vm, long attempt, Side from, Side to) throws IOException {
+  default void moveIdle(String vm, long attempt, Side from, Side to) throws IOException {
     sendMemory(vm, attempt, from, to);
     sendRest(vm, attempt, from, to);
     agent(to).resume(vm, attempt);
@@ -201,7 +201,7 @@ interface IdleGuestsContract {
     assertThat(agent(from).guests()).isEmpty();
   }
 
-  private void abort(String vm, long attempt) throws IOException {
+  default void abort(String vm, long attempt) throws IOException {
     agent(Side.FIRST).cancel(vm);
     agent(Side.FIRST).resume(vm, attempt);
     agent(Side.FIRST).settle(vm, attempt, Ending.STAYED);

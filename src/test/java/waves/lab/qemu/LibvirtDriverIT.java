@@ -28,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,8 @@ import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.LibvirtDriver;
 import waves.agent.qemu.Idle;
+import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.RunState;
 import waves.agent.qemu.Watchdog;
@@ -701,6 +704,31 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     source.cancel(VM);
     assertThat(definition(SOURCE)).isEqualTo("autostart");
     assertThat(source.guests().getFirst().obstacle()).isEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void theJobOfARefusedSendingIsNoObstacleEvenIfTheDaemonEndsItLate() throws IOException {
+    Path home = hosts.daemon(SOURCE).home;
+    Path socket = home.resolve("late");
+    URI uri = LibvirtDriver.uri(socket, home, home + "/");
+    source.close();
+    try (var _ = Witnesses.serve(socket, agent -> hangUpLate(agent, LibvirtDaemon.socket(home)))) {
+      source = new LibvirtDriver().attach(uri, SOURCE, () -> {});
+      aGuestThatWasChangedSinceItsDescriptionIsNotSent();
+    }
+  }
+
+  /** Relays a connection, whose end the daemon sees a second late, as a busy daemon would. */
+  private static void hangUpLate(SocketChannel agent, Path daemonSocket) {
+    try (agent;
+        var daemon = SocketChannel.open(UnixDomainSocketAddress.of(daemonSocket))) {
+      var _ = beside(() -> ByteStreams.copy(daemon, agent));
+      ByteStreams.copy(agent, daemon);
+      Polling.sleep(Duration.ofSeconds(1));
+    } catch (IOException ended) {
+      // The test is over.
+    }
   }
 
   @Test
@@ -1345,6 +1373,59 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     assertThatIOException()
         .isThrownBy(() -> source.startSending(WITH_IMAGE, 1))
         .withMessageContaining("was changed");
+  }
+
+  /** No event tells of this command, which older daemons use for an internal snapshot. */
+  @Test
+  @Execution(CONCURRENT)
+  void aPausedGuestThatASnapshotHasMadeUnresumableGoesBack() throws IOException {
+    sendPausedWithImage();
+    virsh(WITH_IMAGE, "qemu-monitor-command --hmp savevm");
+    sendRest(WITH_IMAGE, 1, Side.FIRST, Side.SECOND);
+    assertThatThrownBy(() -> destination.resume(WITH_IMAGE, 1))
+        .isInstanceOf(ResumeRefusedException.class)
+        .hasMessageContaining("a snapshot was tried");
+    assertThat(recovery(destination).neverResumed(WITH_IMAGE, 1)).isTrue();
+    destination.destroy(WITH_IMAGE, 1); // Finish has given it the disk's lock.
+    abort(WITH_IMAGE, 1);
+    virsh(WITH_IMAGE, "resume");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aPausedGuestsMoveGivesWayToItsOwnersBackup() throws IOException {
+    sendPausedWithImage();
+    Path backup =
+        Files.writeString(
+            root.resolve("backup.xml"),
+            "<domainbackup mode='pull'><server transport='unix' socket='%s/nbd'/></domainbackup>"
+                .formatted(root));
+    virsh(WITH_IMAGE, "backup-begin " + backup);
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() ->
+            assertThatIOException()
+                .isThrownBy(() -> source.progress(WITH_IMAGE))
+                .withMessageContaining("block job"));
+    abort(WITH_IMAGE, 1);
+    virsh(WITH_IMAGE, "backup-dumpxml");
+    virsh(WITH_IMAGE, "resume");
+  }
+
+  /** Its owner may wake or resume it between the driver's look and its first command. */
+  @Test
+  @Execution(CONCURRENT)
+  void aGuestThatRunsIsNeitherStoppedNorSentAsIdle() throws IOException {
+    try (Libvirt libvirt = hosts.daemon(SOURCE).connect()) {
+      var qmp = libvirt.monitor(libvirt.find(VM).orElseThrow());
+      assertThatIOException()
+          .isThrownBy(() -> Idle.keepFromWaking(qmp))
+          .withMessageContaining("woke up");
+      try (Outgoing copy = Outgoing.startIdle(qmp, root.resolve("idle"), MEMORY_BYTES)) {
+        assertThatIOException().isThrownBy(copy::progress).withMessageContaining(Outgoing.RESUMED);
+      }
+    }
+    assertThat(runState()).isEqualTo("running");
   }
 
   private Leftovers forgetAnArrival() throws IOException {
@@ -2038,6 +2119,26 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
   }
 
   private Path bootWithImage(String options) throws IOException {
+    Path image = bootOnChain(options);
+    Handshake sender = handshake(source);
+    Handshake receiver = handshake(destination);
+    sender.accept(WITH_IMAGE, receiver.prepare(WITH_IMAGE, 1, sender.describe(WITH_IMAGE)));
+    return image;
+  }
+
+  /** Leaves a paused guest with a disk where it waits for the order to make its final copy. */
+  private void sendPausedWithImage() throws IOException {
+    hasIdleGuest = true;
+    var _ = bootOnChain("");
+    virsh(WITH_IMAGE, "suspend");
+    sendMemory(WITH_IMAGE, 1, Side.FIRST, Side.SECOND);
+    try (Libvirt libvirt = hosts.daemon(SOURCE).connect()) {
+      var qmp = libvirt.monitor(libvirt.find(WITH_IMAGE).orElseThrow());
+      await().atMost(LIMIT).until(() -> RunState.of(qmp).equals("finish-migrate"));
+    }
+  }
+
+  private Path bootOnChain(String options) throws IOException {
     Path image = root.resolve("image");
     Programs.run(List.of("qemu-img", "create", "-fqcow2", root + "/base", "1M"));
     Programs.run(List.of("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bbase", image.toString()));
@@ -2047,9 +2148,6 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
         <target dev='vda'/></disk>
         """;
     bootAnother(WITH_IMAGE, "</devices>", disk.formatted(options, image) + "</devices>");
-    Handshake sender = handshake(source);
-    Handshake receiver = handshake(destination);
-    sender.accept(WITH_IMAGE, receiver.prepare(WITH_IMAGE, 1, sender.describe(WITH_IMAGE)));
     return image;
   }
 

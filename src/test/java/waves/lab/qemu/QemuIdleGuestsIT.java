@@ -1,6 +1,7 @@
 package waves.lab.qemu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -45,6 +46,21 @@ final class QemuIdleGuestsIT extends OrdinaryQemus implements IdleGuestsContract
     monitor("stop", Map.of());
     assertThat(source.guests().getFirst().obstacle())
         .startsWith("it is paused and all its disks are read-only");
+  }
+
+  @Test
+  void aSnapshotThatIsTriedBeforeTheFinalCopyCannotLeaveTheGuestUnresumable() throws IOException {
+    String vm = idleGuest(Idle.PAUSED);
+    sendMemory(vm, 1, Side.FIRST, Side.SECOND);
+    await().atMost(PATIENCE).until(() -> runState("a").equals("finish-migrate"));
+    monitor("human-monitor-command", Map.of("command-line", "savevm mine"));
+    assertThatIOException()
+        .isThrownBy(() -> sendRest(vm, 1, Side.FIRST, Side.SECOND))
+        .withMessageContaining("a snapshot was tried");
+    abort(vm, 1);
+    moveIdle(vm, 2, Side.FIRST, Side.SECOND);
+    resumeAsOwner(Side.SECOND);
+    assertThat(runState("b")).isEqualTo("running");
   }
 
   @Override
