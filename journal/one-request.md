@@ -69,7 +69,18 @@ and notes if its VM was given up or died. A row's state may still turn to `gone`
 An urgent drain beside an evacuation read "late" though it ended in time. Its forecast counted all moves under way as ahead of it, though those of a lower priority give way.
 On `examples/drains` with links of 2 Gbps it forecast 28 s for a drain that took 3 s. They are no longer counted.
 
+## Two faults that another draw of the random logs found
+
+A failed check that paused the evacuation took its VMs' goals away without raising the ledger's revision, as a command does. Their bookings stayed open until the next command, even a refused one.
+The pause now raises the revision itself, and the random logs check that no unused booking outlasts its goal.
+
+A `move --back` within the hall outranks an earlier drain of the VM's group to another hall. The other members kept that drain's goal, though they could not commit without the VM.
+They now have no goal until the move back ends, and `why` names the member that they wait for. To let the drain go first was rejected: a move back waits only for a later drain,
+and from the other hall it would have fetched the whole group back.
+
 ## Left open
+
+A `cancel` of a VM in a paused return takes effect, but its reply counts no VM, and `why` then describes the drain's earlier move.
 
 A restore that is found late can show that an aborted move had crossed, which renews a move back that had been met. Random logs 30 and 270 then let the VM into a rack that had been called safe.
 Such a VM now keeps off every evacuated or closed host but the one that it left. An empty host that no evacuation ever covered is still open to it.

@@ -263,6 +263,21 @@ class RequestRecordsTest {
   }
 
   @Test
+  void aGroupSaysWhoseMoveBackItWaitsForAndThenLeavesTogether() throws IOException {
+    survey(Drill.hall(2, Drill::inGroup));
+    give("drain { hosts: 'a1' }");
+    give("steer_drain { name: 'a1' end: true }");
+    give("set_paused: true");
+    give("drain { hosts: 'a0' to_halls: 'b' }");
+    give("move { vms: 'vm1' back: true }");
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    assertThat(vm("vm0").reason()).contains("once vm1 has moved back");
+
+    drill.pass(60);
+    assertThat(List.of(vm("vm0"), vm("vm1"))).map(VmStatus::hall).containsOnly("b");
+  }
+
+  @Test
   void aDrainNamesTheGuestsThatDiedWithItsHost() throws IOException {
     survey(Drill.hall(2, vm -> vm.on("a0")));
     give("set_paused: true");

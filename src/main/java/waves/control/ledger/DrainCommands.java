@@ -398,6 +398,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
   /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
   void pauseEvacuation(String why) {
     ledger.fleet().pauseEvacuation(Ascii.truncate(why, DrainPauses.MOST_REASON_CHARS, "..."));
+    // Goals have changed, which plans and bookings must follow even if no command did it.
+    ledger.revise();
     if (why.isEmpty()) {
       FailedChecks.accept(ledger, FailedChecks.EVACUATION);
     }

@@ -193,6 +193,31 @@ public final class Fleet {
         .toList();
   }
 
+  /**
+   * The member whose move back within its hall must end before the VM's group leaves, if any. A
+   * group that is split waits for none.
+   */
+  @Nullable String mateMovingBack(VmState vm) {
+    return index.undoing.isEmpty() || isSplit(vm.group())
+        ? null
+        : Iterables.find(
+            members(vm.group()),
+            mate -> !mate.equals(vm.name()) && get(mate).movesBackInHall(),
+            null);
+  }
+
+  /** By VM that would leave its hall now, the {@link #mateMovingBack} for which it waits. */
+  public Map<String, String> waitingForMovesBack() {
+    Map<String, String> waiting = new TreeMap<>();
+    for (VmState vm :
+        withMates(get(index.undoing).stream().filter(VmState::movesBackInHall).toList())) {
+      if (vm.awaitsMates() && mateMovingBack(vm) instanceof String mate) {
+        waiting.put(vm.name(), mate);
+      }
+    }
+    return waiting;
+  }
+
   /** These VMs and the other members of their groups; none may be given twice. */
   List<VmState> withMates(Collection<VmState> some) {
     Stream<VmState> mates =
@@ -512,6 +537,8 @@ public final class Fleet {
       vms.replace(next);
     }
     index.follow(old, next, files.fromHall());
+    splits.noteChanged(old);
+    splits.noteChanged(next);
     requests.followMembers(
         old == null ? RequestedVm.getDefaultInstance() : old.request(), next.request());
   }
@@ -522,6 +549,7 @@ public final class Fleet {
     for (VmState vm : leaving) {
       VmState old = requireNonNull(byName.remove(vm.name()));
       index.follow(old, null, files.fromHall());
+      splits.noteChanged(old);
       requests.followMembers(old.request(), RequestedVm.getDefaultInstance());
       vms.delete(old);
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +34,9 @@ final class Splits {
 
   /** Without the groups that are {@link GroupState#WHOLE}. */
   private final SortedMap<String, GroupState> states = new TreeMap<>();
+
+  /** The groups in which a move back within the hall may have begun or ended. */
+  private final NavigableSet<String> outdated = new TreeSet<>();
 
   private boolean goalsChanged;
 
@@ -299,6 +303,17 @@ final class Splits {
       return;
     }
     states.compute(group, (_, _) -> next.equals(GroupState.WHOLE) ? null : next);
+    refreshMembers(group);
+  }
+
+  /** Takes a VM's state from before or after a change, since its mates' goals may depend on it. */
+  void noteChanged(@Nullable VmState vm) {
+    if (vm != null && !vm.group().isEmpty() && vm.movesBackInHall()) {
+      outdated.add(vm.group());
+    }
+  }
+
+  private void refreshMembers(String group) {
     for (VmState member : fleet.get(fleet.members(group))) {
       VmState now = fleet.refresh(member);
       goalsChanged |= now.due() != member.due() || !Objects.equals(now.goal(), member.goal());
@@ -382,8 +397,14 @@ final class Splits {
     return vms.map(vm -> vm.host().hall()).distinct().limit(2).count() > 1;
   }
 
-  /** Whether a group's state has changed a member's goal since this was last asked. */
+  /**
+   * Brings the outdated groups up to date, and says whether a group has changed a member's goal
+   * since this was last asked.
+   */
   boolean takeGoalsChanged() {
+    while (outdated.pollFirst() instanceof String group) {
+      refreshMembers(group);
+    }
     boolean changed = goalsChanged;
     goalsChanged = false;
     return changed;

@@ -190,13 +190,21 @@ final class VmStates {
                         false);
             case DRAIN_WITHIN -> sent(vm, request.halls(), "", urgent, fleet);
           };
-      if (next != null) {
+      if (next != null && !wouldLeaveAMate(next, request, fleet)) {
         return next;
       }
-      // The rest of its group is coming to its hall, so it may move only within that.
+      // The rest of its group is coming to its hall or cannot leave yet, so it may move only
+      // within that hall.
       awaitsMates = true;
     }
     return awaitsMates ? vm.heading(vm.vm(), null, null, false) : vm;
+  }
+
+  /** A group changes halls together, so it waits for a member's move back within the hall. */
+  private static boolean wouldLeaveAMate(VmState vm, Demand request, Fleet fleet) {
+    return (request.kind() == Demand.Kind.DRAIN_ACROSS || request.kind() == Demand.Kind.EVACUATION)
+        && !vm.staysInHall()
+        && fleet.mateMovingBack(vm) != null;
   }
 
   private static VmState movedBack(VmState vm, List<String> back, RankedRequests ranked) {

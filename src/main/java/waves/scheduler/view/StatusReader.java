@@ -304,6 +304,7 @@ public final class StatusReader {
         ledger.fleet().withWaitingMates(outlook.blocked()),
         splits,
         splitVms,
+        ledger.fleet().waitingForMovesBack(),
         new SilentHosts(leaderFacts.silent(), outlook.unheard(), vms, leaderFacts.hosts()),
         new Withheld(leaderFacts.withholding()),
         view.impediments(),

@@ -36,6 +36,7 @@ import waves.site.Times;
  * @param flights by VM, its latest unsettled attempt
  * @param blocked by VM, the dispatcher's reason
  * @param splitVms the members of the groups that are split
+ * @param matesMovingBack by VM, the member of its group whose move back it waits for
  * @param drains by id, oldest first
  * @param awaitedBy by host, the name of a drain that has yet to begin on it
  */
@@ -47,6 +48,7 @@ record VmRows(
     Map<String, Obstacle> blocked,
     Map<String, SplitState> splits,
     List<String> splitVms,
+    Map<String, String> matesMovingBack,
     SilentHosts silent,
     Withheld withheld,
     Impediments impediments,
@@ -69,6 +71,7 @@ record VmRows(
             flights.keySet(),
             blocked.keySet(),
             splitVms,
+            matesMovingBack.keySet(),
             impediments.guests().keySet(),
             waits.byVm().keySet())
         .flatMap(Collection::stream);
@@ -308,6 +311,11 @@ record VmRows(
     }
     if (vm.heldBy() instanceof Absentee mate) {
       return Reason.of(mate.obstacle());
+    }
+    if (matesMovingBack.get(vm.name()) instanceof String mate) {
+      return new Reason(
+          "Its group leaves the hall together, once %s has moved back within it.".formatted(mate),
+          Shell.command("waves why", mate));
     }
     OpenAttempt earlier = flights.get(vm.name());
     if (earlier != null && silent.contains(earlier.attempt().getDestination())) {

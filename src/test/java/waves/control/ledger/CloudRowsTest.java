@@ -9,11 +9,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Booking;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudHost;
 import waves.control.proto.CloudVm;
 import waves.control.proto.Entry;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Inventory;
 
 class CloudRowsTest {
   private final LedgerFixture fixture = new LedgerFixture();
@@ -52,6 +55,35 @@ class CloudRowsTest {
     fixture.survey(LedgerFixture.without(SITE, "lone"));
     log(CloudChanges.newBuilder().addDeletedVms("lone"));
     assertThat(fixture.get("lone").listed()).isEqualTo(row("lone").withLimits(0.1, 0.5));
+  }
+
+  @Test
+  void aFailedCheckThatPausesTheEvacuationWithdrawsItsBookings() {
+    Inventory.Builder files = Inventories.encode(LedgerFixture.SITE).toBuilder();
+    files.getLimitsBuilder().setMaxFailedChecks(0);
+    fixture.evacuate(Evacuate.newBuilder().setInventory(files));
+    Entry.Builder book = Entry.newBuilder();
+    book.getBookingsBuilder().addOpensBuilder().setVm("spare").setDestination("b2");
+    fixture.apply(book);
+    long attempt = fixture.admit("lone", "b1", false);
+    fixture.commit(attempt);
+    fixture.settle(attempt, "b1");
+    assertThat(fixture.ledger.bookings().openOf("spare")).isNotNull();
+
+    Entry.Builder failed = Entry.newBuilder();
+    failed
+        .getSettleBuilder()
+        .setHost("a1")
+        .setIncarnation(1)
+        .addAttemptsBuilder()
+        .setAttempt(attempt)
+        .setCheckFailure("no answer");
+    fixture.apply(failed);
+
+    assertThat(fixture.boundFor("spare")).isEmpty();
+    assertThat(fixture.ledger.bookings().all())
+        .map(Booking::getStage)
+        .containsExactly(Booking.Stage.WITHDRAWN);
   }
 
   @Test

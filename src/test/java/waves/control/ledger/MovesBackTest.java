@@ -82,6 +82,28 @@ class MovesBackTest {
         .isEqualTo("b2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupLeavesItsHallOnlyOnceAMembersMoveBackWithinItHasEnded(boolean met) {
+    drain("db2", "a3");
+    log.give("drain { hosts: 'a1' to_halls: 'b' }");
+    long begun = log.admit("db1", "b1", false);
+    log.move("db2", true);
+    assertThat(log.outcome(begun)).isEqualTo(Outcome.ABORTED);
+    log.settle(begun, "a1", "b1");
+    assertThat(log.boundFor("db2")).containsExactly("a");
+    assertThat(log.boundFor("db1")).isEmpty();
+    assertThat(log.get("db1").awaitsMates()).isTrue();
+    assertThat(log.admit("db1", "b1", true)).isZero();
+
+    if (met) {
+      log.cross("db2", "a2", false);
+    } else {
+      log.give("move { vms: 'db2' }");
+    }
+    assertThat(log.boundFor("db1")).isEqualTo(log.boundFor("db2")).containsExactly("b");
+  }
+
   @Test
   void itOutlastsItsGuestsAbsence() {
     Vm found = vm("found", "b1", "", "");

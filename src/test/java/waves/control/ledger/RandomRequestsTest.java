@@ -16,6 +16,7 @@ import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
+import waves.control.proto.Booking;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.DrainPause;
@@ -294,6 +295,21 @@ class RandomRequestsTest {
         + drain.getOutCount()
         + drain.getBackCount()
         + drain.getDroppedCount();
+  }
+
+  @Test
+  void noUnusedBookingOutlastsItsGoal() {
+    replay(() ->
+        ledger ->
+            _ -> {
+              for (Booking booking : ledger.bookings().all()) {
+                if (Bookings.isOpen(booking) && !BookingRecords.isInUse(ledger, booking)) {
+                  assertThat(ledger.fleet().get(booking.getVm()).goal())
+                      .as("the goal of %s", booking.getVm())
+                      .isNotNull();
+                }
+              }
+            });
   }
 
   @Test

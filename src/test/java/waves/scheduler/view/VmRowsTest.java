@@ -246,6 +246,7 @@ class VmRowsTest {
         blocked,
         Map.of(),
         List.of(),
+        Map.of(),
         silence,
         new Withheld(listed),
         Impediments.NONE,

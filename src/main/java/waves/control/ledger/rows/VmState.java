@@ -174,6 +174,14 @@ public record VmState(
     return drainsOnly && goal != null && goal.halls().contains(host.hall());
   }
 
+  /** Whether its goal is that of a {@code move --back} to another host of the hall it is in. */
+  public boolean movesBackInHall() {
+    return staysInHall()
+        && Iterables.find(requests, one -> one.state() == Demand.State.ACTIVE, null)
+            instanceof Demand first
+        && first.kind() == Demand.Kind.MOVE_BACK;
+  }
+
   public VmState heading(
       Vm inForce, @Nullable Goal next, @Nullable Absentee mate, boolean forDrains) {
     return new VmState(
@@ -214,7 +222,8 @@ public record VmState(
   }
 
   /**
-   * Whether a request would move it now, were the rest of its group not coming to its hall first.
+   * Whether a request would move it now, were the rest of its group not coming to its hall first,
+   * or a member not moving back within that hall.
    */
   public boolean awaitsMates() {
     return goal == null
