@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.scheduler.api.DiskStatus.IndexStatus;
+import waves.scheduler.api.DiskStatus.SeedStatus;
 
 /**
  * One VM: where it is, what it waits for, and what its moves have cost.
@@ -62,8 +64,8 @@ public record VmStatus(
     @Nullable String lastFailure,
     @Nullable ColdMove coldMove,
     @Nullable Integer wave,
-    DiskStatus.@Nullable SeedStatus disks,
-    DiskStatus.@Nullable IndexStatus index) {
+    @Nullable SeedStatus disks,
+    @Nullable IndexStatus index) {
   public VmStatus {
     via = requireNonNullElse(via, List.of());
   }
