@@ -57,3 +57,7 @@ whose poll waits behind the stop reads its clock only every 100 ms.
 
 **A short leap that no second clock sees stays open.** An agent times a pause by the monotonic clock, so only a fault of that clock leaps. To the process that is a freeze, which lengthens
 the pause in truth. Leaving every such gap out was tried above, and turns true figures into bounds.
+
+**Two messages that are about equally late stay open too** (mixed 88100161 at b255322d: 0.18 s for 0.12). A network cut held the destination's confirmation for 62 ms, which both hosts counted.
+The destination's report then took 90 ms to reach the leader. `Pause.length` takes two readings that agree as exact, though both are only upper bounds.
+Dropping that rule would turn true figures into bounds, and how many was not measured.

@@ -428,3 +428,25 @@ The fourteen that were traced pass on their old commits with these fixes and the
 | drains 9500164 | the product's | A group turned back, counting on a host that closed a second later. |
 | disks 9500700 | the simulator's, hiding one of the product's | The simulated operator had its own copy of the status code, without the branch for drains. With the real code, the VM waits for good behind blocked mates, and is not called blocked. |
 | night 9500774; mixed 9500929, 9501082, 9500421; drains 9500468; cloud 77002008 | the checks' | [Replaced](../changed-checkers.md#replaced-after-7eb84657). |
+
+## The search at b255322d
+
+This was the first search after the ledger got [one kind of request](../one-request.md). It was stopped for time, short of 10,000 trials.
+
+| commit | seeds | trials | failed |
+| --- | --- | ---: | ---: |
+| b255322d | 88,000,001 to 88,000,890, all seven kinds but the last seed's last two | 6,228 | 4 |
+| b255322d | 88,100,001 to 88,100,400, mixed only, stopped part way | under 400 | 4 |
+| f27cda07, with the check of a move back's window | 88,200,001 to 88,200,204, and one trial of the next | 1,429 | 2 |
+
+None had two copies or a lost guest. Nine of the ten are mixed trials. They were not run at 7eb84657, where a seed takes another course.
+
+| trials | whose fault | cause |
+| --- | --- | --- |
+| mixed 88000230, 88100328 | the product's known limit | Files took a member's hall out of the targets, and no host of the remaining target had the labels that it needs. [Such a member is left](group-with-a-member-in-a-further-hall-stays-split.md) so that its mates can leave, and the group stays split. Open. |
+| mixed 88100161 | the product's | [Two late messages lengthened a reported pause](report-figure-is-off-after-faults.md) by 62 ms. Open. |
+| mixed 88100252, 88000737; disks 88000289 | the checks' | [Replaced](../changed-checkers.md#replaced-after-b255322d). Each passes with that change alone laid over its commit or a close one. |
+| mixed 88100357 | probably the audit's | A guest died on a host that fell silent, and was booted in another hall. Status still named the silent host when the next evacuation of that host's hall began, so a later `return` from several halls brought the guest back. The audit knows that it never ran there in that evacuation, and calls the move unasked. It allows for such boots only in a return from one hall. Not replaced. |
+| mixed 88000710 | the trial's | A group that was blocked after five failures was tried again half an hour later. Each of its tries lasts five minutes, and the run ended 247 s into this one, while the trial spares only a try that is under a minute old. That limit was not changed. |
+| mixed 88200139 | the product's, and in part untraced | [A group followed a booted member into a rack that had been called safe](group-follows-a-booted-member-into-a-safe-rack.md). Open. |
+| mixed 88200049 | probably the audit's | A `move` asked for a guest to join its group in another hall, where a drain kept the only host with its labels, so it was blocked. The audit counts only the wish of another drain, which had room for it in its own hall. Not replaced. |

@@ -102,13 +102,21 @@ final class WindowsCheck {
 
   /**
    * When the clocks that its windows may count by began: the evacuation's, and that of each drain
-   * which may have asked for the move.
+   * which may have asked for the move, or for the one that it undoes.
    */
   private static List<Range<Double>> clocks(Night night, GuestHistory guest, Pause move) {
     List<Range<Double>> clocks = new ArrayList<>();
     clocks.add(Range.closed(earliestZeroS(night), latestZeroS(night, move.resumeS())));
-    new Drains(night)
-        .mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
+    var drains = new Drains(night);
+    List<Pause> moves = new ArrayList<>(List.of(move));
+    if (drains.mayUndo(guest, move.to(), move.stopS(), move.resumeS())) {
+      guest.pauses.reversed().stream()
+          .filter(earlier -> earlier.moved() && earlier.resumeS() < move.stopS())
+          .findFirst()
+          .ifPresent(moves::add);
+    }
+    moves.stream()
+        .flatMap(one -> drains.mayAsk(guest, one.from(), one.to(), one.stopS(), one.resumeS()))
         .forEach(drain -> clocks.addAll(clocksOfDrain(night, drain.asked)));
     // A return from several halls starts the clock afresh, within its evacuation.
     night.requests.stream()

@@ -451,6 +451,21 @@ class DrainsAuditTest {
         drainedInTheNextEvacuation(Moment.after(20), Moment.after(30)));
   }
 
+  @Test
+  void aMoveBackKeepsTheWindowOfTheDrainThatItUndoes() {
+    assertThat(movedBack(Action.MOVE_BACK, 55).failures()).doesNotContainKey("windows");
+    breaks("windows", "one switched over", movedBack(Action.MOVE_BACK, 45));
+    breaks("windows", "one switched over", movedBack(Action.MOVE, 55));
+  }
+
+  /** The guest returns 49 s after the first evacuation, and 22 after the second. */
+  private static History movedBack(Action command, double closesS) {
+    return drainedInTheNextEvacuation(Moment.after(35), Moment.after(closesS))
+        .ask(42, Action.END_DRAIN, 0, "patch")
+        .ask(43, command, 0, "one")
+        .move("one", "b3", "b1", 50, 0.05);
+  }
+
   /**
    * The guest stops 39 s after the first evacuation, 25 after the drain and 12 after the second.
    */
