@@ -331,6 +331,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
       if (!vm.inFiles() && vm.listed().rules().closedBefore(epochMs)) {
         Vm own = ledger.fleet().ownRow(vm);
         back.declare(own.withRules(own.rules().withWindow(null, null)), vm.declared().getSource());
+        back.groups().followRequests(vm.group());
       }
       if (way.hosts().get(vm.name()) instanceof String host) {
         back.assign(vm.name(), next -> next.setHome(host));

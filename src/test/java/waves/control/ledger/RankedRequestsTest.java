@@ -297,6 +297,22 @@ class RankedRequestsTest {
   }
 
   @Test
+  void aReturnDropsFromItsGroupTheClosedWindowOfAMemberThatFilesLeftOut() {
+    Vm db2 = row("db2");
+    Moment closes = Moment.at(log.nowMs() + 3_600_000);
+    Site site = with(SITE.withStaging(), db2.withRules(db2.rules().withWindow(null, closes)));
+    assertAccepted(log.survey(site));
+    log.move("db1", false);
+    log.cross("db1", "b1", true);
+    log.cross("db2", "b2", true);
+    assertAccepted(log.survey(without(site, "db2")));
+    log.pass(7_200_000);
+    log.give("evacuate { back: true }");
+
+    assertThat(log.ledger.fleet().groups().of("db").timed()).isEmpty();
+  }
+
+  @Test
   void aReturnFetchesWhatLeftBeforeFilesAddedATargetHall() {
     log.give("move { vms: 'lone' }");
     log.cross("lone", "b1", false);
