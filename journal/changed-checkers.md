@@ -164,6 +164,7 @@ Its reader wrote none of them. Three were looser than their causes, and are now 
 | `RandomRequestsTest` reads only stored moves back, and skips groups that are split by a presumed member | Yes, for the new rules. A follower has no stored request to lose, and must still have a goal. Such a group no longer goes on through a cancel. |
 | `Format5ConversionTest` lets a goal go in the conversion | Yes. It does so only for a cancelled VM with a presumed mate, which is that same rule. |
 | `DrainReachTest`, `TurningBackTest`, `RankedRequestsTest`, `LoggedCosts` | Yes. The first demands more closed hosts. The second has a larger host and the same assertions. The third no longer stops the mate that a follower follows, which [now ends the following](one-request.md). The last skips only paused guests. |
+| a drain's repeat, a late command and the window of a move back, [below](#replaced-after-b255322d) | Yes. The first needs a read that showed the host waiting. The second demands an effect that was only allowed. The third adds one clock, and only for a move that may undo a drain's. |
 | `docs/promises.md` | No promise is weaker. Shut-off VMs, Ceph's monitors, silent hosts and closed hosts each make "safe" harder to get, or to lose. `cordon --undo --hall` is a new command among those that may refill a rack. |
 
 Labs that were steered by hand then showed two false breaches of `durable`. Both rules are replaced, and their author has had no second reader.
