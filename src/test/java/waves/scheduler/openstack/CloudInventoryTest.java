@@ -89,7 +89,9 @@ class CloudInventoryTest {
   @Test
   void readsTheHostsThatFollowAShortPage() {
     poll();
-    assertThat(rows.all().getHostsList()).map(CloudHost::getName).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(rows.all().getHostsList())
+        .map(CloudHost::getName)
+        .containsExactlyInAnyOrder("a", "b", "c");
   }
 
   @Test
