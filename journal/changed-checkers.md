@@ -167,7 +167,8 @@ Its reader wrote none of them. Three were looser than their causes, and are now 
 | a drain's repeat, a late command and the window of a move back, [below](#replaced-after-b255322d) | Yes. The first needs a read that showed the host waiting. The second demands an effect that was only allowed. The third adds one clock, and only for a move that may undo a drain's. |
 | `docs/promises.md` | No promise is weaker. Shut-off VMs, Ceph's monitors, silent hosts and closed hosts each make "safe" harder to get, or to lose. `cordon --undo --hall` is a new command among those that may refill a rack. |
 
-Labs that were steered by hand then showed two false breaches of `durable`. Both rules are replaced, and their author has had no second reader.
+Labs that were steered by hand then showed two false breaches of `durable`. Both rules are replaced. A second model-run reading found the first no wider than the command:
+it covers only guests that were on that drain's hosts and have left their hall, and nothing if the command was refused. The second was read only from this description.
 
 | false breach | now | test |
 | --- | --- | --- |

@@ -450,3 +450,5 @@ None had two copies or a lost guest. Nine of the ten are mixed trials. They were
 | mixed 88000710 | the trial's | A group that was blocked after five failures was tried again half an hour later. Each of its tries lasts five minutes, and the run ended 247 s into this one, while the trial spares only a try that is under a minute old. That limit was not changed. |
 | mixed 88200139 | the product's, and in part untraced | [A group followed a booted member into a rack that had been called safe](group-follows-a-booted-member-into-a-safe-rack.md). Open. |
 | mixed 88200049 | probably the audit's | A `move` asked for a guest to join its group in another hall, where a drain kept the only host with its labels, so it was blocked. The audit counts only the wish of another drain, which had room for it in its own hall. Not replaced. |
+
+Mixed 54 fails at 1fcaf805 too: its records end while a group is split, in its tenth evacuation. It is untraced.

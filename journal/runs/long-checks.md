@@ -43,3 +43,12 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | the scripts `stopped-guest-forgotten-at-failover` and `bytes-land-after-lowered-budget` | b2c4c446 | their **set-ups fail**, as before |
 | `five`, `crashes`, `snapshots`, `drains`, `return`, `steering`, `defects` | b2c4c446 | passed. The other scenarios, `checks/disks` and a whole hall gave no verdict on this code, for lack of time |
 | `tools/upgrade-check`, from four releases | b2c4c446 | passed |
+
+## After the ledger got one kind of request
+
+| check | commit | result |
+| --- | --- | --- |
+| `.ci/run`, on a crowded machine | b255322d | **failed** in two unit tests: the random logs lacked the new `leave` command, and one test expected a cloud's hosts in an order that is not promised |
+| its integration tests, on a crowded machine | b255322d | **2 of 682 failed**, both in `LibvirtDriverIT`. One was a race after a cancel, which is mended. In the other a guest's clock was not set forward after its pause, which is untraced |
+| the 15 scripts of bugs that were found in 7eb84657 | 0facd309 | 14 right. The **set-up** of `agent-freezes-guest-on-stalled-ceph` **failed**, as `ceph osd pause` held up no write. In four more runs it failed so once, with the guest writing throughout. In the other three a write waited 40 s, and the guest's CPU at most 15 ms |
+| `waves simulate` of `kestrel`, `kestrel-real`, `huawei`, `kestrel-three`, `kestrel-fast` and `kestrel-wire` | 0facd309 | ratios of 1.038, 0.453, 1.033, 1.040, 0.639 and 1.146, with every VM moved and every promise held |
