@@ -452,3 +452,14 @@ None had two copies or a lost guest. Nine of the ten are mixed trials. They were
 | mixed 88200049 | probably the audit's | A `move` asked for a guest to join its group in another hall, where a drain kept the only host with its labels, so it was blocked. The audit counts only the wish of another drain, which had room for it in its own hall. Not replaced. |
 
 Mixed 54 fails at 1fcaf805 too: its records end while a group is split, in its tenth evacuation. It is untraced.
+
+## The search at 9758d54c
+
+**3 of 3,500 trials failed:** all seven kinds of the hundred seeds from each of 89,000,001, 89,100,001, 89,110,001, 89,120,001 and 89,130,001.
+None had two copies or a lost guest. None is traced, so each may be the product's fault or a check's.
+
+| trial | what was said |
+| --- | --- |
+| drains 89110056 | In evacuation 2, rb-001 was called safe, and 43 s later vm-00004 was sent to b-0002 with no later command. |
+| drains 89110029 | By 72 s app-0001 had been sent to both hall-c and hall-b. |
+| mixed 89120098 | The trial could not begin, since its first request was refused. |

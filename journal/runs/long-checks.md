@@ -52,3 +52,7 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | its integration tests, on a crowded machine | b255322d | **2 of 682 failed**, both in `LibvirtDriverIT`. One was a race after a cancel, which is mended. In the other a guest's clock was not set forward after its pause, which is untraced |
 | the 15 scripts of bugs that were found in 7eb84657 | 0facd309 | 14 right. The **set-up** of `agent-freezes-guest-on-stalled-ceph` **failed**, as `ceph osd pause` held up no write. In four more runs it failed so once, with the guest writing throughout. In the other three a write waited 40 s, and the guest's CPU at most 15 ms |
 | `waves simulate` of `kestrel`, `kestrel-real`, `huawei`, `kestrel-three`, `kestrel-fast` and `kestrel-wire` | 0facd309 | ratios of 1.038, 0.453, 1.033, 1.040, 0.639 and 1.146, with every VM moved and every promise held |
+| `.ci/run`, on a machine that was idle but for six simulations | 9758d54c | passed, in 26 minutes |
+| `bench/faults` | 9758d54c | **3 of 3,500 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-at-9758d54c)) |
+| `checks/promises`, `racks` and `drains` | 9758d54c | passed |
+| 39 scripts of earlier bugs in requests, drains, the ledger and commands | 9758d54c | 37 right. Two upgrade cases were not given an old checkout, and did not run |
