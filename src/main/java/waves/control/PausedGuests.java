@@ -18,9 +18,9 @@ public final class PausedGuests {
 
   private PausedGuests() {}
 
-  /** Whether it is the guest itself, running or paused by its owner, and no stopped copy. */
+  /** Whether it is the guest itself, in the state that its owner wants, and no stopped copy. */
   public static boolean isInService(GuestOrBuilder guest) {
-    return guest.getState() == GuestState.RUNNING || guest.getPausedByOwner();
+    return guest.getState() == GuestState.RUNNING || guest.getPausedByOwner() || guest.getShutOff();
   }
 
   /**

@@ -119,12 +119,15 @@ final class Census {
   }
 
   private void publish(@Nullable List<Guest> guests, double nowS) {
-    List<Guest> known = guests == null ? List.of() : guests;
+    List<Guest> all = guests == null ? List.of() : guests;
+    List<Guest> known = all.stream().filter(guest -> !guest.getShutOff()).toList();
+    List<Guest> shutOff = all.stream().filter(Guest::getShutOff).toList();
     if (latest.getSeq() == 0
         || latest.getAnswered() != (guests != null)
         || latest.getFinished() != finishedWhenAsked
         || latest.getRelist() != relistWhenAsked
         || !latest.getGuestsList().equals(known)
+        || !latest.getShutOffGuestsList().equals(shutOff)
         || !latest.getWithheldList().equals(withheld)
         || factsChanged
         || hasProgramNews()) {
@@ -139,6 +142,7 @@ final class Census {
               .setTellsStorage(true)
               .setAnswered(guests != null)
               .addAllGuests(known)
+              .addAllShutOffGuests(shutOff)
               .addAllWithheld(withheld)
               .addAllPrograms(programs.results())
               .build();

@@ -419,7 +419,7 @@ public final class HostAgent {
     return member == null ? Side.NEVER : flows.wakeAtS();
   }
 
-  /** The hypervisor's guests, or null if it did not answer. */
+  /** The hypervisor's guests, with those that are shut off, or null if it did not answer. */
   public void listed(@Nullable List<Guest> guests, double nowS) {
     listed(guests, Listing.getDefaultInstance(), nowS);
   }
@@ -584,6 +584,14 @@ public final class HostAgent {
   public void hostAtFault(long attempt) {
     if (sides.get(attempt) instanceof Destination destination) {
       destination.hostAtFault();
+    }
+  }
+
+  /** The failure that follows is because the guest's owner started, shut off or changed it. */
+  public void ownerActed(long attempt, double nowS) {
+    if (sides.get(attempt) instanceof Source source && member != null) {
+      source.ownerActed();
+      member.census().listSoon(nowS);
     }
   }
 

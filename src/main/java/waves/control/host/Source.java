@@ -48,6 +48,7 @@ final class Source extends Side {
   private boolean started;
   private boolean released;
   private boolean overran;
+  private boolean ownerActed;
   private double stoppedAtS = NEVER;
   private boolean asksFirst;
   private double confirmedAtS = NEVER;
@@ -143,7 +144,7 @@ final class Source extends Side {
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
       throttle.end();
-      if (progress.getIdle()) {
+      if (progress.getIdle() || attempt.getShutOff()) {
         meter.setThrottle(0, nowS);
       } else {
         meter.orderStop(nowS);
@@ -492,6 +493,10 @@ final class Source extends Side {
     }
   }
 
+  void ownerActed() {
+    ownerActed = true;
+  }
+
   void timed(double pauseS) {
     timedPauseS = pauseS;
   }
@@ -582,6 +587,7 @@ final class Source extends Side {
         super.report(nowS)
             .setStreamClosed(streamClosed)
             .setOverran(overran)
+            .setOwnerActed(ownerActed)
             .setHeldBack(heldBack)
             .setCompressing(compressing)
             .setReferring(referBytesPerS > 0)
