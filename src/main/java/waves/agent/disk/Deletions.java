@@ -2,7 +2,6 @@ package waves.agent.disk;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +20,7 @@ import waves.control.proto.DeleteDisks;
 final class Deletions {
   /** Deletes what an order names in one store. */
   interface Step {
-    void deleteIn(String store, Predicate<Path> isNamed) throws IOException;
+    void deleteIn(String store, Predicate<String> isNamed) throws IOException;
   }
 
   private final Folders folders;
@@ -54,9 +53,8 @@ final class Deletions {
 
   private void delete(DeleteDisks order, Step step) throws IOException {
     Set<String> named = Workers.await(lookAtGuests());
-    for (String store :
-        folders.storeOf(order.getPath()).map(Set::of).orElse(folders.byStore().keySet())) {
-      step.deleteIn(store, image -> named.contains(String.valueOf(image.getFileName())));
+    for (String store : folders.storeOf(order.getPath()).map(Set::of).orElse(folders.stores())) {
+      step.deleteIn(store, image -> named.contains(lastName(image)));
     }
   }
 
@@ -74,8 +72,12 @@ final class Deletions {
           disk.hasPath() && disk.name().startsWith("/") && Files.exists(RealPath.parse(disk.name()))
               ? RealPath.of(disk.name()).path().toString()
               : disk.name();
-      names.add(path.substring(path.lastIndexOf('/') + 1));
+      names.add(lastName(path));
     }
     return names;
+  }
+
+  private static String lastName(String image) {
+    return image.substring(image.lastIndexOf('/') + 1);
   }
 }

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -39,11 +37,7 @@ import waves.net.SecureSocket;
  * their servers, and flushes at each checkpoint, so that a slow disk does not hold up memory.
  */
 final class DiskReceiver implements Inflow {
-  /** Other guests' thin disks may grow on the same file system, so a copy never fills it. */
-  private static final long MOST_SPARE_BYTES = 4L << 30;
-
   private static final Duration REST_AFTER = Duration.ofSeconds(2);
-  private static final double SPARE_SHARE = 0.02;
   private static final long LOOK_EVERY_BYTES = 4 << 20;
 
   /**
@@ -54,7 +48,7 @@ final class DiskReceiver implements Inflow {
 
   /** One disk's copy, which lies from {@code base} to {@code end} among the positions. */
   private record Copy(
-      ImageServer server, long base, long end, FileStore fileSystem, String label) {}
+      ImageServer server, long base, long end, ImageStore.Room room, String label) {}
 
   /** What the flushing thread is asked for. With no checkpoint it closes the copies. */
   private record Flush(@Nullable Checkpoint point) {}
@@ -69,6 +63,7 @@ final class DiskReceiver implements Inflow {
    */
   final CompletableFuture<List<FileTime>> closedAt = new CompletableFuture<>();
 
+  private final Folders folders;
   private final Consumer<CopyState> onState;
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
   private final Demultiplexer records = new Demultiplexer(this::take);
@@ -92,13 +87,16 @@ final class DiskReceiver implements Inflow {
       long attempt,
       Seed seed,
       Path file,
+      Folders folders,
       List<String> labels,
       Consumer<CopyState> onState)
       throws IOException {
     this.transfer = transfer.getId();
     this.attempt = attempt;
     this.onState = onState;
-    own = new OwnWrites(seed, Ticker.systemTicker());
+    this.folders = folders;
+    own =
+        new OwnWrites(seed.lentTo() == 0 ? List.of() : seed.copies(folders), Ticker.systemTicker());
     var started = new CompletableFuture<Boolean>();
     Workers.start(
         "disk-flusher",
@@ -122,10 +120,9 @@ final class DiskReceiver implements Inflow {
     long base = 0;
     for (Seed.Image image : seed.images()) {
       String label = labels.get(copies.size());
-      FileStore fileSystem = Files.getFileStore(image.path());
-      copies.add(
-          new Copy(
-              new ImageServer(image, label), base, base + image.sizeBytes(), fileSystem, label));
+      ImageStore store = folders.images(image.store());
+      ImageStore.Room room = store.room();
+      copies.add(new Copy(store.open(image, label), base, base + image.sizeBytes(), room, label));
       base += image.sizeBytes();
     }
   }
@@ -155,7 +152,7 @@ final class DiskReceiver implements Inflow {
     }
     if (open) {
       claim();
-      seed.requireNames();
+      seed.requireNames(folders);
       List<CompletableFuture<Boolean>> all =
           copies.stream()
               .map(copy ->
@@ -203,9 +200,9 @@ final class DiskReceiver implements Inflow {
     }
   }
 
-  private static void dropCaches(Seed seed) throws IOException {
+  private void dropCaches(Seed seed) throws IOException {
     for (Seed.Image image : seed.images()) {
-      ImageServer.dropCache(image);
+      folders.images(image.store()).dropCache(image);
     }
   }
 
@@ -222,11 +219,11 @@ final class DiskReceiver implements Inflow {
       }
       noteFailure(file);
     }
-    List<FileTime> writtenAt = seed.writtenAt();
+    List<FileTime> writtenAt = LentCopy.writtenAt(seed.copies(folders));
     // A store may have hung in the close for long enough to let somebody else write.
     ours = ours && own.claim();
     if (ours && seed.lentTo() != 0) {
-      seed.noteLastOwnWrites(writtenAt);
+      LentCopy.noteLastOwnWrites(seed.copies(folders), writtenAt);
     }
     closedAt.complete(ours ? writtenAt : List.of());
   }
@@ -322,20 +319,14 @@ final class DiskReceiver implements Inflow {
     cachedBytes.addAndGet(piece.remaining());
     if (unlookedBytes > LOOK_EVERY_BYTES) {
       unlookedBytes = 0;
-      requireSpace(copy.fileSystem, copy.label);
+      requireSpace(copy.room, copy.label);
     }
     claim();
     copy.server.writer.write(position - copy.base, piece);
   }
 
-  /** What copies may still take of a file system. It is negative once they have taken too much. */
-  static long usableBytes(FileStore fileSystem) throws IOException {
-    return fileSystem.getUsableSpace()
-        - (long) Math.min(MOST_SPARE_BYTES, SPARE_SHARE * fileSystem.getTotalSpace());
-  }
-
-  static void requireSpace(FileStore fileSystem, String label) throws IOException {
-    if (usableBytes(fileSystem) < 0) {
+  static void requireSpace(ImageStore.Room room, String label) throws IOException {
+    if (!room.isLeft()) {
       throw new IOException("there is no space left for " + label);
     }
   }

@@ -60,8 +60,7 @@ record Drive(
       }
       if (nodes.get(node) instanceof JsonNode image
           && nodes.get(file) instanceof JsonNode leaf
-          && leaf.path("drv").asText().equals("file")
-          && folders.storeOf(leaf.path("file").asText()).orElse(null) instanceof String store) {
+          && storeOf(leaf, folders) instanceof String store) {
         String format = node.equals(file) ? "raw" : image.path("drv").asText();
         long sizeBytes = sizeBytesOf(device.path("inserted"));
         GuestDisk.Builder disk =
@@ -71,10 +70,10 @@ record Drive(
                 .setSizeBytes(sizeBytes)
                 .setDataBytes(Math.min(sizeBytes, dataBytes(device, sizeBytes)))
                 .setStore(store)
-                .setPath(leaf.path("file").asText())
+                .setPath(folders.images(store).imageOf(leaf).orElseThrow())
                 .setObstacle(obstacle(qmp, device, image, format));
         if (!store.isEmpty()) {
-          disk.setPathInFolder(folders.pathIn(store, disk.getPath()));
+          disk.setPathInFolder(folders.images(store).nameOf(disk.getPath()));
           addBacking(disk, underFilters(device.at("/inserted/image")), folders, store);
         }
         drives.add(
@@ -94,9 +93,23 @@ record Drive(
   static boolean anyIsIn(Folders folders, QemuCommands qmp) throws IOException {
     var graph = new BlockGraph(qmp);
     Map<String, JsonNode> nodes = nodes(qmp);
-    return writtenDevices(qmp).stream()
-        .map(device -> nodes.get(fileOf(device.at("/inserted/node-name").asText(), graph)))
-        .anyMatch(leaf -> leaf != null && folders.storeOf(leaf.path("file").asText()).isPresent());
+    for (JsonNode device : writtenDevices(qmp)) {
+      if (nodes.get(fileOf(device.at("/inserted/node-name").asText(), graph))
+              instanceof JsonNode leaf
+          && storeOf(leaf, folders) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable String storeOf(JsonNode leaf, Folders folders) throws IOException {
+    for (String store : folders.stores()) {
+      if (folders.images(store).imageOf(leaf).isPresent()) {
+        return store;
+      }
+    }
+    return null;
   }
 
   private static Qcow2Options optionsOf(JsonNode image) {

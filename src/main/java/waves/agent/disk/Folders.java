@@ -17,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
@@ -62,6 +63,16 @@ public record Folders(Map<String, Path> byStore, String host) {
                   .formatted(store));
     }
     return folder;
+  }
+
+  /** The names of all the stores whose images may leave this host or arrive. */
+  Set<String> stores() {
+    return byStore.keySet();
+  }
+
+  ImageStore images(String store) throws IOException {
+    var _ = of(store);
+    return new FileImages(this, store);
   }
 
   public String pathIn(String store, String file) throws IOException {

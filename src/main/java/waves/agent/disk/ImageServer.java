@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -41,20 +43,21 @@ final class ImageServer implements Closeable {
 
   private final Process process;
 
-  ImageServer(Seed.Image image, String label) throws IOException {
+  /** {@code image} is the arguments that tell {@code qemu-nbd} what to open. */
+  ImageServer(List<String> image, String label) throws IOException {
     Path folder = Files.createTempDirectory("waves-nbd");
     Path socket = folder.resolve("socket");
     try (Closeable _ = () -> MoreFiles.deleteRecursively(folder)) {
-      Process started =
-          start(
+      List<String> command =
+          Lists.newArrayList(
               "setpriv",
               "--pdeathsig=KILL",
               "qemu-nbd",
-              "--format=" + image.format(),
               "--discard=unmap",
               "--shared=2",
-              "--socket=" + socket,
-              image.file());
+              "--socket=" + socket);
+      command.addAll(image);
+      Process started = start(command.toArray(String[]::new));
       process = started;
       var first = new AtomicReference<Nbd>();
       Polling.await(

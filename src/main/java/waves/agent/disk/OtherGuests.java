@@ -17,7 +17,8 @@ record OtherGuests(Map<String, List<Disk>> disks) {
   static final OtherGuests NONE = new OtherGuests(Map.of());
 
   /** A guest that names a file, by whichever path. The file need not exist. */
-  Optional<String> naming(Path file) {
+  Optional<String> naming(String image) {
+    Path file = Path.of(image);
     Path real = RealPath.followed(file.toString());
     return disks.entrySet().stream()
         .filter(guest -> guest.getValue().stream().anyMatch(disk -> leadsTo(disk, file, real)))

@@ -28,9 +28,9 @@ final class OwnWrites implements Closeable {
   /** When a copy last passed for the stream's own, and its pulse's time then. */
   private record Beat(long nanos, FileTime time) {}
 
-  private final Seed seed;
+  private final List<LentCopy> copies;
   private final Ticker clock;
-  private final List<Path> pulses;
+  private final List<Path> pulses = new ArrayList<>();
   private final Pulse pulse = new Pulse();
   private final Map<Path, Beat> beats = new HashMap<>();
 
@@ -40,11 +40,13 @@ final class OwnWrites implements Closeable {
   private boolean disowned;
   private long claims;
 
-  OwnWrites(Seed seed, Ticker clock) throws IOException {
-    this.seed = seed;
+  /** {@code copies} are those that are lent. */
+  OwnWrites(List<LentCopy> copies, Ticker clock) throws IOException {
+    this.copies = copies;
     this.clock = clock;
-    pulses = seed.lentTo() == 0 ? List.of() : seed.pulses();
-    for (Path file : pulses) {
+    for (LentCopy copy : copies) {
+      Path file = copy.pulse();
+      pulses.add(file);
       beats.put(file, new Beat(clock.read(), Files.getLastModifiedTime(file)));
     }
     pulse.start(pulses, this::mayTouch);
@@ -72,12 +74,10 @@ final class OwnWrites implements Closeable {
       if (restedAt == null && clock.read() - beat.nanos < LONG_GAP.toNanos()) {
         continue;
       }
-      Path image = seed.images().get(i).path();
-      FileTime written = Files.getLastModifiedTime(image);
+      FileTime written = copies.get(i).writtenAt();
       if (restedAt != null
           && !written.equals(restedAt.get(i))
-          && Pulse.hadEndedBy(
-              (FileTime) Files.getAttribute(image, "unix:ctime"), restedAt.get(i))) {
+          && Pulse.hadEndedBy(copies.get(i).changedAt(), restedAt.get(i))) {
         disowned = true;
         Files.setLastModifiedTime(file, NEVER);
       } else if (restedAt == null && Pulse.hadEndedBy(written, beat.time)) {
@@ -118,11 +118,11 @@ final class OwnWrites implements Closeable {
 
   /** All that was claimed up to that count has been flushed. */
   void rest(long flushed) throws IOException {
-    List<FileTime> times = new ArrayList<>(seed.writtenAt());
+    List<FileTime> times = LentCopy.writtenAt(copies);
     synchronized (this) {
       if (mayRest(flushed) && areOwn()) {
         restedAt = times;
-        seed.noteLastOwnWrites(times);
+        LentCopy.noteLastOwnWrites(copies, times);
       }
     }
   }

@@ -8,9 +8,7 @@ import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -163,7 +161,7 @@ public final class QemuDiskMoves implements DiskMoves {
             transfer.getSource().equals(folders.host())
                 ? DiskCopy::getFromStore
                 : DiskCopy::getStore)
-        .filter(folders.byStore()::containsKey)
+        .filter(folders.stores()::contains)
         .collect(toSet());
   }
 
@@ -177,7 +175,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
-    if (folders.byStore().isEmpty()) {
+    if (folders.stores().isEmpty()) {
       return List.of();
     }
     // Only a disk that can move needs current sizes, for which QEMU touches all its storage.
@@ -202,7 +200,7 @@ public final class QemuDiskMoves implements DiskMoves {
   @Override
   public synchronized Listing folders() {
     Listing.Builder all = Listing.newBuilder();
-    for (String store : folders.byStore().keySet()) {
+    for (String store : folders.stores()) {
       if (!looks.containsKey(store) || looks.get(store).isDone()) {
         looks.put(store, Workers.begin(() -> look(store)));
       }
@@ -232,15 +230,10 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   private Listing look(String store) throws IOException {
-    FileStore fileSystem = Files.getFileStore(folders.of(store));
-    long step = Math.max(1, fileSystem.getTotalSpace() / FREE_STEPS);
+    DiskFolder.Builder space = folders.images(store).space().setStore(store);
+    long step = Math.max(1, space.getSizeBytes() / FREE_STEPS);
     return Listing.newBuilder()
-        .addDiskFolders(
-            DiskFolder.newBuilder()
-                .setStore(store)
-                .setUnwritable(folders.unwritable(store).map(Path::toString).orElse(""))
-                .setSizeBytes(fileSystem.getTotalSpace())
-                .setFreeBytes(Math.max(0, DiskReceiver.usableBytes(fileSystem)) / step * step))
+        .addDiskFolders(space.setFreeBytes(space.getFreeBytes() / step * step))
         .addAllSetAside(shelf.list(store, known))
         .build();
   }
@@ -272,18 +265,16 @@ public final class QemuDiskMoves implements DiskMoves {
     List<OfferedDisk> offered = new ArrayList<>();
     for (Drive drive : drives) {
       String store = drive.disk().getStore();
-      Path image = Path.of(drive.disk().getPath()).normalize();
+      ImageStore images = folders.images(store);
+      String image = Path.of(drive.disk().getPath()).normalize().toString();
       if (attempt == NO_ATTEMPT) {
         var _ = shelf.placeFor(vm, attempt, offered.size(), store, image);
       } else {
         shelf.expect(vm, attempt, offered.size(), store, image, drive.disk().getDataBytes());
       }
       OfferedDisk.Builder disk =
-          OfferedDisk.newBuilder()
-              .setDisk(drive.disk())
-              .setFileSystem(folders.mountOf(store).type())
-              .setIsMounted(folders.isMounted(store))
-              .setPathInFolder(folders.pathIn(store, drive.disk().getPath()));
+          OfferedDisk.newBuilder().setDisk(drive.disk()).setPathInFolder(images.nameOf(image));
+      images.describe(disk);
       if (drive.qcow2() instanceof Qcow2Options options) {
         disk.setQcow2(options);
       }
@@ -364,9 +355,8 @@ public final class QemuDiskMoves implements DiskMoves {
     return locked(
         transfer.getVm(),
         () ->
-            Seed.read(Seed.file(transfer, folders))
-                .filter(seed -> seed.images().stream().allMatch(one -> Files.exists(one.path())))
-                .isEmpty());
+            !(Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed)
+                || seed.hasAny(folders, copy -> !copy.exists()));
   }
 
   @Override
@@ -404,11 +394,10 @@ public final class QemuDiskMoves implements DiskMoves {
     List<MovedDisk> moved = new ArrayList<>();
     for (OfferedDisk disk : offered) {
       String store = transfer.getDisks(moved.size()).getStore();
-      Path place = folders.place(store, disk.getPathInFolder());
-      folders.requireMounted(store, disk, hadCopies);
-      LentCopy.freeName(transfer.getVm(), store, place, folders);
-      requireFree(place);
-      if (moved.stream().anyMatch(earlierDisk -> earlierDisk.to().equals(place))) {
+      ImageStore images = folders.images(store);
+      String place = images.place(transfer.getVm(), disk, hadCopies);
+      requireFree(images, place);
+      if (moved.stream().anyMatch(earlierDisk -> earlierDisk.to().toString().equals(place))) {
         throw new IOException("two of its disks would both become %s: rename one".formatted(place));
       }
       if (others.naming(place).orElse(null) instanceof String other) {
@@ -416,10 +405,10 @@ public final class QemuDiskMoves implements DiskMoves {
             "its domain %s names %s too, and would start on this guest's disk"
                 .formatted(other, place));
       }
-      Seed.requireLinkable(transfer.getVm(), store, place, folders);
       GuestDisk original = disk.getDisk();
       moved.add(
-          new MovedDisk(original.getPath(), place, original.getFormat(), original.getSizeBytes()));
+          new MovedDisk(
+              original.getPath(), Path.of(place), original.getFormat(), original.getSizeBytes()));
     }
     receivers.remove(transfer.getVm());
     Seed seed =
@@ -430,7 +419,7 @@ public final class QemuDiskMoves implements DiskMoves {
       arriving.put(attempt, moved);
     }
     List<String> labels = moved.stream().map(disk -> "the copy " + disk.to()).toList();
-    var receiver = new DiskReceiver(transfer, attempt, seed, file, labels, onState);
+    var receiver = new DiskReceiver(transfer, attempt, seed, file, folders, labels, onState);
     receivers.put(transfer.getVm(), receiver);
     return receiver;
   }
@@ -440,8 +429,8 @@ public final class QemuDiskMoves implements DiskMoves {
     return (int) Files.getAttribute(requireNonNull(qemus.diskSocket(vm).getParent()), "unix:gid");
   }
 
-  private static void requireFree(Path place) throws IOException {
-    if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
+  private static void requireFree(ImageStore images, String place) throws IOException {
+    if (images.exists(place)) {
       throw new IOException("it already has a file " + place + ", which is not replaced");
     }
   }
@@ -475,10 +464,9 @@ public final class QemuDiskMoves implements DiskMoves {
       if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
           && seed.lentTo() == 0) {
         for (int i = 0; i < seed.places().size(); i++) {
-          requireFree(Path.of(seed.places().get(i)));
-          DiskReceiver.requireSpace(
-              Files.getFileStore(folders.of(seed.images().get(i).store())),
-              "the copy " + seed.places().get(i));
+          ImageStore images = folders.images(seed.images().get(i).store());
+          requireFree(images, seed.places().get(i));
+          DiskReceiver.requireSpace(images.room(), "the copy " + seed.places().get(i));
         }
       }
       return true;
@@ -499,9 +487,9 @@ public final class QemuDiskMoves implements DiskMoves {
           && seed.lentTo() != 0
           && !arriving.containsKey(seed.lentTo())
           && !isOpenIn(vm, seed)
-          && !seed.hasAny(copy -> ImageLocks.isOpen(copy.image()))) {
-        boolean own = !seed.hasAny(copy -> !copy.isAsNoted());
-        seed.unlink();
+          && !seed.isOpen(folders)) {
+        boolean own = !seed.hasAny(folders, copy -> !copy.isAsNoted());
+        seed.withdraw(folders);
         setAside(vm, seed.lentTo(), seed, file, own);
       }
     }
@@ -570,7 +558,7 @@ public final class QemuDiskMoves implements DiskMoves {
     String vm = attempt.getVm();
     Transfer transfer = attempt.getDisks();
     arriving.remove(attempt.getId());
-    if (!folders.byStore().containsKey(transfer.getDisks(0).getStore())) {
+    if (!folders.stores().contains(transfer.getDisks(0).getStore())) {
       return;
     }
     Path file = Seed.file(transfer, folders);
@@ -580,14 +568,14 @@ public final class QemuDiskMoves implements DiskMoves {
     Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
     // Only now does the note tell of a write that has failed.
     Seed seed = Seed.read(file).orElseThrow(() -> new NoSuchFileException(file.toString()));
-    boolean missing = seed.hasAny(copy -> !Folders.exists(copy.image()));
+    boolean missing = seed.hasAny(folders, copy -> !copy.exists());
     boolean written =
         writtenAt.isPresent() && !missing
-            ? !writtenAt.get().equals(seed.writtenAt())
-            : seed.hasAny(LentCopy::wasWrittenByOthers);
-    if (isOpenIn(vm, seed) || (written && seed.hasAny(LentCopy::wasWrittenByOthers))) {
+            ? !writtenAt.get().equals(LentCopy.writtenAt(seed.copies(folders)))
+            : seed.hasAny(folders, LentCopy::wasWrittenByOthers);
+    if (isOpenIn(vm, seed) || (written && seed.hasAny(folders, LentCopy::wasWrittenByOthers))) {
       leaveToOthers(vm, seed, file);
-    } else if (seed.hasAny(copy -> ImageLocks.staysOpen(copy.image()))) {
+    } else if (seed.hasAny(folders, LentCopy::staysOpen)) {
       if (!written) { // It may only be read, as by a backup.
         throw new IOException("another program has the copies %s open".formatted(seed.places()));
       }
@@ -596,8 +584,8 @@ public final class QemuDiskMoves implements DiskMoves {
       boolean own =
           !missing
               && !written
-              && (writtenAt.isPresent() || !seed.hasAny(copy -> !copy.isAsNoted()));
-      seed.unlink();
+              && (writtenAt.isPresent() || !seed.hasAny(folders, copy -> !copy.isAsNoted()));
+      seed.withdraw(folders);
       if (own && !mayHaveRun) {
         seed.returned(writtenAt.isPresent()).saved(file);
       } else {
@@ -611,9 +599,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private void leaveToOthers(String vm, Seed seed, Path file) throws IOException {
     LOG.warn("left the copies to whoever has used them vm={} images={}", vm, seed.places());
     for (Seed.Image image : seed.images()) {
-      if (image.lent().hasOtherName()) {
-        Files.delete(image.path());
-      }
+      folders.images(image.store()).disown(image);
     }
     setAside(vm, seed.lentTo(), seed, file, false);
   }
@@ -622,13 +608,13 @@ public final class QemuDiskMoves implements DiskMoves {
   private void setAside(String vm, long attempt, Seed seed, Path file, boolean own)
       throws IOException {
     for (Seed.Image image : seed.images()) {
-      if (Folders.exists(image.path())) {
+      if (image.lent(folders).exists()) {
         shelf.expect(
             vm,
             attempt,
             seed.images().indexOf(image),
             image.store(),
-            image.path(),
+            image.file(),
             image.sizeBytes());
       }
     }
@@ -638,8 +624,8 @@ public final class QemuDiskMoves implements DiskMoves {
         seed.images().stream().map(Seed.Image::store).collect(toSet()),
         OtherGuests.NONE,
         own ? Watch.UNBROKEN : Watch.BROKEN);
-    for (Path pulse : seed.pulses()) {
-      Files.deleteIfExists(pulse);
+    for (LentCopy copy : seed.copies(folders)) {
+      Files.deleteIfExists(copy.pulse());
     }
     Files.delete(file);
   }

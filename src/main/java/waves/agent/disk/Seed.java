@@ -1,27 +1,17 @@
 package waves.agent.disk;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.DiskMoves.Known;
-import waves.agent.storage.FileLocks;
-import waves.agent.storage.Subfolders;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
@@ -29,7 +19,7 @@ import waves.site.Json;
 
 /**
  * What a destination has noted of a transfer's copies. They have hidden names, so that nothing can
- * boot from them. An attempt links them to the guest's own names, and a link replaces no file.
+ * boot from them. An attempt publishes them under the guest's own names, which replaces no image.
  *
  * @param checkpoint see {@link Checkpoint}, or empty if the copies must be checked
  * @param filledTo before this position they hold data
@@ -41,14 +31,18 @@ record Seed(
   /** It stands while images are made or moved, so that no note speaks for half-made ones. */
   private static final Seed UNMADE = new Seed(List.of(), "", 0, 0, List.of());
 
-  /** One disk's copy. */
+  /**
+   * One disk's copy.
+   *
+   * @param file its hidden name in its {@link ImageStore}
+   */
   record Image(String vm, long transfer, String file, String store, String format, long sizeBytes) {
     Path path() {
       return Path.of(file);
     }
 
-    LentCopy lent() {
-      return new LentCopy(path());
+    LentCopy lent(Folders folders) throws IOException {
+      return new LentCopy(folders.images(store), file);
     }
 
     boolean couldBe(Image other) {
@@ -104,42 +98,39 @@ record Seed(
       if (!Drive.FORMATS.contains(disk.getFormat())) {
         throw new IOException("it makes no images of the format " + disk.getFormat());
       }
-      Path image = folders.makeHidden(store).resolve(prefix(transfer) + i);
       images.add(
           new Image(
               transfer.getVm(),
               transfer.getId(),
-              image.toString(),
+              folders.images(store).seedImage(prefix(transfer) + i),
               store,
               disk.getFormat(),
               disk.getSizeBytes()));
     }
     Path file = file(transfer, folders);
-    Seed found =
-        read(file).filter(own -> own.images.equals(images) && own.couldBe(images)).orElse(null);
-    if (found == null) {
-      found = takeOver(images, file, forgotten(folders, images.getFirst().store, known));
+    Seed found = read(file).filter(own -> own.images.equals(images)).orElse(null);
+    if (found == null || !found.couldBe(images, folders)) {
+      found = takeOver(images, file, forgotten(folders, images.getFirst().store, known), folders);
     }
-    if (found != null && found.readBack(file) instanceof Seed sound) {
+    if (found != null && found.readBack(file, folders) instanceof Seed sound) {
       return sound;
     }
     UNMADE.saved(file);
     for (int i = 0; i < images.size(); i++) {
-      Files.deleteIfExists(images.get(i).path());
-      ImageServer.create(images.get(i), offered.get(i), group);
+      folders.images(images.get(i).store).create(images.get(i), offered.get(i), group);
     }
     return new Seed(images, "", 0, 0, List.of()).saved(file);
   }
 
-  private static @Nullable Seed takeOver(List<Image> images, Path file, Map<Path, Seed> forgotten)
+  private static @Nullable Seed takeOver(
+      List<Image> images, Path file, Map<Path, Seed> forgotten, Folders folders)
       throws IOException {
     for (var entry : forgotten.entrySet()) {
       Seed old = entry.getValue();
-      if (old.lentTo == 0 && old.couldBe(images) && !old.isOpen()) {
+      if (old.lentTo == 0 && old.couldBe(images, folders) && !old.isOpen(folders)) {
         UNMADE.saved(file);
         for (int i = 0; i < images.size(); i++) {
-          Files.move(
-              old.images.get(i).path(), images.get(i).path(), StandardCopyOption.ATOMIC_MOVE);
+          folders.images(images.get(i).store).rename(old.images.get(i), images.get(i));
         }
         Files.delete(entry.getKey());
         return new Seed(images, "", old.filledTo, 0, List.of()).saved(file);
@@ -153,19 +144,20 @@ record Seed(
    * a page that it failed to write as if it were written, and tells no later process. Returns null
    * if their tables are damaged.
    */
-  private @Nullable Seed readBack(Path file) throws IOException {
-    if (isOpen()) { // Nothing keeps two programs from writing one raw image.
+  private @Nullable Seed readBack(Path file, Folders folders) throws IOException {
+    if (isOpen(folders)) { // Nothing keeps two programs from writing one raw image.
       throw new IOException("another program still has the copies of its disks open");
     }
     Seed seed = this;
     for (Image image : images) {
+      ImageStore store = folders.images(image.store);
       try {
-        Folders.sync(image.path());
+        store.sync(image);
       } catch (IOException lostWrite) {
         seed = unchecked().saved(file);
-        Folders.sync(image.path());
+        store.sync(image);
       }
-      ImageServer.dropCache(image);
+      store.dropCache(image);
     }
     for (Image image : images) {
       if (seed.checkpoint.isEmpty() && !ImageServer.hasSoundTables(image)) {
@@ -175,17 +167,17 @@ record Seed(
     return seed;
   }
 
-  private boolean isOpen() throws IOException {
-    FileLocks locks = FileLocks.read();
-    return hasAny(copy -> ImageLocks.isOpen(copy.image(), locks));
+  boolean isOpen(Folders folders) throws IOException {
+    return hasAny(folders, LentCopy::isOpen);
   }
 
-  /** libvirt may have left a copy to another owner, which is then of no use. */
-  private boolean couldBe(List<Image> wanted) {
-    return images.size() == wanted.size()
-        && IntStream.range(0, images.size())
-            .allMatch(i ->
-                images.get(i).couldBe(wanted.get(i)) && Files.isWritable(images.get(i).path()));
+  private boolean couldBe(List<Image> wanted, Folders folders) throws IOException {
+    boolean fits = images.size() == wanted.size();
+    for (int i = 0; fits && i < images.size(); i++) {
+      Image image = images.get(i);
+      fits = image.couldBe(wanted.get(i)) && folders.images(image.store).isUsable(image);
+    }
+    return fits;
   }
 
   @CanIgnoreReturnValue
@@ -205,15 +197,13 @@ record Seed(
         : new Seed(images, checkpoint, filledTo, lentTo, wanted).saved(file);
   }
 
-  List<Path> pulses() {
-    return images.stream().map(image -> image.lent().pulse()).toList();
-  }
-
-  /** See {@link LentCopy#noteLastOwnWrite}. The times are in the order of the images. */
-  void noteLastOwnWrites(List<FileTime> times) throws IOException {
-    for (int i = 0; i < times.size(); i++) {
-      images.get(i).lent().noteLastOwnWrite(times.get(i));
+  /** In the order of the images. */
+  List<LentCopy> copies(Folders folders) throws IOException {
+    List<LentCopy> copies = new ArrayList<>();
+    for (Image image : images) {
+      copies.add(image.lent(folders));
     }
+    return copies;
   }
 
   /** A question about one copy. */
@@ -221,9 +211,9 @@ record Seed(
     boolean holdsFor(LentCopy copy) throws IOException;
   }
 
-  boolean hasAny(Test test) throws IOException {
+  boolean hasAny(Folders folders, Test test) throws IOException {
     for (Image image : images) {
-      if (test.holdsFor(image.lent())) {
+      if (test.holdsFor(image.lent(folders))) {
         return true;
       }
     }
@@ -232,73 +222,31 @@ record Seed(
 
   /** Puts the copies where an attempt's guest will open them. */
   Seed lend(Path file, long attempt, Folders folders) throws IOException {
-    for (Path pulse : pulses()) {
-      Folders.save(pulse, Map.of());
+    for (LentCopy copy : copies(folders)) {
+      Folders.save(copy.pulse(), Map.of());
+      copy.noteLastOwnWrite(copy.writtenAt());
     }
-    noteLastOwnWrites(writtenAt());
     Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {
-      Path place = Path.of(places.get(i));
-      Subfolders.make(requireNonNull(place.getParent()));
-      Files.createLink(place, images.get(i).path());
-      folders.syncName(images.get(i).store, place);
+      folders.images(images.get(i).store).publish(images.get(i), places.get(i));
     }
     return lent;
   }
 
-  /** Throws if a copy could not be given that name, which it tries with an empty file. */
-  static void requireLinkable(String vm, String store, Path place, Folders folders)
-      throws IOException {
-    Path folder = requireNonNull(place.getParent());
-    while (!Folders.exists(folder)) {
-      folder = requireNonNull(folder.getParent());
-    }
-    String trial = "trial-" + Folders.key(vm);
-    Path file = Files.write(folders.makeHidden(store).resolve(trial), new byte[0]);
-    Path link = folders.hiddenIn(folder, trial);
-    try {
-      Files.deleteIfExists(link);
-      Files.delete(Files.createLink(link, file));
-    } catch (FileSystemException e) {
-      if (e instanceof AccessDeniedException && !folder.equals(place.getParent())) {
-        return; // A control plane makes the guest's folder only when it prepares the move.
-      }
-      throw new IOException(
-          "it cannot link a copy into %s (%s): the agent must be able to write that folder, and it must be on the mount of %s, with hard links"
-              .formatted(
-                  folder,
-                  requireNonNullElse(e.getReason(), "Permission denied"),
-                  folders.of(store)),
-          e);
-    } finally {
-      Files.delete(file);
-    }
-  }
-
-  /** Takes the guest's names away from the copies, and leaves any other file of such a name. */
-  void unlink() throws IOException {
+  /** Takes the guest's names away from the copies, and leaves any other image of such a name. */
+  void withdraw(Folders folders) throws IOException {
     for (int i = 0; i < places.size(); i++) {
-      Path place = Path.of(places.get(i));
-      if (hasName(i)) {
-        Files.delete(place);
-      }
-      Folders.syncParent(place);
+      folders.images(images.get(i).store).withdraw(images.get(i), places.get(i));
     }
   }
 
   /** A guest that landed on a copy with only its hidden name would lose its disk with the seed. */
-  void requireNames() throws IOException {
+  void requireNames(Folders folders) throws IOException {
     for (int i = 0; lentTo != 0 && i < places.size(); i++) {
-      if (!hasName(i)) {
+      if (!folders.images(images.get(i).store).isPublished(images.get(i), places.get(i))) {
         throw new IOException("the copy %s was removed or replaced".formatted(places.get(i)));
       }
     }
-  }
-
-  private boolean hasName(int disk) throws IOException {
-    Path place = Path.of(places.get(disk));
-    Path image = images.get(disk).path();
-    return !Files.notExists(place) && Folders.exists(image) && Files.isSameFile(place, image);
   }
 
   /** To be checked by hashes. */
@@ -309,13 +257,5 @@ record Seed(
   /** No longer lent. {@code trusted} says that nothing but the agent has written the copies. */
   Seed returned(boolean trusted) {
     return new Seed(images, trusted ? checkpoint : "", filledTo, 0, places);
-  }
-
-  List<FileTime> writtenAt() throws IOException {
-    List<FileTime> times = new ArrayList<>();
-    for (Image image : images) {
-      times.add(Files.getLastModifiedTime(image.path()));
-    }
-    return times;
   }
 }

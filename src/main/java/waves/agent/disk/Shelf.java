@@ -1,30 +1,27 @@
 package waves.agent.disk;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.ImageStore.Status;
 import waves.agent.hypervisor.DiskMoves.Known;
-import waves.agent.storage.FileLocks;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.SetAside;
 import waves.site.Json;
@@ -37,7 +34,6 @@ import waves.site.Json;
 record Shelf(Folders folders) {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
   private static final String NOTE = ".json";
-  private static final int STICKY = 01000;
 
   /** The targets of links are numbered from here, beyond any guest's disks. */
   private static final int TARGETS = 100_000;
@@ -45,7 +41,7 @@ record Shelf(Folders folders) {
   /**
    * An image that an attempt may leave unused.
    *
-   * @param inode tells it from a later file of the same name
+   * @param inode its {@linkplain ImageStore.Status#identity identity}
    * @param mostBytes that it can take, which for a sparse image is far less than its length
    * @param writtenEpochNs when it was last written before it was set aside, or 0 if that is unknown
    * @param kept see {@link SetAside#getKept}
@@ -69,91 +65,42 @@ record Shelf(Folders folders) {
           vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept || doubtful);
     }
 
-    private boolean isMeantBy(DeleteDisks order) throws IOException {
-      return vm.equals(order.getVm())
-          && attempt == order.getAttempt()
+    private boolean isMeantBy(DeleteDisks order, Status aside) {
+      return attempt == order.getAttempt()
           && (!kept || order.getEvenIfKept())
           && List.of("", to).contains(order.getPath())
-          && List.of(0L, lastWrite(Path.of(to))).contains(order.getWrittenEpochNs());
+          && List.of(0L, aside.writtenEpochNs()).contains(order.getWrittenEpochNs());
     }
 
-    private boolean isSpare(FileLocks locks) throws IOException {
-      Path image = Path.of(to);
-      return Folders.exists(image)
-          && !ImageLocks.isOpen(image, locks)
-          && (writtenEpochNs == 0 || lastWrite(image) <= writtenEpochNs);
-    }
-  }
-
-  /**
-   * Where an image would be set aside, which it tries with an empty file. One that is on another
-   * mount than the hidden folder stays in its own folder. It throws if the agent could not move it.
-   */
-  Path placeFor(String vm, long attempt, int index, String store, Path image) throws IOException {
-    Path folder = requireNonNull(image.getParent());
-    Path hidden = folders.makeHidden(store);
-    String name = freeName(hidden, folder, prefix(vm, attempt) + index);
-    String trial = "trial-" + Folders.key(vm);
-    Path tried = folders.hiddenIn(folder, trial);
-    try {
-      if (!mayRename(owner(Files.write(tried, new byte[0])), image, folder)) {
-        Files.delete(tried);
-        throw new IOException(
-            "its source's agent could not set %s aside: take the sticky bit off that folder"
-                .formatted(image));
-      }
-      Files.delete(Files.move(tried, hidden.resolve(trial), ATOMIC_MOVE));
-      return hidden.resolve(name);
-    } catch (AtomicMoveNotSupportedException otherMount) {
-      Files.delete(tried);
-      return folders.hiddenIn(folder, name);
-    } catch (AccessDeniedException e) {
-      throw new IOException(
-          "its source's agent could not set %s aside: let it write that folder".formatted(image),
-          e);
+    /** The image's status, if it is set aside and nobody has used it since. */
+    private Optional<Status> spareIn(ImageStore images) throws IOException {
+      return images.find(to).orElse(null) instanceof Status aside
+              && !images.isOpen(to)
+              && (writtenEpochNs == 0 || aside.writtenEpochNs() <= writtenEpochNs)
+          ? Optional.of(aside)
+          : Optional.empty();
     }
   }
 
-  /** Wiped schedulers count attempts from 1 again. */
-  private String freeName(Path hidden, Path folder, String name) throws IOException {
-    return Folders.exists(hidden.resolve(name)) || Folders.exists(folders.hiddenIn(folder, name))
-        ? freeName(hidden, folder, name + "+")
-        : name;
-  }
-
-  private static boolean mayRename(int user, Path image, Path folder) throws IOException {
-    return ((int) Files.getAttribute(folder, "unix:mode") & STICKY) == 0
-        || List.of(0, owner(folder.toRealPath()), owner(image)).contains(user);
-  }
-
-  private static int owner(Path file) throws IOException {
-    return (int) Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS);
+  /** Where an image would be set aside. It throws if the agent could not move it there. */
+  String placeFor(String vm, long attempt, int index, String store, String image)
+      throws IOException {
+    return folders.images(store).asideImage(vm, prefix(vm, attempt) + index, image);
   }
 
   /** It changes no image. A link's target goes with it, if that is in the same store. */
-  void expect(String vm, long attempt, int index, String store, Path image, long mostBytes)
+  void expect(String vm, long attempt, int index, String store, String image, long mostBytes)
       throws IOException {
-    Path to = placeFor(vm, attempt, index, store, image);
+    String to = placeFor(vm, attempt, index, store, image);
+    Status now = folders.images(store).status(image);
     save(
         new Entry(
-            vm,
-            attempt,
-            store,
-            image.toString(),
-            inode(image),
-            to.toString(),
-            mostBytes,
-            Files.getLastModifiedTime(image).to(TimeUnit.NANOSECONDS),
-            false));
-    if (Files.isSymbolicLink(image)) {
-      Path folder = folders.of(store);
-      Path target = folder.resolve(folder.toRealPath().relativize(image.toRealPath()));
-      if (folders.storeOf(target.toString()).equals(Optional.of(store))) {
-        try {
-          expect(vm, attempt, TARGETS + index, store, target, mostBytes);
-        } catch (IOException e) {
-          LOG.warn("the target of a link will stay vm={} cause=\"{}\"", vm, e.getMessage());
-        }
+            vm, attempt, store, image, now.identity(), to, mostBytes, now.writtenEpochNs(), false));
+    if (folders.images(store).linkTarget(image).orElse(null) instanceof String target) {
+      try {
+        expect(vm, attempt, TARGETS + index, store, target, mostBytes);
+      } catch (IOException e) {
+        LOG.warn("the target of a link will stay vm={} cause=\"{}\"", vm, e.getMessage());
       }
     }
   }
@@ -171,7 +118,7 @@ record Shelf(Folders folders) {
     Stopwatch sinceLastRound = Stopwatch.createStarted();
     for (var note : notes(vm, attempt, stores).entrySet()) {
       Entry entry = note.getValue();
-      long epochNs = Files.getLastModifiedTime(Path.of(entry.from)).to(TimeUnit.NANOSECONDS);
+      long epochNs = folders.images(entry.store).status(entry.from).writtenEpochNs();
       // A store that hung meanwhile may have given somebody else time to write.
       if (epochNs != entry.writtenEpochNs && sinceLastRound.elapsed().compareTo(Pulse.SLACK) < 0) {
         Folders.save(note.getKey(), entry.writtenAt(epochNs));
@@ -200,9 +147,12 @@ record Shelf(Folders folders) {
     notes.sort(Comparator.comparing(note -> !Files.isSymbolicLink(Path.of(note.getValue().from))));
     for (var note : notes) {
       Entry entry = note.getValue();
-      Path from = Path.of(entry.from);
-      Path to = Path.of(entry.to);
-      if (!Folders.exists(to) && !Files.notExists(from) && inode(from) == entry.inode) {
+      ImageStore images = folders.images(entry.store);
+      String from = entry.from;
+      String to = entry.to;
+      if (!images.exists(to)
+          && dataOf(from, images) instanceof Status now
+          && now.identity() == entry.inode) {
         if (others.naming(from).orElse(null) instanceof String other) {
           LOG.warn(
               "left an image to another guest that names it vm={} other={} image={}",
@@ -210,50 +160,51 @@ record Shelf(Folders folders) {
               other,
               from);
           continue;
-        } else if (isInUseAgain(entry, note.getKey())) {
+        } else if (isInUseAgain(entry, now, note.getKey())) {
           LOG.warn("left an image that is open or has been written since vm={} image={}", vm, from);
           continue;
         }
-        entry = entry.keptIf(isDoubtful(entry, note.getKey(), watch));
-        Folders.save(note.getKey(), entry.writtenAt(lastWrite(from)));
-        Files.move(from, to, ATOMIC_MOVE);
+        entry = entry.keptIf(isDoubtful(entry, images.status(from), note.getKey(), watch));
+        Folders.save(
+            note.getKey(), entry.writtenAt(images.find(from).orElse(now).writtenEpochNs()));
+        images.setAside(from, to);
         LOG.info(
             "set aside vm={} attempt={} from={} to={} kept={}", vm, attempt, from, to, entry.kept);
       }
-      // The new name comes first, so that a power cut leaves one name or both.
-      Folders.syncParent(to);
-      if (Files.exists(from) && Files.exists(to) && Files.isSameFile(from, to)) {
-        Files.delete(from);
-      }
-      Folders.syncParent(from);
+      images.finishSettingAside(from, to);
     }
     forgetExpected(vm, attempt, stores);
   }
 
+  /** Null if there is no such image, or it is a link that leads nowhere. */
+  private static @Nullable Status dataOf(String image, ImageStore images) throws IOException {
+    try {
+      return images.status(image);
+    } catch (NoSuchFileException none) {
+      return null;
+    }
+  }
+
   /** {@code cp -p} sets the time of a write back, but not that of the change. */
-  private static boolean isDoubtful(Entry entry, Path note, Watch watch) throws IOException {
-    Path image = Path.of(entry.from);
+  private static boolean isDoubtful(Entry entry, Status now, Path note, Watch watch)
+      throws IOException {
     return watch == Watch.BROKEN
-        || (Files.getLastModifiedTime(image).to(TimeUnit.NANOSECONDS) != entry.writtenEpochNs
-            && (watch == Watch.RESTARTED
-                || Pulse.hadEndedBy((FileTime) Files.getAttribute(image, "unix:ctime"), note)));
+        || (now.writtenEpochNs() != entry.writtenEpochNs
+            && (watch == Watch.RESTARTED || Pulse.hadEndedBy(now.changed(), note)));
   }
 
   /** The move may be days old. Its {@link Pulse} has touched the note. */
-  private boolean isInUseAgain(Entry entry, Path note) throws IOException {
-    Path image = Path.of(entry.from);
-    if (image.startsWith(folders.hidden(entry.store))) {
+  private boolean isInUseAgain(Entry entry, Status now, Path note) throws IOException {
+    if (Path.of(entry.from).startsWith(folders.hidden(entry.store))) {
       return false;
     }
-    FileTime written = Files.getLastModifiedTime(image);
-    return (written.to(TimeUnit.NANOSECONDS) != entry.writtenEpochNs
-            && Pulse.hadEndedBy(written, note))
-        || ImageLocks.staysOpen(image);
+    return (now.writtenEpochNs() != entry.writtenEpochNs && Pulse.hadEndedBy(now.written(), note))
+        || folders.images(entry.store).staysOpen(entry.from);
   }
 
   void forgetExpected(String vm, long attempt, Collection<String> stores) throws IOException {
     for (var note : notes(vm, attempt, stores).entrySet()) {
-      if (!Folders.exists(Path.of(note.getValue().to))) {
+      if (!folders.images(note.getValue().store).exists(note.getValue().to)) {
         Files.delete(note.getKey());
       }
     }
@@ -265,24 +216,26 @@ record Shelf(Folders folders) {
    * @param isNamed whether some guest names an image. That one leaves the shelf and is kept, or the
    *     order would stand until the guest had stopped
    */
-  void delete(DeleteDisks order, String store, Known known, Predicate<Path> isNamed)
+  void delete(DeleteDisks order, String store, Known known, Predicate<String> isNamed)
       throws IOException {
-    FileLocks locks = FileLocks.read();
+    Map<String, ImageStore> views = new HashMap<>();
     for (var note : withForgottenSeeds(store, known).entrySet()) {
       boolean ordered = false;
       boolean needed = false;
       for (Entry entry : note.getValue()) {
-        Path image = Path.of(entry.to);
-        if (!entry.isSpare(locks) || !entry.isMeantBy(order)) {
-          needed |= Folders.exists(image);
+        ImageStore images = view(entry.store, views);
+        String image = entry.to;
+        if (!entry.vm.equals(order.getVm())
+            || entry.spareIn(images).filter(aside -> entry.isMeantBy(order, aside)).isEmpty()) {
+          needed |= images.exists(image);
           continue;
         }
         ordered = true;
-        Files.deleteIfExists(new LentCopy(image).pulse());
-        if (isNamed.test(image) || ImageLocks.isLockedInItsStore(image)) {
+        Files.deleteIfExists(images.pulseOf(image));
+        if (isNamed.test(image) || folders.images(entry.store).isOpen(image)) {
           LOG.warn("kept an image that a guest names, as no longer set aside image={}", image);
         } else {
-          Files.delete(image);
+          images.delete(image);
           LOG.info("deleted vm={} attempt={} image={}", entry.vm, entry.attempt, image);
         }
       }
@@ -295,27 +248,31 @@ record Shelf(Folders folders) {
   List<SetAside> list(String store, Known known) throws IOException {
     List<Entry> entries =
         withForgottenSeeds(store, known).values().stream().flatMap(List::stream).toList();
-    if (entries.isEmpty()) {
-      return List.of();
-    }
-    FileLocks locks = FileLocks.read();
     List<SetAside> all = new ArrayList<>();
+    Map<String, ImageStore> views = new HashMap<>();
     for (Entry entry : entries) {
-      if (entry.isSpare(locks)) {
-        long lengthBytes = (long) Files.getAttribute(Path.of(entry.to), "size", NOFOLLOW_LINKS);
+      if (entry.spareIn(view(entry.store, views)).orElse(null) instanceof Status aside) {
         all.add(
             SetAside.newBuilder()
                 .setVm(entry.vm)
                 .setAttempt(entry.attempt)
                 .setPath(entry.to)
-                .setBytes(Math.min(entry.mostBytes, lengthBytes))
+                .setBytes(Math.min(entry.mostBytes, aside.lengthBytes()))
                 .setStore(store)
                 .setKept(entry.kept)
-                .setWrittenEpochNs(lastWrite(Path.of(entry.to)))
+                .setWrittenEpochNs(aside.writtenEpochNs())
                 .build());
       }
     }
     return all;
+  }
+
+  /** A forgotten seed may have copies in several stores. */
+  private ImageStore view(String store, Map<String, ImageStore> views) throws IOException {
+    if (!views.containsKey(store)) {
+      views.put(store, folders.images(store).forListing());
+    }
+    return requireNonNull(views.get(store));
   }
 
   /** By their notes. A forgotten seed has its transfer in place of an attempt. */
@@ -354,13 +311,5 @@ record Shelf(Folders folders) {
 
   private static String prefix(String vm, long attempt) {
     return "aside-" + Folders.key(vm) + "-" + attempt + ".";
-  }
-
-  private static long inode(Path file) throws IOException {
-    return (long) Files.getAttribute(file, "unix:ino");
-  }
-
-  private static long lastWrite(Path file) throws IOException {
-    return Files.getLastModifiedTime(file, NOFOLLOW_LINKS).to(TimeUnit.NANOSECONDS);
   }
 }

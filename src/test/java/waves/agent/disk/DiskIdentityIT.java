@@ -311,12 +311,12 @@ final class DiskIdentityIT {
   void anotherHostOfTheStoreFreesTheNameOfACopyThatNobodyHasUsed() throws IOException {
     pair.copy(2);
     var other = new Folders(Map.of("nfs", folder.resolve("b")), "c");
-    LentCopy.freeName(DiskPair.VM, "nfs", pair.image("b", 0), other);
+    new FileImages(other, "nfs").freeName(DiskPair.VM, pair.image("b", 0));
     assertThat(pair.image("b", 0)).doesNotExist();
 
     writeLater(pair.image("b", 1));
     assertThatIOException()
-        .isThrownBy(() -> LentCopy.freeName(DiskPair.VM, "nfs", pair.image("b", 1), other))
+        .isThrownBy(() -> new FileImages(other, "nfs").freeName(DiskPair.VM, pair.image("b", 1)))
         .withMessageContaining("an earlier move left");
     assertThat(pair.image("b", 1)).exists();
   }

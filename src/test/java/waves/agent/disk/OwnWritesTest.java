@@ -11,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,12 +25,14 @@ final class OwnWritesTest {
 
   @BeforeEach
   void lend(@TempDir Path folder) throws IOException {
-    copy = new LentCopy(Files.writeString(folder.resolve("image"), "data"));
+    copy =
+        new LentCopy(
+            new Folders(Map.of("", folder), "a").images(""),
+            Files.writeString(folder.resolve("image"), "data").toString());
     Files.writeString(copy.pulse(), "{}");
-    var image = new Seed.Image("vm", 1, copy.image().toString(), "", "raw", 4);
     own =
         new OwnWrites(
-            new Seed(List.of(image), "", 0, 2, List.of()),
+            List.of(copy),
             new Ticker() {
               @Override
               public long read() {
@@ -47,7 +50,8 @@ final class OwnWritesTest {
   /** No beat comes between the write and the end of the gap. */
   private boolean claimsAfterAWriteInAGapOf(Duration gap) throws IOException {
     synchronized (own) {
-      Files.setLastModifiedTime(copy.image(), FileTime.from(Instant.now().plusSeconds(600)));
+      Files.setLastModifiedTime(
+          Path.of(copy.image()), FileTime.from(Instant.now().plusSeconds(600)));
       nanos.addAndGet(gap.toNanos());
       return own.claim();
     }
@@ -82,9 +86,9 @@ final class OwnWritesTest {
   @Test
   void aStoreMayCorrectTheTimeOfTheLastWrite() throws IOException {
     Instant written = Instant.now().plusSeconds(600);
-    Files.setLastModifiedTime(copy.image(), FileTime.from(written));
+    Files.setLastModifiedTime(Path.of(copy.image()), FileTime.from(written));
     own.rest(own.claims());
-    Files.setLastModifiedTime(copy.image(), FileTime.from(written.plusMillis(3)));
+    Files.setLastModifiedTime(Path.of(copy.image()), FileTime.from(written.plusMillis(3)));
     assertThat(own.claim()).isTrue();
   }
 

@@ -47,7 +47,7 @@ final class ShelfTest {
     var shelf = new Shelf(new Folders(Map.of("", folder), "a"));
     Path image = folder.resolve("image");
     for (String content : List.of("first", "second")) {
-      shelf.expect("vm", 2, 0, "", Files.writeString(image, content), Long.MAX_VALUE);
+      shelf.expect("vm", 2, 0, "", Files.writeString(image, content).toString(), Long.MAX_VALUE);
       shelf.take("vm", 2, List.of(""), OtherGuests.NONE, Shelf.Watch.UNBROKEN);
       assertThat(image).doesNotExist();
     }
@@ -63,7 +63,8 @@ final class ShelfTest {
     Path closed = folder.resolve("closed");
     Files.createDirectories(shelf.folders().hiddenIn(closed, "trial-" + Folders.key("vm")));
     Path target = Files.createFile(closed.resolve("target"));
-    shelf.expect("vm", 2, 0, "", Files.createSymbolicLink(folder.resolve("image"), target), 1);
+    shelf.expect(
+        "vm", 2, 0, "", Files.createSymbolicLink(folder.resolve("image"), target).toString(), 1);
     shelf.take("vm", 2, List.of(""), OtherGuests.NONE, Shelf.Watch.UNBROKEN);
     assertThat(folder.resolve("image")).doesNotExist();
     assertThat(target).exists();

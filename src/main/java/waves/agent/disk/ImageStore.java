@@ -1,0 +1,157 @@
+package waves.agent.disk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import waves.control.proto.DiskFolder;
+import waves.control.proto.OfferedDisk;
+
+/**
+ * One store's images, as this host reaches them. There is an implementation for each kind of
+ * storage, and it only keeps images. {@link Seed}, {@link LentCopy} and {@link Shelf} decide when
+ * that is safe, and keep their notes in the store's {@linkplain Folders#hidden hidden folder}.
+ *
+ * <p>An image is known by a string that only its store interprets, such as a file's path. Any
+ * method may wait for as long as the storage hangs.
+ */
+interface ImageStore {
+  /**
+   * What the storage says of an image. For a symbolic link, it is of the link itself.
+   *
+   * @param identity tells the image from a later one of the same name
+   * @param written when its data was last written
+   * @param changed the same, except that no program can set it back
+   */
+  record Status(long identity, FileTime written, FileTime changed, long lengthBytes) {
+    long writtenEpochNs() {
+      return written.to(TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** A check that is cheap enough to repeat after every few MiB of a copy. */
+  interface Room {
+    boolean isLeft() throws IOException;
+  }
+
+  // Identifying images.
+
+  /** The image that a leaf of QEMU's block graph has open, if that is in this store. */
+  Optional<String> imageOf(JsonNode leaf);
+
+  /** Whether this name is one of the store's, whether or not such an image exists. */
+  boolean holds(String image);
+
+  /** The image's name within the store, which its copy gets in another store. */
+  String nameOf(String image) throws IOException;
+
+  /** Empty only if there is surely no such image. */
+  Optional<Status> find(String image) throws IOException;
+
+  default boolean exists(String image) throws IOException {
+    return find(image).isPresent();
+  }
+
+  /** The status of the image's data, at the end of any links. */
+  default Status status(String image) throws IOException {
+    return find(image).orElseThrow(() -> new NoSuchFileException(image));
+  }
+
+  /** The image in this store that a symbolic link leads to. It is empty for any other image. */
+  default Optional<String> linkTarget(String image) throws IOException {
+    return Optional.empty();
+  }
+
+  /** Whether any program has the image open, on any host that the storage knows of. */
+  boolean isOpen(String image) throws IOException;
+
+  /** The same store, for one look at many images, which may share what it reads of their locks. */
+  default ImageStore forListing() throws IOException {
+    return this;
+  }
+
+  /** Whether the image is open even after the time that an ending QEMU needs to close it. */
+  boolean staysOpen(String image) throws IOException;
+
+  /** The store's size and free space, for listings. */
+  DiskFolder.Builder space() throws IOException;
+
+  Room room() throws IOException;
+
+  /** Adds what a destination must know of the store that a disk leaves. */
+  void describe(OfferedDisk.Builder disk) throws IOException;
+
+  // Creating and opening copies.
+
+  /** The image that a seed of this name has. No guest's definition names it. */
+  String seedImage(String name) throws IOException;
+
+  /**
+   * Makes an empty copy, in place of any earlier one of that seed.
+   *
+   * @param group the one that the agent shares with QEMU
+   */
+  void create(Seed.Image copy, OfferedDisk original, int group) throws IOException;
+
+  /** Whether the copy exists, and the agent may write it. */
+  boolean isUsable(Seed.Image copy) throws IOException;
+
+  /** Gives a forgotten seed's copy to a new seed. */
+  void rename(Seed.Image copy, Seed.Image to) throws IOException;
+
+  /** Throws if the storage has lost a write to the copy. A second call then passes. */
+  void sync(Seed.Image copy) throws IOException;
+
+  /** Has this host forget what it has cached of the copy and flushed. */
+  void dropCache(Seed.Image copy) throws IOException;
+
+  /** Starts a server that writes the copy. {@code label} names the copy in errors. */
+  ImageServer open(Seed.Image copy, String label) throws IOException;
+
+  /** The file in which the agent notes, for a copy that is lent, that it still watches it. */
+  Path pulseOf(String image) throws IOException;
+
+  // Publishing a copy under its guest's own name for it.
+
+  /**
+   * The name under which an arriving guest will open a disk. It throws if the store could not give
+   * a copy that name, for any reason but that an image has it.
+   *
+   * @param hadCopies the store has had copies of this disk before
+   */
+  String place(String vm, OfferedDisk disk, boolean hadCopies) throws IOException;
+
+  /** It never replaces an image, and its effect outlasts a power cut. */
+  void publish(Seed.Image copy, String place) throws IOException;
+
+  boolean isPublished(Seed.Image copy, String place) throws IOException;
+
+  /** Takes the guest's name away from the copy, and leaves any other image of that name. */
+  void withdraw(Seed.Image copy, String place) throws IOException;
+
+  /** Leaves a copy that is published to the guest, so that it is no longer the seed's. */
+  void disown(Seed.Image copy) throws IOException;
+
+  // Setting aside and deleting.
+
+  /**
+   * What an image would be called once it is set aside. The last part of that, after any slash,
+   * contains {@code name}. It changes no image, and throws if the agent could not set this one
+   * aside.
+   */
+  String asideImage(String vm, String name, String image) throws IOException;
+
+  /** Moves an image to where no guest's definition names it. */
+  void setAside(String image, String aside) throws IOException;
+
+  /** Completes a {@link #setAside} that a power cut may have interrupted, or does nothing. */
+  void finishSettingAside(String image, String aside) throws IOException;
+
+  /**
+   * Deletes an image that is set aside, or a seed's copy. One that is published stays its guest's.
+   */
+  void delete(String image) throws IOException;
+}
