@@ -1,18 +1,17 @@
-# A group follows a booted member into a rack that was called safe
+# A group followed a booted member into a rack that was called safe
 
-**Open.** Found by `bench/faults --mixed 88200139`, at f27cda07. No scripted test shows it yet, and no fix was tried.
+**Fixed. Found by** three trials of `bench/faults`, each with a cause of its own. They were traced with the `rows` lines that a trial's transcript now has, which show each change of a VM's rows and goal.
 
-A group of three had been evacuated, and one member then died with its host. The group was asked to move back, and `cancel --all` called that off.
-Rack ra-003 was then called safe. Three seconds later the dead member's tenant booted it on a host of that rack, and the next read rightly no longer called the rack safe.
+| trial | what happened | cause | rule now |
+| --- | --- | --- | --- |
+| mixed 88200139 at f27cda07 | After `cancel --all`, a dead member was booted in the evacuated hall, in a safe rack. Both mates were sent to that hall with no command. | A drain had once moved that member within the other hall. Its row kept only the host that it had left, so after the boot it looked as if that drain had taken it across, and a group follows such a member. | The row also has the hall to which the drain took the VM, and a member leads its group only while it is there. |
+| drains 89110056 at 9758d54c | A group rightly followed a member that was booted where a drain was to take it, but one mate was sent to a host whose rack had been called safe. | That host was declared off. Old files then listed its dead guest again, so it did not count as empty when the evacuation was cancelled, and was not closed. | A guest that only files say runs again keeps no host open. When a group follows with no command behind it, a host whose guests have all turned up is closed too, since it may have been safe before their boot. |
+| drains 89110029 at 9758d54c | One member of a staged group had crossed to hall c when another was booted in hall b. The rest went to b, and the first moved twice. | Of the allowed halls that held a member, the group took the first. | A hall to which a move has taken a member comes first. |
 
-The group was now split. Within 0.2 s, and with no command, the leader began to copy both mates into the evacuated hall, one of them to that very host.
-An operator who had acted on the earlier answer would have cut the power of that copy's destination.
+The first guess about 88200139 was wrong: the cancel had ended the dead member's part in the return, as it should.
 
-The audit lets a split group take a guest back only to the host on which that guest itself was booted, so `safe-racks` fails.
-The mates should go to hosts outside racks that have been called safe, or the booted member should follow them. Why the ledger chose this direction after the cancel was not read.
+**Test.** `BootedMembersTest`. Each of its four cases fails at 01ca5cef.
 
-At 1fcaf805 the trace has a `return` from several halls at 50.7 s, `cancel --all` at 52.6 s, the boot on a-0007 at 56.0 s, and at 56.2 s one `Admit` of both mates, staged.
-No entry in between turns the group. So the goals are derived from the boot's `Reconcile`. The place to begin is whether the cancel leaves the dead member's part in the return standing.
+**Cost.** Mates that follow a member which was moved by hand into the hall that is being emptied may now be blocked, until `cordon --undo` opens a host. Their reason says so.
 
-The same trial fails `durable` for two later attempts of one mate towards that hall. They came after a `move --back` of the booted member, which had died again, and after files had changed the targets.
-Whether the product or the audit is wrong about those is not known.
+**What is left.** A drain's move that a release up to 7eb84657 recorded has no hall, so the first cause stands for it until the VM's next move.

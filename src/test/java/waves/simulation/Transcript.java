@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.rows.VmState;
 import waves.planner.api.ClusterView;
 import waves.planner.api.Directives;
 import waves.planner.api.Dispatcher;
@@ -30,6 +32,8 @@ final class Transcript implements Parts {
   private final Parts parts;
   private final List<String> lines = new ArrayList<>();
   private final Map<String, String> whys = new HashMap<>();
+  private final Map<String, String> states = new HashMap<>();
+  private @Nullable Simulation simulation;
   private @Nullable Scene scene;
   private int evidenceShown;
 
@@ -47,6 +51,7 @@ final class Transcript implements Parts {
   }
 
   void follow(Simulation simulation) {
+    this.simulation = simulation;
     scene = simulation.scene;
   }
 
@@ -118,8 +123,35 @@ final class Transcript implements Parts {
       if (!DULL.contains(method)) {
         note(node, method, args);
       }
+      if (method.equals("submit")) {
+        noteChangedRows();
+      }
       return passOn.get();
     };
+  }
+
+  /** Shows each VM whose rows or goal have changed in the leader's ledger since its last entry. */
+  private void noteChangedRows() {
+    Ledger ledger = simulation == null ? null : simulation.ledger();
+    if (ledger == null) {
+      return;
+    }
+    for (VmState vm : ledger.fleet().all()) {
+      List<Object> rows =
+          List.of(
+              vm.standing(),
+              String.valueOf(vm.goal()),
+              "keeps off " + vm.vm().rules().emptiedHosts(),
+              ledger.fleet().splits().stream()
+                  .filter(split -> split.getGroup().equals(vm.group()))
+                  .toList(),
+              vm.request(),
+              vm.observed());
+      String state = brief(rows);
+      if (!state.equals(states.put(vm.name(), state))) {
+        note(vm.name(), "rows", rows);
+      }
+    }
   }
 
   private void note(String node, String method, List<Object> args) {

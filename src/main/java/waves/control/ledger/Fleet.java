@@ -468,18 +468,23 @@ public final class Fleet {
   void keepEmptied() {
     scopes.keepEmpty(
         scopes.emptiedAfter(0, files).stream()
-            .filter(host -> residents(host).isEmpty() && scopes.isEvacuating(host(host)))
+            .filter(host -> mayBeEmpty(host) && scopes.isEvacuating(host(host)))
             .toList());
   }
 
-  /** The same for all the hall that is being emptied, when no command is behind a move into it. */
+  /** The same for all the hall that is being emptied, when no command is behind a move into it. A host whose guests have all turned up may have been called safe before they did, so it closes too. */
   void keepHallShut() {
     scopes.keepEmpty(
         racksToEmpty().values().stream()
             .map(Host::name)
-            .filter(host -> residents(host).isEmpty())
+            .filter(host -> get(residents(host)).stream().allMatch(vm -> vm.observed().getPresumed() || vm.journey().getTurnedUp()))
             .toList());
     followScopes();
+  }
+
+  /** Old files can list a VM that has ended on a host that was called safe, and may now be off. */
+  private boolean mayBeEmpty(String host) {
+    return residents(host).stream().allMatch(vm -> get(vm).observed().getPresumed());
   }
 
   /** Only for a command that names these hosts or their hall, or that swaps the halls. */

@@ -112,6 +112,8 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     return DrainedFrom.newBuilder()
         .setHost(movedBefore ? earlier.getHost() : attempt.getSource())
         .setDrain(drain)
+        .setToHall(
+            ledger.lastKnown(attempt.getDestination()) instanceof Host host ? host.hall() : "")
         .setWindowsFromEpochMs(
             drains.has(drain) ? drains.get(drain).getClock().getWindowsFromEpochMs() : 0)
         .build();
@@ -396,6 +398,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
         fleet.get(fleet.members(group)).stream().filter(VmState::present).toList();
     VmState ahead =
         members.stream()
+            .filter(this::isWhereADrainTookIt)
             .filter(vm ->
                 ledger.lastKnown(origin(vm).getHost()) instanceof Host left
                     && state.halls().contains(left.hall())
@@ -417,6 +420,12 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     String behind =
         state.halls().stream().filter(other -> !other.equals(hall)).findFirst().orElseThrow();
     fleet.groups().follow(group, behind, hall, origin(ahead).getWindowsFromEpochMs(), epochMs);
+  }
+
+  /** A VM that its tenant has since booted in another hall leads its group nowhere. */
+  private boolean isWhereADrainTookIt(VmState vm) {
+    String hall = origin(vm).getToHall();
+    return hall.isEmpty() || hall.equals(vm.host().hall());
   }
 
   /**

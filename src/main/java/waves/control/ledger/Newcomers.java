@@ -75,7 +75,8 @@ record Newcomers(Fleet fleet, Set<String> names) {
           before.name(),
           row -> {
             if (now.getStoppedForHallsList().contains(host.hall()) && !before.pending()) {
-              row.setDrainedFrom(now.getStoppedFor()).clearLeftApart();
+              row.setDrainedFrom(now.getStoppedFor().toBuilder().setToHall(host.hall()))
+.clearLeftApart();
             }
             row.clearStoppedFor().clearStoppedForHalls();
           });

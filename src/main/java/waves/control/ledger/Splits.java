@@ -328,12 +328,16 @@ final class Splits {
     Map<String, Absentee> absentees = new TreeMap<>();
     Set<String> halls = new TreeSet<>();
     Set<String> seenHalls = new TreeSet<>();
+    Set<String> reachedHalls = new TreeSet<>();
     Set<Claim> claims = new TreeSet<>(comparingLong(Claim::drain).thenComparing(Claim::crosses));
     for (VmState vm : members) {
       if (vm.present()) {
         halls.add(vm.host().hall());
         if (vm.confirmed()) {
           seenHalls.add(vm.host().hall());
+        }
+        if (split != null && vm.hasLeftAHost() && !vm.host().hall().equals(split.getFromHall())) {
+          reachedHalls.add(vm.host().hall());
         }
         claims.addAll(fleet.hostDrains().claims(vm.host(), cancelled, vm.request().getFullHall()));
       } else if (vm.keepsPlace()) {
@@ -364,6 +368,7 @@ final class Splits {
         List.copyOf(absentees.values()),
         halls.size() > 1 ? halls : Set.of(),
         halls.size() > 1 ? seenHalls : Set.of(),
+        halls.size() > 1 && kept != null ? reachedHalls : Set.of(),
         List.copyOf(claims),
         halls.size() > 1 && !claims.isEmpty()
             ? Set.copyOf(Sets.filter(halls, hall -> isAllEmptied(hall, claims)))

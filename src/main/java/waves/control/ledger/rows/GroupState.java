@@ -20,6 +20,7 @@ import waves.site.VmRules;
  * @param absentees the first in each hall
  * @param halls those in which its members run, if they are several
  * @param seenHalls those of them in which more than files say so
+ * @param reachedHalls those of them to which moves have taken a member ahead of the rest
  * @param claims those of host drains on any member, oldest first
  * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member
  * @param timed the rules of its members that have a window, and run or may be rebooting
@@ -32,13 +33,14 @@ public record GroupState(
     List<Absentee> absentees,
     Set<String> halls,
     Set<String> seenHalls,
+    Set<String> reachedHalls,
     List<Claim> claims,
     Set<String> emptiedHalls,
     List<VmRules> timed) {
   /** That of a group that runs whole in one hall, and of a lone VM. */
   public static final GroupState WHOLE =
       new GroupState(
-          null, false, false, false, List.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
+          null, false, false, false, List.of(), Set.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
@@ -79,8 +81,8 @@ public record GroupState(
   }
 
   /**
-   * A group lands in one hall, so it joins a member that runs in one of those allowed. One that is
-   * seen to run comes first. It passes over a hall that can take nobody, if another is allowed.
+   * A group lands in one hall, so it joins a member that runs in one of those allowed. One that a
+   * move has taken there comes first, so that a boot elsewhere does not turn a group in mid-crossing, and then one that is seen to run. It passes over a hall that can take nobody, if another is allowed.
    */
   public List<String> narrow(List<String> allowed) {
     if (halls.isEmpty()) {
@@ -90,7 +92,7 @@ public record GroupState(
         emptiedHalls.containsAll(allowed)
             ? allowed
             : allowed.stream().filter(hall -> !emptiedHalls.contains(hall)).toList();
-    return Stream.of(seenHalls, halls)
+    return Stream.of(reachedHalls, seenHalls, halls)
         .flatMap(known -> open.stream().filter(known::contains))
         .findFirst()
         .map(List::of)
