@@ -27,6 +27,7 @@ import waves.control.proto.Guest;
 import waves.site.Site;
 import waves.site.Units;
 import waves.site.Vm;
+import waves.world.Fault;
 import waves.world.FaultDraw;
 import waves.world.GuestLoad;
 import waves.world.Steps;
@@ -139,11 +140,14 @@ final class Ordeal {
   /** The night is asked for only once its cluster is whole again, as at the start of the others. */
   private void prepare(double spanS, long seed, double gapS) {
     simulation.prepare(1, _ -> {});
-    FaultDraw.draw(world.site(), ~seed, spanS, gapS).stream()
-        .filter(fault -> fault.step() == null)
-        .forEach(fault ->
-            simulation.scene.agenda.after(fault.atS(), () -> simulation.injector.inject(fault)));
-    simulation.pass(spanS);
+    List<Fault> faults =
+        FaultDraw.draw(world.site(), ~seed, spanS, gapS).stream()
+            .filter(fault -> fault.step() == null)
+            .toList();
+    faults.forEach(fault ->
+        simulation.scene.agenda.after(fault.atS(), () -> simulation.injector.inject(fault)));
+    // A fault's time is rounded, so the last can lie just after the span.
+    simulation.pass(faults.stream().mapToDouble(Fault::atS).reduce(spanS, Math::max));
     while (simulation.injector.calmS() < 1) {
       simulation.pass(1);
     }

@@ -472,12 +472,18 @@ public final class Fleet {
             .toList());
   }
 
-  /** The same for all the hall that is being emptied, when no command is behind a move into it. A host whose guests have all turned up may have been called safe before they did, so it closes too. */
+  /**
+   * The same for all the hall that is being emptied, when no command is behind a move into it. A
+   * host whose guests have all turned up may have been called safe before they did, so it closes
+   * too.
+   */
   void keepHallShut() {
     scopes.keepEmpty(
         racksToEmpty().values().stream()
             .map(Host::name)
-            .filter(host -> get(residents(host)).stream().allMatch(vm -> vm.observed().getPresumed() || vm.journey().getTurnedUp()))
+            .filter(host ->
+                get(residents(host)).stream()
+                    .allMatch(vm -> vm.observed().getPresumed() || vm.journey().getTurnedUp()))
             .toList());
     followScopes();
   }

@@ -76,7 +76,7 @@ record Newcomers(Fleet fleet, Set<String> names) {
           row -> {
             if (now.getStoppedForHallsList().contains(host.hall()) && !before.pending()) {
               row.setDrainedFrom(now.getStoppedFor().toBuilder().setToHall(host.hall()))
-.clearLeftApart();
+                  .clearLeftApart();
             }
             row.clearStoppedFor().clearStoppedForHalls();
           });

@@ -40,7 +40,8 @@ public record GroupState(
   /** That of a group that runs whole in one hall, and of a lone VM. */
   public static final GroupState WHOLE =
       new GroupState(
-          null, false, false, false, List.of(), Set.of(), Set.of(), Set.of(), List.of(), Set.of(), List.of());
+          null, false, false, false, List.of(), Set.of(), Set.of(), Set.of(), List.of(), Set.of(),
+          List.of());
 
   /**
    * Whether it goes on through a cancel, which would otherwise leave it split. While it is split
@@ -82,7 +83,9 @@ public record GroupState(
 
   /**
    * A group lands in one hall, so it joins a member that runs in one of those allowed. One that a
-   * move has taken there comes first, so that a boot elsewhere does not turn a group in mid-crossing, and then one that is seen to run. It passes over a hall that can take nobody, if another is allowed.
+   * move has taken there comes first, so that a boot elsewhere does not turn a group in
+   * mid-crossing, and then one that is seen to run. It passes over a hall that can take nobody, if
+   * another is allowed.
    */
   public List<String> narrow(List<String> allowed) {
     if (halls.isEmpty()) {
