@@ -1,7 +1,10 @@
 package waves.control;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import waves.control.proto.Entry;
@@ -64,6 +67,11 @@ public interface SchedulerEffects {
 
   /** Makes the call off the core's thread, and then always gives its answer on that thread. */
   default void callControlPlane(ControlPlane.Call call, Consumer<ControlPlane.Standing> then) {}
+
+  /** What takes the events of a {@link waves.control.leader.leases.LeaseTrace}, if anything. */
+  default Optional<BiConsumer<String, List<Object>>> leaseTrace() {
+    return Optional.empty();
+  }
 
   /** The core has met a bug of its own, such as a broken invariant, and goes on as best it can. */
   void faulted(Throwable cause);

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -399,6 +400,17 @@ final class CoreDriver implements Backend, AutoCloseable {
       byte[] bytes = intakes.encode(entry);
       // No other entry relies on a command that is still unanswered.
       var _ = entry.hasCommand() ? log.submitAside(term, bytes) : log.submit(term, bytes);
+    }
+
+    /**
+     * The trace shows where an evacuation's time goes. It is off because it logs hundreds of lines
+     * a second, so turn it on only to measure. See journal/where-the-time-goes.md.
+     */
+    @Override
+    public Optional<BiConsumer<String, List<Object>>> leaseTrace() {
+      return "1".equals(System.getenv("WAVES_TRACE_LEASES"))
+          ? Optional.of((event, fields) -> EventLog.info(event, fields.toArray()))
+          : Optional.empty();
     }
 
     @Override

@@ -29,6 +29,7 @@ import waves.control.leader.grants.LoweredBudgets;
 import waves.control.leader.grants.Prover;
 import waves.control.leader.grants.UsageRecorder;
 import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaseTrace;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.LinkAccount;
 import waves.control.leader.leases.Reports;
@@ -131,6 +132,7 @@ public final class Leader {
   private final Supervisor planner;
   private final Chore steers;
   private final Chore reads;
+  private final Optional<LeaseTrace> trace;
 
   private StopGate.@Nullable Hold handOver;
   private long revision = -1;
@@ -191,6 +193,7 @@ public final class Leader {
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
     steers = new Chore(effects::epochMs);
     reads = new Chore(effects::epochMs);
+    trace = effects.leaseTrace().map(events -> new LeaseTrace(leases, events));
     tickAtS = nowS;
     nextRoundAtS = nowS;
     nextSteerAtS = nowS;
@@ -633,6 +636,7 @@ public final class Leader {
         granter.grant(session, nowS);
       }
     }
+    trace.ifPresent(LeaseTrace::reportChanges);
     wakeBy(
         Math.min(
             Math.min(tickAtS, dueAtS), steerDue && !steeringWaits ? nextSteerAtS : Flight.NEVER));

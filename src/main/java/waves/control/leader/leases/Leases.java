@@ -84,6 +84,10 @@ public final class Leases {
     return slowHosts;
   }
 
+  double marginS() {
+    return window.marginS();
+  }
+
   public Tuning tuning() {
     return tuning;
   }

@@ -81,6 +81,9 @@ public final class LinkAccount extends Gauge {
 
   public double carriedBytes;
 
+  /** What tenants left of it at the last review. */
+  long reviewedRoomBytesPerS;
+
   private boolean clogged;
 
   /** How much more than is needed tenants could bear at once, as of the last review. */
@@ -109,7 +112,7 @@ public final class LinkAccount extends Gauge {
   /** Works out the limits from the room and the allowances. Returns whether they changed. */
   boolean review(double roomBytesPerS, double marginS, Tuning tuning, double nowS) {
     count(nowS);
-
+    reviewedRoomBytesPerS = (long) roomBytesPerS;
     double passedS = Math.min(nowS - reviewedAtS, Leases.LONGEST_TRUSTED_GAP_S);
     reviewedAtS = nowS;
     heldPeak.pass(passedS);
