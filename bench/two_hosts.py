@@ -3,11 +3,13 @@ from __future__ import annotations
 
 import contextlib
 import json
+import os
 import re
 import socket
 import subprocess
+import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -35,6 +37,16 @@ def free_address() -> str:
 
 def loopback_bytes() -> int:
     return int(re.search(r"lo: *(\d+)", Path("/proc/net/dev").read_text())[1])
+
+
+def isolate() -> None:
+    """Runs this program again in a network namespace of its own, whose loopback then counts only its bytes."""
+    if "BENCH_IS_ISOLATED" not in os.environ:
+        subprocess.run([ROOT / "waves", "--version"], check=True, stdout=sys.stderr)  # A build needs the network.
+        os.environ["BENCH_IS_ISOLATED"] = "1"
+        as_root = ["--map-root-user"] if os.geteuid() else []
+        os.execvp("unshare", ["unshare", *as_root, "--net", sys.executable, *sys.argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def start(stack: contextlib.ExitStack, log: Path, *words: str | Path) -> subprocess.Popen:
@@ -76,15 +88,16 @@ def serve_counters(stack: contextlib.ExitStack, carried_bytes: Callable[[], int]
 class Cluster:
     """Its processes end with the stack. The hosts' QEMUs listen in FOLDER/a and FOLDER/b, and FOLDER/start starts them.
 
-    `settings` go into site.yaml. The hosts and racks are never the limit.
+    `settings` go into site.yaml. The ports and racks are never the limit. A host's first letter names its hall.
     """
 
     def __init__(self, stack: contextlib.ExitStack, folder: Path, logs: Path, budget_gbps: float,
-                 settings: dict[str, object], waves: Path = ROOT / "waves") -> None:
+                 settings: dict[str, object], waves: Path = ROOT / "waves", hosts: Iterable[str] = "ab",
+                 host_gib: int = 512) -> None:
         self.stack, self.folder, self.logs, self.waves = stack, folder, logs, waves
         self.file, self.site = folder / "cluster.json", folder / "site"
         self.link_gbps = round(budget_gbps / SHARE, 6)
-        self.addresses = {host: free_address() for host in "ab"}
+        self.addresses = {host: free_address() for host in hosts}
         self.commands: dict[str, list[str | Path]] = {}
         self.files: dict[str, Path] = {}
         self.processes: dict[str, subprocess.Popen] = {}
@@ -95,7 +108,7 @@ class Cluster:
             "max_throttle_pct": 99, "max_split_s": 600, "vcpus_per_core": 4,
             "evacuate": {"from": "hall-a", "to": "hall-b", "within": "1h"}} | settings))
         (self.site / "hosts.csv").write_text("host,hall,rack,memory_gib,cores,migration_gbps\n" + "".join(
-            f"{host},hall-{host},{host},512,96,{HOST_GBPS}\n" for host in "ab"))
+            f"{host},hall-{host[0]},{host},{host_gib},96,{HOST_GBPS}\n" for host in hosts))
 
     def list_guests(self, names: list[str], **columns: object) -> None:
         """Writes vms.csv, with guests that are alike and on host a."""
