@@ -9,7 +9,7 @@ from nova.virt import event as events
 from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
-from . import disks, forgotten, leftovers
+from . import disks, forgotten, leftovers, pool
 from .destination import GUARD, Destination
 from .hooks import around
 from .offer import Offer, announce, is_from_waves
@@ -25,6 +25,7 @@ class WavesDriver(driver.LibvirtDriver):
     """It decides nothing. A migration that waves has neither booked nor asked for takes Nova's own path."""
 
     def init_host(self, host: str) -> None:
+        pool.forget()
         super().init_host(host)
         self._manager = self.virtapi._compute
         self._source = Source(self._manager)
@@ -40,6 +41,7 @@ class WavesDriver(driver.LibvirtDriver):
     def update_provider_tree(self, provider_tree: Any, nodename: str, allocations: Any = None) -> None:
         super().update_provider_tree(provider_tree, nodename, allocations)
         provider_tree.add_traits(nodename, GUARD)
+        pool.tell()
 
     def live_migration(self, context: Any, instance: Any, dest: str, post_method: Any, recover_method: Any,
                        block_migration: bool = False, migrate_data: Any = None) -> None:

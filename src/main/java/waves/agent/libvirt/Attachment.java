@@ -130,7 +130,8 @@ final class Attachment implements Closeable {
         new Places(folder, Mounts.OWN),
         volumes,
         diskFolders,
-        new Abilities(libvirt));
+        new Abilities(libvirt),
+        offers);
   }
 
   StreamKeeper keep(Outgoing copy, String vm) throws IOException {

@@ -25,7 +25,8 @@ import waves.agent.storage.Volumes;
   @Type(Firmware.class),
   @Type(KvmFeature.class),
   @Type(NoNewerCpu.class),
-  @Type(SameDiskFolder.class)
+  @Type(SameDiskFolder.class),
+  @Type(SameNovaPool.class)
 })
 sealed interface Need
     permits Allotment,
@@ -37,7 +38,8 @@ sealed interface Need
         Firmware,
         KvmFeature,
         NoNewerCpu,
-        SameDiskFolder {
+        SameDiskFolder,
+        SameNovaPool {
   /** The host that is asked. */
   record Host(
       Libvirt libvirt,
@@ -45,7 +47,8 @@ sealed interface Need
       Places places,
       Volumes volumes,
       Folders diskFolders,
-      Abilities abilities) {}
+      Abilities abilities,
+      Offers offers) {}
 
   /** For people, as in "the bridge br7". */
   String words();

@@ -35,6 +35,7 @@ record Needs(Need.Host source, Domain domain) {
           (here, there) -> Streams.forEachPair(here.stream(), there.stream(), names::put));
     }
     List<Need> needs = new ArrayList<>(known(definitions, false, leftBehind));
+    SameNovaPool.of(definitions.getFirst(), source.offers()).ifPresent(needs::add);
     if (files.onlyLock().orElse(null) instanceof Disk file) {
       needs.add(SameVolume.of(file, source));
     }
@@ -56,6 +57,7 @@ record Needs(Need.Host source, Domain domain) {
   Set<Need> forSurvey() throws IOException {
     Folders diskFolders = source.diskFolders();
     List<Element> definitions = definitions();
+    Optional<Need> novasPool = SameNovaPool.of(definitions.getFirst(), source.offers());
     Set<Disk> movable =
         Relocation.onlyIn(
             Relocation.Chain.all(domain, source.libvirt()), chain -> chain.isIn(diskFolders));
@@ -68,6 +70,7 @@ record Needs(Need.Host source, Domain domain) {
     }
     Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
     needs.addAll(ofItsHardware());
+    novasPool.ifPresent(needs::add);
     if (Offer.isNeededFor(definitions.getFirst())) {
       // Its control plane provides the rest once the move is booked, but for a local config drive.
       for (Relocation.Chain chain : Relocation.Chain.all(domain, source.libvirt())) {
