@@ -7,6 +7,7 @@ import static waves.scheduler.api.VmStatus.State.IN_DOUBT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,27 @@ class DoubtTest {
       drill.pass(0.001).simulation.operator.ask(word, _ -> {});
     }
     assertThat(replies).extracting(Reply::getResult).containsExactly(ACCEPTED);
+  }
+
+  @Test
+  void aWordWaitsForASourceThatIsSlowToListItsGuests() {
+    var slow = new AtomicBoolean();
+    drill =
+        new Drill(
+            World.asGuessed(site),
+            Spoilt.agents(host ->
+                (method, _, passOn) -> {
+                  if (!(slow.get() && host.equals("a0") && method.equals("list"))) {
+                    return passOn.get();
+                  }
+                  drill.simulation.scene.agenda.after(4, passOn::get);
+                  return null;
+                }));
+    inDoubt();
+    slow.set(true);
+
+    assertThat(resolve().getResult()).isEqualTo(ACCEPTED);
+    assertThat(drill.pass(1).runs(VM).getLast()).isEqualTo("a0");
   }
 
   @Test

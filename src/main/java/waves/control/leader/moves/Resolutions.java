@@ -6,6 +6,7 @@ import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.Session;
 import waves.control.leader.log.Outbox;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Command;
@@ -19,10 +20,16 @@ public final class Resolutions {
   /** The longest that a word on a VM waits for the hosts to list their guests afresh. */
   private static final double RELISTING_S = 2;
 
+  /**
+   * The same for the source, without whose listing the word is refused. Its agent first finishes any listing
+   * that it has begun, and gives up on one only after 5 s. A follower forwards a command for 10 s.
+   */
+  private static final double SOURCE_RELISTING_S = 9.5;
+
   /** A stream that was answered so lately has a live host at its far end. */
   private static final double ANSWERED_S = 3;
 
-  private record Held(Command command, DoubleConsumer submit, long relist, double untilS) {}
+  private record Held(Command command, DoubleConsumer submit, long relist, double sinceS) {}
 
   private final Ledger ledger;
   private final AgentRegistry registry;
@@ -44,11 +51,11 @@ public final class Resolutions {
   public void whenKnown(Command command, DoubleConsumer submit, double nowS) {
     Flight flight = inDoubt(command);
     if (flight == null) {
-      submitIfKnown(new Held(command, submit, 0, nowS), nowS);
+      submitIfKnown(new Held(command, submit, 0, Session.LONG_AGO), nowS);
       return;
     }
     registry.relistAll();
-    submitIfKnown(new Held(command, submit, flight.sender.relist, nowS + RELISTING_S), nowS);
+    submitIfKnown(new Held(command, submit, flight.sender.relist, nowS), nowS);
   }
 
   public void tick(double nowS) {
@@ -65,8 +72,15 @@ public final class Resolutions {
         each.command.hasResolveHostOff()
             && nowS < rollCallEndsAtS
             && !registry.isConnected(each.command.getResolveHostOff());
-    boolean unlisted = nowS < each.untilS && (registry.relisting() > 0 || registry.isCallingRoll());
-    if (unheard || unlisted) {
+    double waitedS = nowS - each.sinceS;
+    boolean unlisted =
+        waitedS < RELISTING_S && (registry.relisting() > 0 || registry.isCallingRoll());
+    boolean sourceIsListing =
+        waitedS < SOURCE_RELISTING_S
+            && inDoubt(each.command) instanceof Flight flight
+            && registry.reachable(flight.sender.host)
+            && !flight.sender.isThroughWith(each.relist);
+    if (unheard || unlisted || sourceIsListing) {
       held.add(each);
     } else {
       relist = each.relist;
