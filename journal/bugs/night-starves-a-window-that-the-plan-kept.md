@@ -61,4 +61,12 @@ and 23 more whose nights keep every window. That trades one wrong answer for 23.
 
 The halls that are left now get the answer [not known](../not-known.md), which has the seeds, the causes and the cost. Seeds 830 and 285 still lose a window and end late.
 
-**Still open.** Of 1,800 fresh halls, no plain "Fits" left a VM, and one (700790) ended after the least deadline that gets that answer.
+## The last of 1,800
+
+Of 1,800 fresh halls, no plain "Fits" left a VM, and one (700790) ended after the least deadline that gets that answer: at 183 s, for a forecast of 64 and a safe deadline of 140.
+
+The fault was the dispatcher's. A group of five wrote 96% of its host's port, which just passes the model, so it was to commit at once. Its measured writes then lay on either side of the limit, and it was parked and resumed
+every few seconds. A parked group starts again VM by VM only after 20 s in one spell, which took 100 s to come. Meanwhile it sent 300 GB for 80 GiB.
+
+A group that has been parked four times and has got nowhere was already called blocked. If it may be staged it now starts again at once, and its admission allows for writes 10% above their samples,
+as it does for a group that the plan stages (`AgreementTest.aGroupThatOnlyJustFails…`). To stage every group within 10% of its limit from the start was not chosen, since that splits groups which can commit at once.

@@ -48,6 +48,12 @@ class AgreementTest {
     assertThat(Trial.of(seed).disagreements()).isEmpty();
   }
 
+  /** Its members write 96% of their host's port. It was parked and resumed for 100 s. */
+  @Test
+  void aGroupThatOnlyJustFailsToCommitAtOnceIsStagedInTime() {
+    assertThat(Trial.of(700790).disagreements()).isEmpty();
+  }
+
   /** It took 13% longer when a longer move took the port from a busy one that had nearly ended. */
   @Test
   void aBusyMoveKeepsItsSlowPortWhileItCatchesUp() {

@@ -183,7 +183,7 @@ final class AdmissionCheck {
     if (obstacle == null && mean != null && feasibility(members, split, mean).staged()) {
       feasibility = feasibility(members, split, mean);
     }
-    if (obstacle == null && entry.unit.staged() && !feasibility.staged()) {
+    if (obstacle == null && (entry.unit.staged() || entry.struggled) && !feasibility.staged()) {
       // A group that only just seems able to commit at once would spend minutes finding out.
       Feasibility busier =
           feasibility(Lists.transform(members, AdmissionCheck::busier), split, room);

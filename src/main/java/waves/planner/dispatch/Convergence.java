@@ -371,7 +371,7 @@ final class Convergence {
     headway.forgetDips();
     undone = null;
     sampleAll(2, nowS);
-    return outlast(members, nowS - hinderedSinceS);
+    return outlast(members, nowS);
   }
 
   private List<Member> toJudge(CostModel costs, WireRate room, double nowS) {
@@ -411,10 +411,14 @@ final class Convergence {
   }
 
   /** Waits for its writes to calm, unless starting again would be better. */
-  private @Nullable Failure outlast(List<Member> members, double waitedS) {
+  private @Nullable Failure outlast(List<Member> members, double nowS) {
+    double waitedS = nowS - hinderedSinceS;
     String tooFast = "it writes faster than it can be copied now";
     if (!group.isBegun() || (group.isUrgent() && waitedS >= BLOCKED_AFTER_S)) {
       return new Failure(tooFast, false);
+    } else if (struggle(nowS) != null && feasibility(members, usualRoom()).staged()) {
+      // Writes that hover at its limit never park it for long at a time.
+      return new Failure(BREAKS + ", so it is to cross VM by VM", false);
     } else if (waitedS < BLOCKED_AFTER_S) {
       return null;
     }

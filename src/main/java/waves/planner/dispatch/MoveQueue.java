@@ -114,6 +114,7 @@ final class MoveQueue {
     entry.failedOn.addAll(old.failedOn);
     entry.homelessSinceS = changed ? Double.NaN : old.homelessSinceS;
     entry.meanRoom = old.meanRoom;
+    entry.struggled = old.struggled;
     entry.noisySinceS = old.noisySinceS;
     entry.waitingFor = old.waitingFor;
     entry.blocked = changed ? null : old.blocked;

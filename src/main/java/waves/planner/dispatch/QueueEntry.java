@@ -77,6 +77,9 @@ final class QueueEntry {
   /** What its last attempt got over dips and calms together, if dips undid its work. */
   @Nullable WireRate meanRoom;
 
+  /** Whether its last attempt was parked again and again, and got nowhere. */
+  boolean struggled;
+
   /** The destinations on which it has failed, the latest last. */
   final SequencedSet<String> failedOn = new LinkedHashSet<>();
 

@@ -341,6 +341,7 @@ public final class WaveDispatcher implements Dispatcher {
     group.abandon(reason);
     for (QueueEntry entry : entries(group)) {
       entry.meanRoom = group.convergence().meanRoom();
+      entry.struggled = group.convergence().struggle(nowS) != null;
       queue.failed(entry, reason, futile, nowS);
     }
     for (Migration migration : List.copyOf(group.members())) {
