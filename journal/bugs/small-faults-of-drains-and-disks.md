@@ -7,7 +7,8 @@
 - Fixed: below 15,000 VMs, an urgent drain waited for the plan that was being made. From 1,000 VMs it now gets a side plan meanwhile, which the next
   whole plan takes over (`RegionNightsTest.anUrgentDrainInASmallerCluster…`).
 - A rolling drain has no forecast until its first host is back. No true one exists: its end depends on how long the operator keeps each host, which
-  may be a minute or a day, and nothing has shown that yet. The copies' time alone would call a late drain punctual.
+  may be a minute or a day, and nothing has shown that yet. The copies' time alone would call a late drain punctual. It is a true lower bound, however, and the drain was not called late
+  even when its first hosts' copies alone would pass its deadline. It now is (`DrainAnswersTest.aRollingDrainIsLateAtOnce…`), and the manual states the rest as a limit.
 - A group with a member in one target hall can only join it there.
 - After a source's agent is frozen, `throttle_s` overcounts in the simulator: 8.2 for 2.9.
 - `evacuate` of 9,000 VMs took 2.2, 5.2 and 3.2 s on a loaded machine, where f16facc3 took 2.0, 2.4 and 1.7.

@@ -91,6 +91,17 @@ class DrainAnswersTest {
   }
 
   @Test
+  void aRollingDrainIsLateAtOnceIfItsFirstHostsAloneNeedLongerThanItsDeadline() {
+    Drill drill = surveyed(30);
+    // The link needs 25 s for the first twenty.
+    drill.ask(drain(toHallB("roll", 0, 30).setAtOnce(20).setWithinS(15)));
+
+    assertThat(drill.pass(3).lookAtRacks().drains())
+        .singleElement()
+        .matches(drain -> drain.late() && drain.forecastEpochMs() == null);
+  }
+
+  @Test
   void ofOnePriorityTheEarlierDeadlineIsKept() {
     Drill drill = surveyed(60);
     drill.ask(drain(toHallB("calm", 0, 40).setWithinS(600)));

@@ -1,7 +1,6 @@
 package waves.scheduler.view;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.ArrayListMultimap;
@@ -91,13 +90,14 @@ final class DrainRows {
     if (drain.getVmsLost() > 0 && state != State.PAUSED) {
       reason = (reason == null ? "" : reason + "; ") + lost(drain);
     }
-    Long forecast = state == State.RUNNING ? forecastEpochMs(drain, vms) : null;
+    Long outEmptyMs = state == State.RUNNING ? outEmptyEpochMs(vms) : null;
+    Long forecast = outEmptyMs == null ? null : forecastEpochMs(drain, outEmptyMs);
     long deadline = HostDrains.deadlineEpochMs(drain);
     Long endMs = endEpochMs(drain, left);
     long earliestEndMs =
         hasEmptiedAll(drain)
             ? drain.getEmptiedEpochMs()
-            : requireNonNullElse(endMs, requireNonNullElse(forecast, rows.epochMs()));
+            : Stream.of(endMs, forecast, outEmptyMs).filter(Objects::nonNull).findFirst().orElse(rows.epochMs());
     return new DrainStatus(
         drain.getName(),
         state,
@@ -232,7 +232,8 @@ final class DrainRows {
     return facts.evidence().getOrDefault(host, Evidence.NONE);
   }
 
-  private @Nullable Long forecastEpochMs(Request drain, List<VmState> vms) {
+  /** When the hosts that are out will be empty. A rolling drain can end no sooner. */
+  private @Nullable Long outEmptyEpochMs(List<VmState> vms) {
     double leftS = 0;
     for (VmState vm : vms) {
       if (vm.goal() instanceof Goal goal && !isStuck(vm)) {
@@ -243,7 +244,10 @@ final class DrainRows {
         leftS = Math.max(leftS, planS);
       }
     }
-    long emptyMs = rows.epochMs() + Math.round(leftS * 1e3);
+    return rows.epochMs() + Math.round(leftS * 1e3);
+  }
+
+  private static @Nullable Long forecastEpochMs(Request drain, long emptyMs) {
     if (drain.getWaitingCount() > 0 && drain.getBackCount() == 0) {
       // Nothing yet says how long the operator keeps a host.
       return null;
