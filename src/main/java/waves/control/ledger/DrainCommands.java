@@ -69,7 +69,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setAskedEpochMs(epochMs)
         .setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs);
     put(drain, "asked for");
-    ledger.reopenHalls(asked.getToHallsList()::contains);
+    if (drain.getSubject().getWholeHall()) {
+      ledger.reopenSwapped(asked.getHall(), asked.getToHallsList());
+    }
     List<String> halls = drains().halls(drain, fleet.host(hosts.getFirst()).hall());
     Reply.Builder reply =
         reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));

@@ -87,18 +87,9 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
     return reply;
   }
 
-  /**
-   * Opens the closed hosts of a target hall only if this evacuation goes the way back of the one
-   * that emptied them. Any other may find them powered off.
-   */
+  /** Also notes where this evacuation leads, so that a later one is known for its way back. */
   private void reopenIfSwapped(SiteIndex files) {
-    ledger.reopenHalls(hall ->
-        files.toHalls().contains(hall)
-            && ledger
-                .settings()
-                .getEvacuatedIntoOrDefault(hall, Halls.getDefaultInstance())
-                .getNamesList()
-                .contains(files.fromHall()));
+    ledger.reopenSwapped(files.fromHall(), files.toHalls());
     Halls targets = Halls.newBuilder().addAllNames(files.toHalls()).build();
     ledger.changeSettings(next -> next.putEvacuatedInto(files.fromHall(), targets));
   }

@@ -295,6 +295,19 @@ public final class Ledger {
         : fleet.findHost(host);
   }
 
+  /**
+   * For a command that empties a hall into these targets. It opens a target's closed hosts only if
+   * it goes the way back of the evacuation that emptied them. Any other may find them powered off.
+   */
+  void reopenSwapped(String fromHall, List<String> targets) {
+    reopenHalls(hall ->
+        targets.contains(hall)
+            && settings()
+                .getEvacuatedIntoOrDefault(hall, Settings.Halls.getDefaultInstance())
+                .getNamesList()
+                .contains(fromHall));
+  }
+
   /** Opens the closed hosts of the halls that a command names, or swaps for the emptied one. */
   void reopenHalls(Predicate<String> halls) {
     fleet.reopen(name -> lastKnown(name) instanceof Host host && halls.test(host.hall()));

@@ -151,6 +151,17 @@ class CommandsAloneTest {
     assertThat(log.admit("far", "a3", false)).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"hosts: 'b1'", "hall: 'c'", "hall: 'b'"})
+  void aDrainIntoAHallOpensItsClosedHostsOnlyIfItSwapsTheHalls(String subject) {
+    log = surveyed(with(RACKS, vm("far", subject.contains("'c'") ? "c1" : "b1", "", "")));
+    log.give("evacuate { racks: 'last' }", "cancel { everything: true }");
+
+    log.give("drain { %s to_halls: 'a' }".formatted(subject));
+
+    assertThat(log.admit("far", "a3", false) > 0).isEqualTo(subject.equals("hall: 'b'"));
+  }
+
   @Test
   void aWholeHallIsOpenedByItsName() {
     log = surveyed(RACKS);

@@ -71,7 +71,7 @@ class DrainReachTest {
     assertThat(log.get("lone").vm().rules().emptiedHosts()).containsExactly("a3");
     assertThat(log.admit("lone", "a3", false)).isZero();
 
-    log.give(ending.isEmpty() ? "cordon { host: 'a3' }" : "drain { hosts: 'b2' to_halls: 'a' }");
+    log.give(ending.isEmpty() ? "cordon { host: 'a3' }" : "cordon { hall: 'a' }");
     assertThat(objection()).contains("may send guests");
     assertThat(log.admit("lone", "a3", false)).isPositive();
   }
