@@ -49,8 +49,8 @@ Deriving has one cost. A follower whose mates ahead have all stopped now stays, 
 
 ## Closed hosts
 
-Any `evacuate`, `move` or new drain used to open the closed hosts of the halls that it might fill. Now `cordon --undo` opens a host, and a swap of the halls or `drain --to` a hall.
-A swap is known by where that hall's last `evacuate` sent its guests. `drain --to` was kept since it names the hall, and the promise lists it.
+Any `evacuate`, `move` or new drain used to open the closed hosts of the halls that it might fill. Now `cordon --undo` opens a host, and a swap of the halls opens a hall.
+A swap is known by where that hall's last `evacuate` sent its guests. `drain --to` at first opened the hall that it names, so the drain of one sick host could fill racks that were about to lose power. It now does so only if it drains a whole hall, and that is such a swap.
 The price is that a trial `move` or a `prepare` under swapped files needs a `cordon --undo` first. The blocked VM's reason names the hosts, and `--hall` opens all at once.
 
 ## A group turns with a host for every member
@@ -69,6 +69,8 @@ and notes if its VM was given up or died. A row's state may still turn to `gone`
 An urgent drain beside an evacuation read "late" though it ended in time. Its forecast counted all moves under way as ahead of it, though those of a lower priority give way.
 On `examples/drains` with links of 2 Gbps it forecast 28 s for a drain that took 3 s. They are no longer counted.
 
+A `cancel` of a VM in a paused return counted no VM in its reply, and `why` then described the drain's earlier move. The reply now counts it, and `why` calls it cancelled until something moves it.
+
 ## Two faults that another draw of the random logs found
 
 A failed check that paused the evacuation took its VMs' goals away without raising the ledger's revision, as a command does. Their bookings stayed open until the next command, even a refused one.
@@ -79,8 +81,6 @@ They now have no goal until the move back ends, and `why` names the member that 
 and from the other hall it would have fetched the whole group back.
 
 ## Left open
-
-A `cancel` of a VM in a paused return takes effect, but its reply counts no VM, and `why` then describes the drain's earlier move.
 
 A restore that is found late can show that an aborted move had crossed, which renews a move back that had been met. Random logs 30 and 270 then let the VM into a rack that had been called safe.
 Such a VM now keeps off every evacuated or closed host but the one that it left. An empty host that no evacuation ever covered is still open to it.

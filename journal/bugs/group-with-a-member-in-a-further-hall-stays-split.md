@@ -21,3 +21,7 @@ No schedule could do much better: the further member has 48 GiB, and its link a 
 call the split too long and that the group be joined in the end. The second test has the same limit and a link of 25 Gbps, on which the audit finds nothing.
 
 **Cost.** Such a member needs an agent, and room in the target hall.
+
+**The member that is left was called "moved".** Mixed 54, 88000230 and 88100328 each ended with such a group. Status warned of the group, but `why` said only that the member was not in the hall being emptied.
+It is now blocked, with its reason and a `BLOCKED` event (`FoundSplitTest.aMemberThereThatCannotFollow…`). It is in none of the evacuation's totals, so the emptied hall is still "Done".
+To have the audit excuse a member that cannot follow was not chosen: it already accepts a found split whose member is blocked.

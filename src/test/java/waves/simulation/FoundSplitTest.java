@@ -18,6 +18,7 @@ import waves.control.proto.SplitState;
 import waves.control.proto.SteerDrain;
 import waves.planner.api.Directives;
 import waves.planner.cost.Backlog;
+import waves.scheduler.api.VmStatus;
 import waves.site.Host;
 import waves.site.Link;
 import waves.site.Moment;
@@ -187,6 +188,23 @@ class FoundSplitTest {
 
     assertThat(drill.judge().findings()).isEmpty();
     assertThat(drill.ledger().fleet().all()).allMatch(vm -> vm.host().hall().equals("b"));
+  }
+
+  @Test
+  void aMemberThereThatCannotFollowIsCalledBlockedAndItsMateLeaves() {
+    Site site = withAMemberInAFurtherHall(25);
+    Vm far = site.vms().getFirst();
+    Vm picky = far.withRules(far.rules().withPlacement(List.of("gpu"), false, ""));
+    Drill drill =
+        new Drill(World.asGuessed(site.withVms(List.of(picky, site.vms().getLast())))).evacuate();
+
+    VmStatus status = drill.pass(2 * LIMIT_S).look(reader -> reader.vm("vm0"));
+
+    assertThat(status.state()).isEqualTo(VmStatus.State.BLOCKED);
+    assertThat(status.reason()).contains("cannot follow group");
+    assertThat(drill.ledger().events().blocked()).containsExactly("vm0");
+    assertThat(drill.ledger().fleet().get("vm1").host().hall()).isEqualTo("b");
+    assertThat(drill.lookAtRacks().status().vms().blocked()).as("of the evacuation's").isZero();
   }
 
   @Test

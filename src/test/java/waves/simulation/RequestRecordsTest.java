@@ -263,6 +263,25 @@ class RequestRecordsTest {
   }
 
   @Test
+  void aVmThatIsCancelledInAPausedReturnIsCountedAndCalledCancelled() throws IOException {
+    survey(Drill.hall(2));
+    give("drain { hall: 'a' to_halls: 'b' }");
+    give("set_paused: true");
+    give("steer_drain { name: 'a' end: true send_back: true }");
+    give("steer_drain { name: 'return-a' pause: 'by hand' }");
+
+    assertThat(give("cancel { vms: 'vm1' }").getVms()).isEqualTo(1);
+    assertThat(vm("vm1").state()).isEqualTo(VmStatus.State.CANCELLED);
+    assertThat(vm("vm1").reason()).contains("return-a");
+
+    give("set_paused: false");
+    give("move { vms: 'vm1' back: true }");
+    assertThat(vm("vm1"))
+        .returns(VmStatus.State.MOVED, VmStatus::state)
+        .returns("a1", VmStatus::host);
+  }
+
+  @Test
   void aGroupSaysWhoseMoveBackItWaitsForAndThenLeavesTogether() throws IOException {
     survey(Drill.hall(2, Drill::inGroup));
     give("drain { hosts: 'a1' }");

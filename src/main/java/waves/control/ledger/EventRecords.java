@@ -137,7 +137,9 @@ public record EventRecords(Ledger ledger, long epochMs) {
       switch (found.getKind()) {
         case BLOCKED -> {
           String vm = found.getVm();
-          if (ledger.fleet().isToMove(vm) && !ledger.events().blocked().contains(vm)) {
+          boolean isDue =
+              ledger.fleet().isToMove(vm) || FurtherHalls.leftApart(ledger.fleet()).containsKey(vm);
+          if (isDue && !ledger.events().blocked().contains(vm)) {
             ofVm(Kind.BLOCKED, vm, found.getReason());
           }
         }

@@ -1,15 +1,57 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Membership;
+import waves.planner.work.Obstacle;
+import waves.site.Shell;
 
 /** Says when the evacuation's requests reach into a hall that it neither empties nor fills. */
-record FurtherHalls(Fleet fleet) {
+public record FurtherHalls(Fleet fleet) {
+  /**
+   * By VM, why it stays in such a hall though the evacuation has taken a member of its group to a
+   * target. No request has such a VM, so no plan finds it blocked.
+   */
+  public static Map<String, Obstacle> leftApart(Fleet fleet) {
+    Map<String, Obstacle> left = new TreeMap<>();
+    List<String> targets = fleet.files().toHalls();
+    for (String group : fleet.scattered().keySet()) {
+      List<VmState> members = fleet.get(fleet.members(group));
+      if (members.stream().noneMatch(vm -> vm.requested() && targets.contains(vm.askedHall()))) {
+        continue;
+      }
+      for (VmState vm : members) {
+        String hall = vm.host().hall();
+        if (vm.present()
+            && !vm.hasOpenRequest()
+            && !fleet.files().isEitherHall(hall)
+            && !fleet.site().canFollow(vm.listed(), hall, targets)) {
+          left.put(vm.name(), cannotFollow(vm, String.join(" or ", targets)));
+        }
+      }
+    }
+    return left;
+  }
+
+  private static Obstacle cannotFollow(VmState vm, String targets) {
+    String why =
+        requireNonNullElse(
+            vm.listed().coldMoveReason(),
+            "the files give it no path there, or no host that meets its size and rules");
+    return new Obstacle(
+        "it cannot follow group %s from %s to %s, since %s; mend that and move it, or take it out of the group"
+            .formatted(vm.group(), vm.host().hall(), targets, why),
+        Shell.command("waves move", vm.name()));
+  }
+
   boolean has(String hall) {
     return !fleet.files().isEitherHall(hall);
   }

@@ -259,7 +259,7 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
     for (VmState vm : named) {
       if (!fleet.groups().of(vm.group()).mustGoOn()) {
         stopsAny |= vm.hasOpenRequest();
-        reply.setVms(reply.getVms() + (vm.due() || vm.drainsOnly() ? 1 : 0));
+        reply.setVms(reply.getVms() + (vm.due() || vm.drainsOnly() || vm.undoing() ? 1 : 0));
       } else if ((vm.due() || vm.drainsOnly()) && reply.getContinuingCount() < MOST_NAMED) {
         reply.addContinuing(vm.name());
       }

@@ -97,7 +97,10 @@ final class DrainRows {
     long earliestEndMs =
         hasEmptiedAll(drain)
             ? drain.getEmptiedEpochMs()
-            : Stream.of(endMs, forecast, outEmptyMs).filter(Objects::nonNull).findFirst().orElse(rows.epochMs());
+            : Stream.of(endMs, forecast, outEmptyMs)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(rows.epochMs());
     return new DrainStatus(
         drain.getName(),
         state,

@@ -19,6 +19,7 @@ import waves.control.ledger.Census;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.FinishedTimes;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.FurtherHalls;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.Snapshots;
@@ -302,6 +303,7 @@ public final class StatusReader {
         ledger.controls(),
         flights,
         ledger.fleet().withWaitingMates(outlook.blocked()),
+        FurtherHalls.leftApart(ledger.fleet()),
         splits,
         splitVms,
         ledger.fleet().waitingForMovesBack(),

@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ import waves.site.Times;
  *
  * @param flights by VM, its latest unsettled attempt
  * @param blocked by VM, the dispatcher's reason
+ * @param leftApart by VM, why it cannot follow its group out of a hall that is no part of the
+ *     evacuation
  * @param splitVms the members of the groups that are split
  * @param matesMovingBack by VM, the member of its group whose move back it waits for
  * @param drains by id, oldest first
@@ -46,6 +49,7 @@ record VmRows(
     Controls controls,
     Map<String, OpenAttempt> flights,
     Map<String, Obstacle> blocked,
+    Map<String, Obstacle> leftApart,
     Map<String, SplitState> splits,
     List<String> splitVms,
     Map<String, String> matesMovingBack,
@@ -133,14 +137,48 @@ record VmRows(
   /** The VM as {@code status} and {@code why} show it: whatever request moves it, or last did. */
   VmStatus now(VmState vm) {
     Journey latest = Journeys.latest(vm);
-    return awaitsTurn(vm)
-        ? row(vm, latest, State.WAITING, turnHasNotCome(vm), true)
+    return hiddenAtRest(vm) instanceof Hidden hidden
+        ? row(vm, latest, hidden.state(), hidden.reason(), true)
         : row(vm, latest);
   }
 
   /** The state of {@link #now}. */
   State stateNow(VmState vm) {
-    return awaitsTurn(vm) ? State.WAITING : withMove(state(vm), Journeys.latest(vm));
+    return hiddenAtRest(vm) instanceof Hidden hidden
+        ? hidden.state()
+        : withMove(state(vm), Journeys.latest(vm));
+  }
+
+  /** What there is to say of a VM that no request has open, and that counts in none's totals. */
+  private record Hidden(State state, Reason reason) {}
+
+  private @Nullable Hidden hiddenAtRest(VmState vm) {
+    if (state(vm) != State.STAYING && state(vm) != State.MOVED) {
+      return null;
+    } else if (awaitsTurn(vm)) {
+      return new Hidden(State.WAITING, turnHasNotCome(vm));
+    } else if (leftApart.get(vm.name()) instanceof Obstacle obstacle) {
+      return new Hidden(State.BLOCKED, Reason.of(obstacle));
+    } else if (calledOffReturn(vm) instanceof Request back) {
+      return new Hidden(
+          State.CANCELLED,
+          new Reason(
+              "Its move in %s was called off, so it stays on the host to which the drain moved it."
+                  .formatted(back.getName()),
+              Shell.command("waves move --back", vm.name())));
+    }
+    return null;
+  }
+
+  /** The return of a drain that gave the VM up, if nothing has moved the VM since. */
+  private @Nullable Request calledOffReturn(VmState vm) {
+    return Iterables.getLast(vm.observed().getJourneysList(), null) instanceof Journey last
+            && last.getEnding() == Journey.Ending.GIVEN_UP
+            && last.getFirstHost().equals(vm.host().name())
+            && drains.get(last.getRequest()) instanceof Request request
+            && request.getKind() == Request.Kind.RETURN
+        ? request
+        : null;
   }
 
   private boolean awaitsTurn(VmState vm) {

@@ -245,6 +245,7 @@ class VmRowsTest {
         flights,
         blocked,
         Map.of(),
+        Map.of(),
         List.of(),
         Map.of(),
         silence,

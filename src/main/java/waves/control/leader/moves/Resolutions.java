@@ -21,8 +21,9 @@ public final class Resolutions {
   private static final double RELISTING_S = 2;
 
   /**
-   * The same for the source, without whose listing the word is refused. Its agent first finishes any listing
-   * that it has begun, and gives up on one only after 5 s. A follower forwards a command for 10 s.
+   * The same for the source, without whose listing the word is refused. Its agent first finishes
+   * any listing that it has begun, and gives up on one only after 5 s. A follower forwards a
+   * command for 10 s.
    */
   private static final double SOURCE_RELISTING_S = 9.5;
 

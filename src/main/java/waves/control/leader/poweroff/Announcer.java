@@ -13,6 +13,7 @@ import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.log.Outbox;
 import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.FurtherHalls;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
@@ -202,6 +203,7 @@ public final class Announcer {
       }
     }
     blocked.keySet().removeIf(vm -> !ledger.fleet().isToMove(vm));
+    FurtherHalls.leftApart(ledger.fleet()).forEach(blocked::putIfAbsent);
     return blocked;
   }
 
