@@ -163,7 +163,11 @@ class DoubtTest {
                   if (!(slow.get() && host.equals("a0") && method.equals("list"))) {
                     return passOn.get();
                   }
-                  drill.simulation.scene.agenda.after(4, passOn::get);
+                  drill.simulation.scene.agenda.after(
+                      4,
+                      () -> {
+                        var unused = passOn.get();
+                      });
                   return null;
                 }));
     inDoubt();
