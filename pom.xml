@@ -57,11 +57,6 @@
       <version>1.5.7-9</version>
     </dependency>
     <dependency>
-      <groupId>org.conscrypt</groupId>
-      <artifactId>conscrypt-openjdk-uber</artifactId>
-      <version>2.9.0</version>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
@@ -348,8 +343,8 @@
             <phase>process-classes</phase>
             <goals><goal>unpack-dependencies</goal></goals>
             <configuration>
-              <includeArtifactIds>ratis-thirdparty-misc,conscrypt-openjdk-uber</includeArtifactIds>
-              <includes>META-INF/native/lib*tcnative*,META-INF/native/libconscrypt*linux*</includes>
+              <includeArtifactIds>ratis-thirdparty-misc</includeArtifactIds>
+              <includes>META-INF/native/lib*tcnative*</includes>
               <fileMappers>
                 <mapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
               </fileMappers>

@@ -207,7 +207,7 @@ public final class Credentials {
   }
 
   /** For libraries that build their own context. */
-  public TrustManager trustManager(Predicate<Identity> accepted) {
+  public X509TrustManager trustManager(Predicate<Identity> accepted) {
     return new IdentityTrust(authority, accepted, this::revoked);
   }
 

@@ -45,6 +45,7 @@ public final class KernelSocket {
   private static final int IP_TOS = 1;
   private static final int IPV6_TCLASS = 67;
   private static final int TCP_INFO = 11;
+  private static final int TCP_CONGESTION = 13;
   private static final int TCP_USER_TIMEOUT = 18;
 
   // Offsets in struct tcp_info, which only ever grows at its end.
@@ -104,8 +105,8 @@ public final class KernelSocket {
   public void setTrafficClass(int value) throws IOException {
     buffer.set(JAVA_INT, 0, value);
     // An IPv6 socket may carry either family, and an IPv4 one refuses the second option.
-    boolean set = call(SETSOCKOPT, descriptor, IPPROTO_IP, IP_TOS, buffer, Integer.BYTES);
-    if (!(call(SETSOCKOPT, descriptor, IPPROTO_IPV6, IPV6_TCLASS, buffer, Integer.BYTES) || set)) {
+    boolean set = set(IPPROTO_IP, IP_TOS, Integer.BYTES);
+    if (!(set(IPPROTO_IPV6, IPV6_TCLASS, Integer.BYTES) || set)) {
       throw new IOException("cannot set a socket's traffic class");
     }
   }
@@ -113,7 +114,7 @@ public final class KernelSocket {
   /** Has the kernel end the connection once its peer has acknowledged nothing for this long. */
   public void setUserTimeout(Duration timeout) throws IOException {
     buffer.set(JAVA_INT, 0, Math.toIntExact(timeout.toMillis()));
-    if (!call(SETSOCKOPT, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, buffer, Integer.BYTES)) {
+    if (!set(IPPROTO_TCP, TCP_USER_TIMEOUT, Integer.BYTES)) {
       throw new IOException("cannot set a socket's TCP_USER_TIMEOUT");
     }
   }
@@ -121,15 +122,28 @@ public final class KernelSocket {
   /** Has a selector find it readable only once so many bytes wait, or it has failed. */
   public void setLowWaterMark(int bytes) throws IOException {
     buffer.set(JAVA_INT, 0, bytes);
-    if (!call(SETSOCKOPT, descriptor, SOL_SOCKET, SO_RCVLOWAT, buffer, Integer.BYTES)) {
+    if (!set(SOL_SOCKET, SO_RCVLOWAT, Integer.BYTES)) {
       throw new IOException("cannot set a socket's SO_RCVLOWAT");
     }
   }
 
+  /** The name of its congestion control. */
+  public String congestionControl() throws IOException {
+    if (!get(IPPROTO_TCP, TCP_CONGESTION)) {
+      throw new IOException("cannot read a socket's TCP_CONGESTION");
+    }
+    return buffer.getString(0);
+  }
+
+  /** Returns false if this kernel lacks that congestion control, or does not allow it. */
+  public boolean setCongestionControl(String name) throws IOException {
+    buffer.setString(0, name);
+    return set(IPPROTO_TCP, TCP_CONGESTION, name.length());
+  }
+
   /** Zero if the kernel goes by its own count of retries. */
   public Duration userTimeout() throws IOException {
-    clear();
-    if (!call(GETSOCKOPT, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, buffer, length)) {
+    if (!get(IPPROTO_TCP, TCP_USER_TIMEOUT)) {
       throw new IOException("cannot read a socket's TCP_USER_TIMEOUT");
     }
     return Duration.ofMillis(buffer.get(JAVA_INT, 0));
@@ -142,14 +156,14 @@ public final class KernelSocket {
   }
 
   private boolean readInfo() throws IOException {
-    clear();
-    return call(GETSOCKOPT, descriptor, IPPROTO_TCP, TCP_INFO, buffer, length);
+    return get(IPPROTO_TCP, TCP_INFO);
   }
 
   private @Nullable SocketAddress name(MethodHandle function) throws IOException {
     clear();
+    boolean named = call(() -> (int) function.invokeExact(descriptor, buffer, length));
     MemorySegment host =
-        switch (call(function, descriptor, buffer, length) ? buffer.get(JAVA_SHORT, 0) : 0) {
+        switch (named ? buffer.get(JAVA_SHORT, 0) : 0) {
           case AF_INET -> buffer.asSlice(4, 4);
           case AF_INET6 -> buffer.asSlice(8, 16);
           default -> null;
@@ -165,9 +179,22 @@ public final class KernelSocket {
     length.set(JAVA_INT, 0, BUFFER_BYTES);
   }
 
-  private static boolean call(MethodHandle function, Object... arguments) throws IOException {
+  private boolean get(int level, int option) throws IOException {
+    clear();
+    return call(() -> (int) GETSOCKOPT.invokeExact(descriptor, level, option, buffer, length));
+  }
+
+  private boolean set(int level, int option, int bytes) throws IOException {
+    return call(() -> (int) SETSOCKOPT.invokeExact(descriptor, level, option, buffer, bytes));
+  }
+
+  private interface Call {
+    int make() throws Throwable;
+  }
+
+  private static boolean call(Call call) throws IOException {
     try {
-      return (int) function.invokeWithArguments(arguments) == 0;
+      return call.make() == 0;
     } catch (Throwable e) {
       throw new IOException("cannot call the C library", e);
     }

@@ -114,7 +114,11 @@ public final class EffortChooser {
    *
    * @param coreS how long a core takes over it at the usual effort, which is what limits a lease
    */
-  public record Totals(double inBytes, double outBytes, double coreS) {}
+  public record Totals(double inBytes, double outBytes, double coreS) {
+    public Totals plus(Totals other) {
+      return new Totals(inBytes + other.inBytes, outBytes + other.outBytes, coreS + other.coreS);
+    }
+  }
 
   /** An amount for each byte, over the latest few batches. */
   private static final class MovingRatio {

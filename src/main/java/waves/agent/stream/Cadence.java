@@ -22,20 +22,33 @@ final class Cadence {
   private Cadence() {}
 
   /** How long until this share of a frame is due, with so many bytes ready. */
-  static double waitS(Lane lane, int readyBytes, double share, double lastSentAtS, double nowS) {
+  static double waitS(
+      Strand strand, int readyBytes, double share, double lastSentAtS, double nowS) {
+    Lane lane = strand.lane;
     int wantedBytes = lane.fullPayloadBytes();
     double notBeforeS = nowS;
     if (readyBytes == 0) {
       double quietSinceS =
-          Math.clamp(lane.stream.takenAtS(), lastSentAtS, lastSentAtS + MOST_PING_DELAY_S);
+          Math.clamp(strand.channel.takenAtS(), lastSentAtS, lastSentAtS + MOST_PING_DELAY_S);
       notBeforeS = quietSinceS + share * PING_S;
-    } else if (lane.stream.ended()) {
+    } else if (strand.channel.ended()) {
       wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
     } else if (readyBytes < wantedBytes && !lane.stream.listener.awaitsNote()) {
-      notBeforeS = lane.stream.takenAtS() + share * REFILL_S;
+      notBeforeS = strand.channel.takenAtS() + share * REFILL_S;
     }
     double wireBytes =
         lane.cost.ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));
     return Math.max(notBeforeS - nowS, lane.waitS(wireBytes, nowS));
+  }
+
+  /**
+   * How long until a pump that reads for itself may send what it has read. Once the tokens have run
+   * out it sleeps until a full frame is paid for, and then sends that much in several.
+   */
+  static double burstWaitS(Lane lane, int readyBytes, double nowS) {
+    int fullBytes = lane.fullPayloadBytes();
+    return lane.pacer.tokens(nowS) >= lane.cost.ofFrame(Math.min(readyBytes, fullBytes))
+        ? 0
+        : lane.waitS(lane.cost.ofFrame(fullBytes), nowS);
   }
 }

@@ -39,6 +39,7 @@ final class Compressor {
     }
   }
 
+  private final OutgoingChannel channel;
   private final OutgoingStream stream;
   private final EffortChooser chooser;
   private final Cores cores;
@@ -55,8 +56,9 @@ final class Compressor {
   private long readyWireBytes;
   private double delayS;
 
-  Compressor(OutgoingStream stream, EffortChooser chooser) {
-    this.stream = stream;
+  Compressor(OutgoingChannel channel, EffortChooser chooser) {
+    this.channel = channel;
+    stream = channel.stream;
     this.chooser = chooser;
     cores = stream.settings.compression().cores();
     buffers = stream.settings.compression().buffers();
@@ -119,7 +121,7 @@ final class Compressor {
     stream.lock.lock();
     try {
       waitingForCores--;
-      stream.wantMore();
+      channel.intake.wantMore();
     } finally {
       stream.lock.unlock();
     }
@@ -179,19 +181,20 @@ final class Compressor {
       buffers.giveBack(batches.remove().bytes);
     }
     passing = false;
-    stream.wantMore();
+    channel.intake.wantMore();
   }
 
   /** It lets go of the lock while it copies. */
   private void pass(Batch batch) {
     ByteBuffer bytes = batch.bytes;
-    stream.outbox.begin(batch.compressed ? Kind.COMPRESSED_MEMORY : Kind.MEMORY, bytes.remaining());
+    channel.outbox.begin(
+        batch.compressed ? Kind.COMPRESSED_MEMORY : Kind.MEMORY, bytes.remaining());
     if (batch.compressed) {
-      stream.outbox.compressedNext(bytes.remaining(), batch.memoryBytes);
+      channel.outbox.compressedNext(bytes.remaining(), batch.memoryBytes);
       heldBytes -= batch.memoryBytes - bytes.remaining();
     }
     while (bytes.hasRemaining()) {
-      ByteBuffer space = stream.outbox.spaceFor(bytes.remaining());
+      ByteBuffer space = channel.outbox.spaceFor(bytes.remaining());
       int length = space.remaining();
       stream.lock.unlock();
       try {
@@ -202,7 +205,7 @@ final class Compressor {
       }
       heldBytes -= length;
       readyWireBytes -= length;
-      stream.filled(length);
+      channel.filled(length);
     }
   }
 }

@@ -7,8 +7,8 @@ import java.nio.channels.WritableByteChannel;
 import waves.agent.stream.Records.Kind;
 
 /**
- * Gives a stream's {@link Records} to the destination's hypervisor, in order, on one thread. Raw
- * memory is written as it arrives, so a long record delays nothing.
+ * Gives a stream's {@link Records} to the destination's hypervisor, in order, on one thread at a
+ * time. Raw memory is written as it arrives, so a long record delays nothing.
  */
 final class Delivery {
   private static final Kind[] KINDS = Kind.values();
@@ -42,13 +42,27 @@ final class Delivery {
   boolean deliverAll() throws IOException, InterruptedException {
     while (!ended && reassembly.awaitWork()) {
       decompressor.beginArrived();
-      int bytes = offset < memoryEnd ? writeMemory(offset) : beginRecord();
-      offset += bytes;
-      if (reassembly.written(bytes) || decompressor.hasBegun()) {
-        onNews.run();
-      }
+      step(true);
     }
     return ended;
+  }
+
+  /** Writes some raw memory, and returns false if none is next or another thread is writing. */
+  boolean deliverRaw() throws IOException {
+    boolean claimed = reassembly.claimRawWork();
+    if (claimed) {
+      step(false);
+    }
+    return claimed;
+  }
+
+  /** If it fails, the turn to write is never given back, so nothing follows a gap. */
+  private void step(boolean mayDecompress) throws IOException {
+    int bytes = offset < memoryEnd ? writeMemory(offset) : beginRecord();
+    offset += bytes;
+    if (reassembly.written(bytes) || (mayDecompress && decompressor.hasBegun())) {
+      onNews.run();
+    }
   }
 
   /** Returns how much of the stream it got through, which is none if too little has arrived. */

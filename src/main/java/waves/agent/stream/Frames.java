@@ -40,6 +40,11 @@ final class Frames {
         | offset << OTHER_BITS >>> OTHER_BITS;
   }
 
+  /** Whether a frame is longer than any but a fast lane of real bytes sends. */
+  static boolean isLong(int length) {
+    return length > Framing.USUAL_PAYLOAD_BYTES;
+  }
+
   static boolean isBulk(long header) {
     return header < 0;
   }
@@ -56,7 +61,8 @@ final class Frames {
   /** Adds to a field that may span TLS records, and returns whether it is now whole. */
   static boolean collect(ByteBuffer from, ByteBuffer field) {
     int length = Math.min(from.remaining(), field.remaining());
-    field.put(from.slice(from.position(), length));
+    field.put(field.position(), from, from.position(), length);
+    field.position(field.position() + length);
     from.position(from.position() + length);
     return !field.hasRemaining();
   }
@@ -67,8 +73,10 @@ final class Frames {
    *
    * @param timed whether the source asks for {@link Replies.Kind#TIMED_ACK}. An opening that ends
    *     before this field does not.
+   * @param channel which of the hypervisor's channels it carries. The main one is 0, as in an
+   *     opening that ends before this field.
    */
-  record Opening(StreamId stream, String link, int strand, boolean timed) {
+  record Opening(StreamId stream, String link, int strand, boolean timed, int channel) {
     ByteBuffer toBytes() throws IOException {
       var bytes = new ByteArrayOutputStream();
       var out = new DataOutputStream(bytes);
@@ -78,11 +86,14 @@ final class Frames {
       out.writeUTF(link);
       out.writeByte(strand);
       out.writeBoolean(timed);
+      out.writeByte(channel);
       return ByteBuffer.wrap(bytes.toByteArray());
     }
 
     static Opening read(ByteBuffer record) throws IOException {
-      var in = new DataInputStream(new ByteArrayInputStream(record.array(), 0, record.limit()));
+      var bytes = new byte[record.remaining()];
+      record.get(bytes);
+      var in = new DataInputStream(new ByteArrayInputStream(bytes));
       int version = in.readUnsignedByte();
       if (version != Framing.STREAM_FORMAT) {
         throw new ProtocolException(
@@ -92,7 +103,8 @@ final class Frames {
           new StreamId(in.readUTF(), in.readLong()),
           in.readUTF(),
           in.readUnsignedByte(),
-          in.read() > 0);
+          in.read() > 0,
+          Math.max(0, in.read()));
     }
   }
 }

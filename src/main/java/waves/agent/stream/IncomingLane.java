@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.control.Timing;
-import waves.net.KernelSocket;
 import waves.site.Framing;
 
 /** The destination's end of one connection: it takes frames and answers them, on a pump. */
@@ -35,8 +34,22 @@ final class IncomingLane implements Pump.Client {
   /** More would delay the answer to a long frame, which is decrypted as it arrives. */
   private static final int MOST_UNREAD_BYTES = 1 << 20;
 
+  /**
+   * A fast lane's answer waits until it covers this much, or a frame comes this long after it was
+   * due.
+   */
+  private static final int MOST_HELD_BYTES = 1 << 20;
+
+  private static final double MOST_HELD_S = 0.0005;
+
+  /**
+   * If no frame comes. A pump sleeps through arrivals if it has less than a millisecond to wait.
+   */
+  private static final double HELD_TIMER_S = 0.0015;
+
   private final IncomingStream stream;
-  private final TlsChannel channel;
+  private final IncomingChannel channel;
+  private final TlsChannel tls;
   private final boolean timed;
   private final double acceptedAtS;
   private final Runnable onClose;
@@ -44,7 +57,7 @@ final class IncomingLane implements Pump.Client {
   private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
   private final ByteBuffer reply = ByteBuffer.allocate(Replies.MOST_BYTES);
   private volatile Pump.@Nullable Seat seat;
-  private @Nullable KernelSocket kernel;
+
   private int awaitedBytes = 1;
   private long offset;
   private long frameEnd;
@@ -58,6 +71,15 @@ final class IncomingLane implements Pump.Client {
   /** The opening counts as a frame. */
   private int unanswered = 1;
 
+  /** A frame has ended since it was last served. */
+  private boolean framed = true;
+
+  private long unansweredBytes;
+  private double heldSinceS = Double.POSITIVE_INFINITY;
+
+  /** Its latest frame was a long one with much more to follow. */
+  private boolean fast;
+
   private long toldBytes;
   private boolean toldConfirmed;
 
@@ -65,22 +87,28 @@ final class IncomingLane implements Pump.Client {
   private boolean used;
 
   IncomingLane(
-      IncomingStream stream,
-      TlsChannel channel,
+      IncomingChannel channel,
+      TlsChannel tls,
       boolean timed,
       double acceptedAtS,
       Runnable onClose) {
     this.timed = timed;
     this.acceptedAtS = acceptedAtS;
     pushedAtS = acceptedAtS;
-    this.stream = stream;
+    stream = channel.stream;
     this.channel = channel;
+    this.tls = tls;
     this.onClose = onClose;
   }
 
   @Override
-  public IncomingStream stream() {
-    return stream;
+  public IncomingChannel channel() {
+    return channel;
+  }
+
+  @Override
+  public int mostPumps() {
+    return Pumps.mostFor(channel.index);
   }
 
   /** Has it tell the source what is new. */
@@ -92,7 +120,7 @@ final class IncomingLane implements Pump.Client {
   }
 
   void close() {
-    channel.close();
+    tls.close();
     poke();
     onClose.run();
   }
@@ -110,14 +138,16 @@ final class IncomingLane implements Pump.Client {
     this.seat = seat;
     // After a freeze the timer comes first, and the frames that are waiting must count.
     readable |= used && stream.settings.nowS() >= heardAtS + SILENT_S;
-    for (int reads = 0; readable && reads < MOST_READS_AN_ACK; reads++) {
-      readable = channel.read(reader);
+
+    for (int reads = 0; readable && reads < (fast ? 1 : MOST_READS_AN_ACK); reads++) {
+      readable = tls.read(reader);
     }
-    if (unanswered > 0) {
+    if (framed) {
+      framed = false;
       double nowS = stream.settings.nowS();
       frameGapS += GAP_WEIGHT * (Math.min(nowS - frameAtS, LONGEST_GAP_S) - frameGapS);
       frameAtS = nowS;
-      stream.heardOn(this);
+      channel.heardOn(this);
       seat.expect(1 / (frameGapS * stream.laneCount()), Math.min(frameGapS / 2, MOST_PATIENCE_S));
     }
     requireHeard(seat);
@@ -126,34 +156,58 @@ final class IncomingLane implements Pump.Client {
       pushedAtS = heardAtS;
       urgentUpTo = Math.max(urgentUpTo, offset);
     }
-    long taken = stream.reassembly.push(urgentUpTo);
-    boolean free = !channel.hasUnsent() || flush();
+    long taken = channel.reassembly.push(urgentUpTo);
+    if (fast && channel.hasWorkForPump(heardAtS)) {
+      seat.runErrand(channel::writeForPump);
+    }
+    if (holdsAnswer(seat)) {
+      return;
+    }
+    boolean free = !tls.hasUnsent() || flush();
     // A source with a lease pings. With no frame, news waits, since it would go under no lease.
     boolean leased = unanswered > 0 || stream.settings.nowS() - heardAtS < Timing.JUST_HEARD_S;
     while (free && leased && compose(taken)) {
-      channel.seal(reply);
+      tls.seal(reply);
       free = flush();
     }
   }
 
+  /**
+   * A fast lane's frames come in bursts, and an answer costs each end as much as 50 kB of memory
+   * does. So one answers many, and none waits for more than a small part of a lease's margin.
+   */
+  private boolean holdsAnswer(Pump.Seat seat) {
+    double nowS = stream.settings.nowS();
+    if (!fast || unanswered == 0 || tls.hasUnsent() || !stream.notes.isEmpty()) {
+      heldSinceS = Double.POSITIVE_INFINITY;
+      return false;
+    }
+    heldSinceS = Math.min(heldSinceS, nowS);
+    if (unansweredBytes >= MOST_HELD_BYTES || nowS >= heldSinceS + MOST_HELD_S) {
+      heldSinceS = Double.POSITIVE_INFINITY;
+      return false;
+    }
+    seat.comeBack(nowS + HELD_TIMER_S, nowS + HELD_TIMER_S);
+    return true;
+  }
+
   /** Nothing can be answered before a frame's end, so its packets need not each wake the pump. */
   private void sleepThroughFrame() throws IOException {
-    // The channel may hold most of a record already.
+    // TLS may hold most of a record already.
     long comingBytes = frameEnd - offset - TlsChannel.RECORD_BYTES;
     int bytes =
         comingBytes < Framing.USUAL_PAYLOAD_BYTES
             ? 1
             : (int) Math.min(comingBytes, MOST_UNREAD_BYTES);
     if (bytes != awaitedBytes) {
-      kernel = kernel == null ? channel.kernelSocket() : kernel;
-      kernel.setLowWaterMark(bytes);
+      tls.kernelSocket().setLowWaterMark(bytes);
       awaitedBytes = bytes;
     }
   }
 
   private boolean flush() throws IOException {
     stream.settings.freezes.requireNoneSince(acceptedAtS);
-    return channel.flush();
+    return tls.flush();
   }
 
   /**
@@ -194,6 +248,7 @@ final class IncomingLane implements Pump.Client {
         Replies.putAck(reply, frames, taken);
       }
       unanswered -= frames;
+      unansweredBytes = 0;
       toldBytes = taken;
     }
     if (stream.confirmed() && !toldConfirmed) {
@@ -212,7 +267,7 @@ final class IncomingLane implements Pump.Client {
       if (offset < frameEnd) {
         int limit = plain.limit();
         int length = (int) Math.min(plain.remaining(), frameEnd - offset);
-        stream.reassembly.accept(offset, plain.limit(plain.position() + length));
+        channel.reassembly.accept(offset, plain.limit(plain.position() + length));
         plain.limit(limit);
         offset += length;
       } else if (Frames.collect(plain, header)) {
@@ -220,14 +275,19 @@ final class IncomingLane implements Pump.Client {
       } else {
         return;
       }
-      unanswered += offset == frameEnd ? 1 : 0;
+      if (offset == frameEnd) {
+        unanswered++;
+        framed = true;
+      }
     }
   }
 
   private void begin(long fields) {
-    offset = Frames.offset(fields, stream.reassembly.taken());
+    offset = Frames.offset(fields, channel.reassembly.taken());
     frameEnd = offset + Frames.length(fields);
     used |= frameEnd > offset;
+    unansweredBytes += frameEnd - offset;
+    fast = Frames.isBulk(fields) && Frames.isLong(Frames.length(fields));
     if (!Frames.isBulk(fields)) {
       urgentUpTo = Math.max(urgentUpTo, frameEnd);
       if (frameEnd > offset) {

@@ -3,9 +3,9 @@ package waves.agent.stream;
 import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.ProtocolException;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -13,53 +13,47 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import waves.agent.compression.Codec;
-import waves.agent.compression.Codecs;
 import waves.net.Identity;
-import waves.net.SecureSocket;
 
 /**
- * The destination's end of a stream. Its lanes put their frames in order, and one thread writes
- * them to the hypervisor, so a slow guest holds up no other.
+ * The destination's end of a stream. It has an {@link IncomingChannel} for each channel of the
+ * hypervisor, and each connection carries one of them.
  */
 public final class IncomingStream implements Closeable {
   public static final int NOTE_BYTES = 28;
 
   private static final int MOST_NOTES = 256;
-  private static final int MAX_LANES = 128;
+  private static final int MAX_LANES = 160;
   private static final double HURRIED_FOR_S = 0.1;
 
   final Identity source;
-  final Reassembly reassembly;
   final StreamSettings settings;
   final Queue<byte[]> notes = new LinkedBlockingQueue<>(MOST_NOTES);
 
-  private final WritableByteChannel hypervisor;
+  private final List<IncomingChannel> channels = new ArrayList<>();
   private final Consumer<IOException> onFailure;
   private final Consumer<IncomingStream> onClose;
   private final Map<Frames.Opening, IncomingLane> lanes = new ConcurrentHashMap<>();
   private volatile double hurriedAtS = Double.NEGATIVE_INFINITY;
-  private volatile @Nullable IncomingLane latestLane;
   private volatile boolean loaded;
-  private volatile boolean ended;
   private volatile boolean closed;
 
   IncomingStream(
       StreamSettings settings,
       Identity source,
-      WritableByteChannel hypervisor,
+      List<WritableByteChannel> hypervisor,
       Supplier<Codec> codecs,
       Consumer<IOException> onFailure,
       Consumer<IncomingStream> onClose) {
     this.source = source;
-    this.hypervisor = hypervisor;
     this.onFailure = onFailure;
     this.onClose = onClose;
     this.settings = settings;
-    reassembly =
-        new Reassembly(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
-    StreamThreads.named("stream-writer").start(() -> writeHypervisor(codecs));
+    for (WritableByteChannel each : hypervisor) {
+      channels.add(new IncomingChannel(this, channels.size(), each, codecs));
+    }
+    channels.forEach(IncomingChannel::start);
   }
 
   /**
@@ -77,7 +71,7 @@ public final class IncomingStream implements Closeable {
    */
   public void note(byte[] note) {
     if (notes.offer(note)) {
-      tellTaken();
+      channels.getFirst().tellTaken();
     }
   }
 
@@ -86,15 +80,14 @@ public final class IncomingStream implements Closeable {
     return settings.nowS() - hurriedAtS < HURRIED_FOR_S;
   }
 
-  /** Resets every lane, refuses new ones, and closes the hypervisor's channel. */
+  /** Resets every lane, refuses new ones, and closes the hypervisor's channels. */
   @Override
   public void close() {
     synchronized (this) {
       closed = true;
     }
     onClose.accept(this);
-    reassembly.close();
-    SecureSocket.closeQuietly(hypervisor);
+    channels.forEach(IncomingChannel::close);
   }
 
   /** Those on which it has a connection. */
@@ -112,7 +105,12 @@ public final class IncomingStream implements Closeable {
     if (lanes.size() >= MAX_LANES) {
       throw new ProtocolException("a stream is limited to " + MAX_LANES + " connections");
     }
-    var lane = new IncomingLane(this, channel, opening.timed(), acceptedAtS, onEnd);
+    if (opening.channel() >= channels.size()) {
+      throw new ProtocolException("the hypervisor here has no channel " + opening.channel());
+    }
+    var lane =
+        new IncomingLane(
+            channels.get(opening.channel()), channel, opening.timed(), acceptedAtS, onEnd);
     IncomingLane replaced = lanes.put(opening, lane);
     if (replaced != null) {
       replaced.close();
@@ -142,39 +140,14 @@ public final class IncomingStream implements Closeable {
   }
 
   boolean confirmed() {
-    return loaded && ended;
+    return loaded && channels.stream().allMatch(IncomingChannel::ended);
   }
 
-  /** A frame has arrived on this connection. */
-  void heardOn(IncomingLane lane) {
-    latestLane = lane;
-  }
-
-  /** One connection is enough to say how much is taken, and each that is woken costs the same. */
-  private void tellTaken() {
-    if (latestLane instanceof IncomingLane lane) {
-      lane.poke();
-    }
-  }
-
-  private void pokeLanes() {
+  void pokeLanes() {
     lanes.values().forEach(IncomingLane::poke);
   }
 
-  private void writeHypervisor(Supplier<Codec> codecs) {
-    try (var batches = new Decompressor(reassembly, settings.compression(), new Codecs(codecs))) {
-      ended = new Delivery(reassembly, batches, hypervisor, this::tellTaken).deliverAll();
-      pokeLanes();
-    } catch (IOException e) {
-      fail(e);
-    } catch (InterruptedException e) {
-      fail(new InterruptedIOException("interrupted while writing to the hypervisor"));
-    } catch (RuntimeException | Error e) {
-      fail(new IOException("writing to the hypervisor failed: " + e, e));
-    }
-  }
-
-  private void fail(IOException cause) {
+  void fail(IOException cause) {
     if (!closed && !confirmed()) {
       onFailure.accept(cause);
     }

@@ -3,7 +3,9 @@ package waves.agent.stream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
+import java.util.Objects;
 import java.util.concurrent.locks.Condition;
+import org.jspecify.annotations.Nullable;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.EffortChooser;
@@ -12,6 +14,9 @@ import waves.agent.compression.EffortChooser;
  * Reads a source's hypervisor, just ahead of what the leases let the lanes send: straight into the
  * outbox, or in batches for the {@link Compressor}. What is read ahead counts in the pause, so near
  * the end it is a frame and a moment's sending. Guarded by the stream's lock.
+ *
+ * <p>On a fast lane the pumps {@linkplain #readForPump read for themselves}, and the channel's own
+ * thread sleeps. That thread reads whenever the hypervisor may keep it waiting.
  */
 final class Intake {
   private static final double READ_AHEAD_S = 0.002;
@@ -42,22 +47,29 @@ final class Intake {
   /** What to do with the hypervisor's next bytes. */
   private enum Way {
     WAIT,
+    END,
     STRAIGHT,
     COMPRESS,
     /** The cores cannot fill the lease, so a batch goes as it is between compressed ones. */
     BYPASS
   }
 
+  private final OutgoingChannel channel;
   private final OutgoingStream stream;
   private final Outbox outbox;
   private final CompressionStage stage;
   private final EffortChooser chooser;
   private final Compressor compressor;
   private final Condition wanted;
+  private final Condition readOver;
+  private @Nullable ReadableByteChannel hypervisor;
 
-  private boolean compressing;
-  private long readBytes;
-  private long expectedBytes;
+  /** Since when a thread has been reading the hypervisor: infinite if none is. */
+  private double readingSinceS = Double.POSITIVE_INFINITY;
+
+  private double slowReadAtS = Double.NEGATIVE_INFINITY;
+  private boolean fast;
+  private boolean failed;
   private double bytesPerS;
   private long aheadBytes;
 
@@ -72,25 +84,15 @@ final class Intake {
 
   private double shortOfCoresAtS = Double.NEGATIVE_INFINITY;
 
-  Intake(OutgoingStream stream) {
-    this.stream = stream;
-    outbox = stream.outbox;
+  Intake(OutgoingChannel channel) {
+    this.channel = channel;
+    stream = channel.stream;
+    outbox = channel.outbox;
     stage = stream.settings.compression();
     chooser = stage.newChooser();
-    compressor = new Compressor(stream, chooser);
+    compressor = new Compressor(channel, chooser);
     wanted = stream.lock.newCondition();
-  }
-
-  void compress(boolean on) {
-    compressing = on;
-  }
-
-  void expect(long moreBytes) {
-    expectedBytes = readBytes + moreBytes;
-  }
-
-  boolean hasExpected() {
-    return expectedBytes > 0;
+    readOver = stream.lock.newCondition();
   }
 
   /** Memory that has left the hypervisor and is not yet in the outbox. */
@@ -109,8 +111,11 @@ final class Intake {
   /** Takes the largest frame and the rate, in real bytes, of the lanes that are sending. */
   void size(int frameBytes, double lanesBytesPerS) {
     bytesPerS = lanesBytesPerS;
+    fast = Frames.isLong(frameBytes);
     long bulkBytes =
-        (long) Math.min(BULK_SHARE_OF_REST * restBytes(), Math.min(BULK_BYTES, bytesPerS * BULK_S));
+        (long)
+            Math.min(
+                BULK_SHARE_OF_REST * stream.restBytes(), Math.min(BULK_BYTES, bytesPerS * BULK_S));
     long momentBytes = (long) Math.min(bytesPerS * READ_AHEAD_S, MOST_READ_AHEAD_BYTES);
     aheadBytes = frameBytes + momentBytes + bulkBytes;
     long sipBytes = Math.min(aheadBytes - frameBytes, stream.settings.windowBytes() / 4) / 4;
@@ -119,25 +124,71 @@ final class Intake {
 
   /** Wakes the reader, if that is worth it. */
   void wantMore() {
-    if (stream.isClosed() || (drained ? compressor.isEmpty() : way() != Way.WAIT)) {
+    if (stream.isClosed() || way() != Way.WAIT) {
       wanted.signal();
     }
   }
 
-  /** Returns when the last byte is in the outbox. Called without the lock. */
-  void readAll(ReadableByteChannel channel, Codec codec) throws IOException {
+  /** Whether the pumps are to read for themselves: much is to come, and it comes promptly. */
+  boolean isLeftToPumps(double nowS) {
+    return fast
+        && hypervisor != null
+        && !drained
+        && !failed
+        && !stream.isCompressing()
+        && compressor.isEmpty()
+        && gatheredBytes == 0
+        && nowS >= slowReadAtS + Pumps.WARY_S
+        && nowS <= readingSinceS + Pumps.PROMPT_CALL_S
+        && stream.bulk(channel);
+  }
+
+  /** Whether a pump that {@linkplain #isLeftToPumps reads for itself} needs to, and has room. */
+  boolean needsRead() {
+    return !Frames.isLong(outbox.readyBytes()) && outbox.room(TlsChannel.LEAST_PART_BYTES) > 0;
+  }
+
+  /** A pump's errand: reads once, after any other pump of the channel. Called without the lock. */
+  void readForPump() {
     stream.lock.lock();
     try {
-      boolean more = true;
-      while (more) {
-        Way way = awaitWay();
-        more = way == Way.STRAIGHT ? readStraight(channel) : readBatch(channel, way, codec);
+      while (isBeingRead() && isLeftToPumps(stream.settings.nowS())) {
+        var _ = readOver.awaitNanos((long) (Pumps.PROMPT_CALL_S * 1e9));
       }
-      drained = true;
-      while (!compressor.isEmpty()) {
-        requireOpen();
-        wanted.awaitUninterruptibly();
+      if (!isBeingRead()
+          && !stream.isClosed()
+          && isLeftToPumps(stream.settings.nowS())
+          && needsRead()) {
+        readStraight(TlsChannel.LEAST_PART_BYTES);
       }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      failed = true;
+      stream.fail(
+          e instanceof IOException cause
+              ? cause
+              : new IOException("reading the hypervisor failed: " + e, e));
+    } finally {
+      wantMore();
+      stream.lock.unlock();
+    }
+  }
+
+  /** Returns when the last byte is in the outbox. Called without the lock. */
+  void readAll(ReadableByteChannel from, Codec codec) throws IOException {
+    stream.lock.lock();
+    try {
+      hypervisor = from;
+      stream.wakeLanes();
+      for (Way way = awaitWay(); way != Way.END; way = awaitWay()) {
+        if (way == Way.STRAIGHT) {
+          readStraight(aheadBytes);
+        } else {
+          readBatch(way, codec);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      failed = true;
+      throw e;
     } finally {
       stream.lock.unlock();
     }
@@ -146,13 +197,17 @@ final class Intake {
   private Way awaitWay() throws IOException {
     while (true) {
       requireOpen();
-      stream.sizeReads();
+      channel.sizeReads();
       Way way = way();
       if (way != Way.WAIT) {
         return way;
       }
       wanted.awaitUninterruptibly();
     }
+  }
+
+  private boolean isBeingRead() {
+    return Double.isFinite(readingSinceS);
   }
 
   private void requireOpen() throws IOException {
@@ -162,7 +217,11 @@ final class Intake {
   }
 
   private Way way() {
-    if (!compressing) {
+    if (drained) {
+      return compressor.isEmpty() ? Way.END : Way.WAIT;
+    } else if (failed || isBeingRead() || isLeftToPumps(stream.settings.nowS())) {
+      return Way.WAIT;
+    } else if (!stream.isCompressing()) {
       return compressor.isEmpty() && outbox.room(aheadBytes) > worthBytes ? Way.STRAIGHT : Way.WAIT;
     }
     long mostComingBytes = compressor.memoryBytes() + stage.mostBatchBytes();
@@ -179,20 +238,19 @@ final class Intake {
     return queuedBytes < aheadBytes + DELAYS_AHEAD * delayBytes ? Way.COMPRESS : Way.WAIT;
   }
 
-  private boolean readStraight(ReadableByteChannel channel) throws IOException {
-    int length = read(channel, outbox.space(aheadBytes));
+  private void readStraight(long readAheadBytes) throws IOException {
+    int length = read(outbox.space(readAheadBytes));
     if (length > 0) {
       outbox.begin(Records.Kind.MEMORY, length);
-      stream.filled(length);
+      channel.filled(length);
     }
-    return length >= 0;
   }
 
   /**
    * Near the end a batch is whatever one read gives, since the next may be long in coming. A read
    * that gives nothing ends it too.
    */
-  private boolean readBatch(ReadableByteChannel channel, Way way, Codec codec) throws IOException {
+  private void readBatch(Way way, Codec codec) throws IOException {
     if (way == Way.BYPASS) {
       shortOfCoresAtS = stream.settings.nowS();
     }
@@ -200,12 +258,12 @@ final class Intake {
     int length;
     try {
       do {
-        length = read(channel, batch);
+        length = read(batch);
         gatheredBytes = batch.position();
       } while (length > 0
           && batch.hasRemaining()
           && !stream.listener.awaitsNote()
-          && BATCH_SHARE_OF_REST * restBytes() > batch.remaining());
+          && BATCH_SHARE_OF_REST * stream.restBytes() > batch.remaining());
     } catch (IOException e) {
       stage.buffers().giveBack(batch);
       throw e;
@@ -213,37 +271,40 @@ final class Intake {
     gatheredBytes = 0;
     chooser.carrying(bytesPerS, stream.settings.nowS());
     if (batch.flip().hasRemaining() && way == Way.COMPRESS) {
-      boolean farFromEnd = BATCH_SHARE_OF_REST * restBytes() > stage.leastBatchBytes();
+      boolean farFromEnd = BATCH_SHARE_OF_REST * stream.restBytes() > stage.leastBatchBytes();
       compressor.add(batch, codec, chooser.next(farFromEnd));
     } else if (batch.hasRemaining()) {
       compressor.addRaw(batch);
     } else {
       stage.buffers().giveBack(batch);
     }
-    return length >= 0;
   }
 
   /** It lets go of the lock meanwhile. */
-  private int read(ReadableByteChannel channel, ByteBuffer into) throws IOException {
+  private int read(ByteBuffer into) throws IOException {
+    ReadableByteChannel from = Objects.requireNonNull(hypervisor);
     int length;
+    readingSinceS = stream.settings.nowS();
     stream.lock.unlock();
     try {
-      length = channel.read(into);
+      length = from.read(into);
     } finally {
       stream.lock.lock();
+      double nowS = stream.settings.nowS();
+      slowReadAtS = nowS > readingSinceS + Pumps.PROMPT_CALL_S ? nowS : slowReadAtS;
+      readingSinceS = Double.POSITIVE_INFINITY;
+      readOver.signalAll();
     }
-    readBytes += Math.max(0, length);
+    drained = length < 0;
+    stream.gave(Math.max(0, length));
     return length;
   }
 
   private int batchBytes() {
-    double bytes = Math.min(BATCH_SHARE_OF_REST * restBytes(), BATCH_SHARE_OF_READ * readBytes);
+    double bytes =
+        Math.min(
+            BATCH_SHARE_OF_REST * stream.restBytes(), BATCH_SHARE_OF_READ * stream.readBytes());
     bytes = Math.min(bytes, BATCH_S * bytesPerS / chooser.packed());
     return (int) Math.clamp(bytes, stage.leastBatchBytes(), stage.mostBatchBytes());
-  }
-
-  /** What the hypervisor is known to have left, while no stopped guest waits for it. */
-  private long restBytes() {
-    return stream.isHurried() ? 0 : Math.max(0, expectedBytes - readBytes);
   }
 }

@@ -15,10 +15,10 @@ import waves.site.Framing;
 final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
-  /** This many real bytes keep a pump about half busy. */
-  private static final double BYTES_PER_S_A_PUMP = 0.6e9;
+  /** One pump carries this many real bytes on any recent core, with some time to spare. */
+  private static final double BYTES_PER_S_A_PUMP = 1e9;
 
-  /** No lane carries more, so a lease above this puts no more on the path. */
+  /** No channel carries more, so a lease above this puts no more on the path. */
   private static final double MOST_BYTES_PER_S = 4e9;
 
   /** Linux's default limit on a socket's buffer leaves about 2.8 MiB in flight. */
@@ -74,13 +74,18 @@ final class Lane {
    * <p>Neither the allowance nor the answers' times count. Both grow when the hosts fall behind,
    * and more connections would put them further behind.
    */
-  private void openStrands() {
-    double bytesPerS = Math.min(pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
-    double forCores = Math.min(bytesPerS / BYTES_PER_S_A_PUMP, Pumps.MOST_A_STREAM);
-    double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
-    double needed = Math.ceil(Math.max(forCores, forBuffers));
-    while (strands.size() < Math.clamp(needed, 1, MOST_CONNECTIONS)) {
-      strands.add(Strand.start(this, strands.size()));
+  void openStrands() {
+    for (OutgoingChannel channel : stream.channels()) {
+      double bytesPerS =
+          Math.min(channel.share() * pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
+      double forCores = Math.min(bytesPerS / BYTES_PER_S_A_PUMP, Pumps.mostFor(channel.index));
+      double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
+      double most = Math.max(1, Math.floor(channel.share() * MOST_CONNECTIONS));
+      double needed = Math.clamp(Math.ceil(Math.max(forCores, forBuffers)), 1, most);
+      int open = (int) strands.stream().filter(strand -> strand.carries(channel)).count();
+      while (open < needed) {
+        strands.add(Strand.start(this, channel, open++));
+      }
     }
   }
 
@@ -120,7 +125,7 @@ final class Lane {
   private boolean areSocketsFull() {
     for (Strand strand : strands) {
       LaneConnection connection = strand.connection();
-      if (connection != null && connection.canTakeMore()) {
+      if (connection != null && connection.canTakeMore() && strand.channel.share() > 0) {
         return false;
       }
     }
@@ -148,9 +153,9 @@ final class Lane {
     return Math.min(Math.min(frameGapS(), PATIENCE_SHARE * marginS), MOST_PATIENCE_S);
   }
 
-  boolean isSending(double nowS) {
+  boolean isSending(OutgoingChannel channel, double nowS) {
     for (Strand strand : strands) {
-      if (strand.isOpen()) {
+      if (strand.carries(channel) && strand.isOpen()) {
         return pacer.live(nowS);
       }
     }
@@ -175,30 +180,31 @@ final class Lane {
     return pacer.travellingBytes() * cost.payloadShare(pacer.marginBytes());
   }
 
-  /** Takes back what the other connections have left unanswered for too long. */
+  /** Takes back what the other connections of its channel have left unanswered for too long. */
   void giveBackIfStalled(LaneConnection rescuer, double nowS) {
     for (Strand strand : strands) {
       LaneConnection other = strand.connection();
-      if (other != null && !other.equals(rescuer)) {
+      if (other != null && !other.equals(rescuer) && strand.carries(rescuer.channel())) {
         other.giveBackIfStalled(nowS);
       }
     }
   }
 
   /**
-   * What a connection may have unanswered and still take a frame. The stream is written in order,
-   * so one long queue would hold up the rest. All queues can grow together, so no round trip is too
+   * What a connection may have unanswered and still take a frame. A channel is written in order, so
+   * one long queue would hold up the rest. All queues can grow together, so no round trip is too
    * long.
    */
-  double mostQueuedBytes() {
+  double mostQueuedBytes(OutgoingChannel channel) {
     double shortestBytes = Double.POSITIVE_INFINITY;
     for (Strand strand : strands) {
       LaneConnection connection = strand.connection();
-      if (connection != null && connection.canTakeMore()) {
+      if (connection != null && strand.carries(channel) && connection.canTakeMore()) {
         shortestBytes = Math.min(shortestBytes, connection.queuedBytes());
       }
     }
-    return shortestBytes + MOST_FRAMES_AHEAD * cost.ofFrame(Framing.USUAL_PAYLOAD_BYTES);
+    return shortestBytes
+        + Math.max(MOST_FRAMES_AHEAD * cost.ofFrame(Framing.USUAL_PAYLOAD_BYTES), fullPayloadBytes);
   }
 
   /** As {@link Pacer#waitS}. Another connection's ack then ends a wait that has no end. */
@@ -236,8 +242,8 @@ final class Lane {
     each(LaneConnection::pokeIfCaughtUpWith);
   }
 
-  void wakeIfFed() {
-    each(LaneConnection::pokeIfFed);
+  void wakeIfFed(OutgoingChannel channel) {
+    each(connection -> connection.pokeIfFed(channel));
   }
 
   void close() {

@@ -7,6 +7,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import waves.agent.stream.Outbox.Piece;
@@ -41,7 +42,8 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   private final OutgoingStream stream;
   private final Pacer pacer;
   private final Strand strand;
-  private final TlsChannel channel;
+  private final OutgoingChannel channel;
+  private final TlsChannel tls;
   private final TlsChannel.Reader reader = new Replies(this)::read;
   private final Unanswered unanswered;
   private volatile Pump.@Nullable Seat seat;
@@ -49,6 +51,8 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   /** Null on a path that has no packets to lose. */
   private @Nullable KernelSocket kernel;
 
+  private @Nullable Congestion congestion;
+  private double pathS;
   private double kernelReadAtS = Double.NEGATIVE_INFINITY;
   private long retransmittedBytes;
 
@@ -67,13 +71,14 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   private boolean open;
   private boolean closed;
 
-  LaneConnection(Strand strand, TlsChannel channel) {
+  LaneConnection(Strand strand, TlsChannel tls) {
     this.strand = strand;
     this.lane = strand.lane;
     this.stream = lane.stream;
     this.pacer = lane.pacer;
-    this.channel = channel;
-    this.unanswered = new Unanswered(lane);
+    this.channel = strand.channel;
+    this.tls = tls;
+    this.unanswered = new Unanswered(lane, channel.outbox);
   }
 
   /** Opens the connection and gives it to a pump. Called without the lock. */
@@ -81,19 +86,25 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
     try {
       TlsChannel.Gate gate = bytes -> locked(() -> pay(lane.cost.ofWrite(bytes)));
       locked(() -> pay(lane.cost.ofPackets(BARE_PACKETS)));
-      channel.connect(stream.settings.localAddress(), lane.route.address());
-      if (Route.isReal(lane.route.address(), lane.cost.scale())) {
-        kernel = channel.kernelSocket();
+      tls.bind(stream.settings.localAddress());
+      if (lane.cost.scale() == 1) {
+        congestion = new Congestion(tls.kernelSocket());
       }
-      channel.handshake(gate);
-      channel.send(
-          gate, new Frames.Opening(stream.id, lane.route.link(), strand.index, true).toBytes());
-      double pathS = stream.settings.paths.roundTripS(channel);
+      tls.connect(lane.route.address());
+      if (Route.isReal(lane.route.address(), lane.cost.scale())) {
+        kernel = tls.kernelSocket();
+      }
+      tls.handshake(gate);
+      tls.send(
+          gate,
+          new Frames.Opening(stream.id, lane.route.link(), strand.index, true, channel.index)
+              .toBytes());
+      pathS = stream.settings.paths.roundTripS(tls);
       locked(() -> {
         requireNotClosed();
         lane.connected(pathS);
         unanswered.sent(NOTHING, stream.settings.nowS());
-        seat = stream.settings.pumps.seat(channel, this);
+        seat = stream.settings.pumps.seat(tls, this);
       });
     } catch (IOException e) {
       failed(e);
@@ -106,7 +117,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   boolean canTakeMore() {
-    return isOpen() && !channel.isBlocked();
+    return isOpen() && !tls.isBlocked();
   }
 
   double queuedBytes() {
@@ -135,17 +146,19 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   void pokeIfCaughtUpWith() {
-    if (ahead && queuedBytes() <= lane.mostQueuedBytes()) {
+    if (ahead && queuedBytes() <= lane.mostQueuedBytes(channel)) {
       ahead = false;
       poke();
     }
   }
 
-  void pokeIfFed() {
-    if (hungryForBytes > 0 && stream.outbox.readyBytes() >= hungryForBytes) {
+  void pokeIfFed(OutgoingChannel fed) {
+    if (hungryForBytes > 0
+        && channel.equals(fed)
+        && channel.outbox.readyBytes() >= hungryForBytes) {
       hungryForBytes = 0;
       Pump.Seat known = seat;
-      if (known != null && stream.bulk() && lane.patienceS() >= SLOW_LANE_S) {
+      if (known != null && stream.bulk(channel) && lane.patienceS() >= SLOW_LANE_S) {
         known.pokeByNextTick();
       } else {
         poke();
@@ -156,7 +169,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   void close() {
     if (!closed) {
       closed = true;
-      channel.close();
+      tls.close();
       unanswered.giveBack();
       poke();
       stream.wakeLanes();
@@ -185,11 +198,11 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     // After a freeze the timer comes first, and the answers that are waiting must count.
     if (readable || stream.settings.nowS() >= unanswered.sinceS() + DEAD_S) {
-      channel.read(reader);
+      tls.read(reader);
     }
     followKernel();
     for (int writes = 0; writes < MOST_WRITES_A_TURN; writes++) {
-      if (!channel.hasUnsent()) {
+      if (!tls.hasUnsent()) {
         unsealed = unsealedBytes() > 0 ? unsealed : nextFrame(seat, tick && writes == 0);
         if (unsealed.length == 0) {
           return;
@@ -197,10 +210,10 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         sealPart();
       }
       if (!mayWrite(seat)) {
-        channel.hold();
+        tls.hold();
         return;
       }
-      if (!channel.flush()) {
+      if (!tls.flush()) {
         return;
       }
     }
@@ -209,7 +222,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
 
   private void sealPart() throws IOException {
     int before = unsealedBytes();
-    int extraBytes = channel.seal(unsealed) - Framing.sealedBytes(before - unsealedBytes());
+    int extraBytes = tls.seal(unsealed) - Framing.sealedBytes(before - unsealedBytes());
     owedBytes = extraBytes > 0 ? lane.cost.ofWrite(extraBytes) : 0;
   }
 
@@ -222,8 +235,13 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   @Override
-  public OutgoingStream stream() {
-    return stream;
+  public OutgoingChannel channel() {
+    return channel;
+  }
+
+  @Override
+  public int mostPumps() {
+    return Pumps.mostFor(channel.index);
   }
 
   @Override
@@ -248,6 +266,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
     if (kernel != null && nowS >= kernelReadAtS + KERNEL_READ_EVERY_S) {
       kernelReadAtS = nowS;
       KernelSocket.Sent sent = kernel.sent();
+      Objects.requireNonNull(congestion).review(pathS, sent);
       int mtu = sent.segmentBytes() + Link.IP_HEADER_BYTES;
       if (sent.segmentBytes() > 0 && mtu < lane.cost.mtu()) {
         locked(() -> lane.fitPackets(mtu));
@@ -273,23 +292,37 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       }
       stream.rescueStalled(this, nowS);
       seat.expect(
-          1 / (lane.frameGapS() * stream.laneCount()), stream.ended() ? 0 : lane.patienceS());
-      ahead = queuedBytes() > lane.mostQueuedBytes();
+          1 / (lane.frameGapS() * stream.lanes().size()), channel.ended() ? 0 : lane.patienceS());
+      ahead = queuedBytes() > lane.mostQueuedBytes(channel);
       if (ahead) {
         seat.comeBack(deadAtS, deadAtS);
         return NO_FRAME;
       }
-      int ready = Math.min(stream.outbox.readyBytes(), lane.mostPayloadBytes());
-      pacer.setHungry(ready < lane.fullPayloadBytes() && !stream.outbox.isBackedUp(), nowS);
+      int ready = Math.min(channel.outbox.readyBytes(), lane.mostPayloadBytes());
+      boolean readsItself = channel.intake.isLeftToPumps(nowS);
+      if (channel.share() > 0) {
+        boolean lacks = readsItself ? !Frames.isLong(ready) : ready < lane.fullPayloadBytes();
+        pacer.setHungry(lacks && !channel.outbox.isBackedUp(), nowS);
+      }
+      double lastSentAtS = unanswered.lastSentAtS();
+      boolean bursts = readsItself && Frames.isLong(ready);
+      double dueS =
+          bursts
+              ? Cadence.burstWaitS(lane, ready, nowS)
+              : Cadence.waitS(strand, ready, 1, lastSentAtS, nowS);
       double earliestS =
-          Cadence.waitS(lane, ready, Cadence.EARLY_SHARE, unanswered.lastSentAtS(), nowS);
-      double dueS = Cadence.waitS(lane, ready, 1, unanswered.lastSentAtS(), nowS);
+          bursts ? dueS : Cadence.waitS(strand, ready, Cadence.EARLY_SHARE, lastSentAtS, nowS);
       if ((early ? earliestS : dueS) <= 0) {
         return frame(lane.cost.payloadFor(pacer.tokens(nowS), ready), nowS);
       }
+      if (readsItself && channel.intake.needsRead()) {
+        seat.runErrand(channel.intake::readForPump);
+        return NO_FRAME;
+      }
+      channel.intake.wantMore();
       // The first byte sets a short frame's timer, and only a full frame is due before that.
       int wantedBytes = ready == 0 ? 1 : lane.fullPayloadBytes();
-      hungryForBytes = ready < wantedBytes ? wantedBytes : 0;
+      hungryForBytes = ready < wantedBytes && !bursts ? wantedBytes : 0;
       seat.comeBack(Math.min(deadAtS, nowS + earliestS), Math.min(deadAtS, nowS + dueS));
       return NO_FRAME;
     } finally {
@@ -300,15 +333,15 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   private ByteBuffer[] frame(int length, double nowS) {
     List<ByteBuffer> parts = new ArrayList<>(4);
     parts.add(ByteBuffer.allocate(Frames.HEADER_BYTES));
-    Piece piece = length == 0 ? NOTHING : stream.take(length, parts, nowS);
+    Piece piece = length == 0 ? NOTHING : channel.take(length, parts, nowS);
     // A ping's offset has the destination write all that it has.
-    long offset = length == 0 ? stream.outbox.filledBytes() : piece.offset();
-    boolean bulk = length > 0 && stream.bulk();
+    long offset = length == 0 ? channel.outbox.filledBytes() : piece.offset();
+    boolean bulk = length > 0 && stream.bulk(channel);
     parts.getFirst().putLong(0, Frames.header(offset, piece.length(), bulk));
     unanswered.spend(lane.cost.ofFrame(piece.length()));
     unanswered.sent(piece, nowS);
     lane.wakeIfCaughtUpWith();
-    stream.wantMore();
+    channel.intake.wantMore();
     return parts.toArray(NO_FRAME);
   }
 
@@ -367,7 +400,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
     requireNotClosed();
 
     boolean wasOpen = isOpen();
-    stream.outbox.delivered(delivered);
+    channel.outbox.delivered(delivered);
     if (frames > 0) {
       double sentAtS = unanswered.answer(frames, atS);
       stream.answered(sentAtS);
@@ -375,7 +408,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       open = true;
     }
     if (wasOpen) {
-      stream.wantMore();
+      channel.intake.wantMore();
     } else {
       stream.planReading();
     }

@@ -5,27 +5,29 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import waves.agent.compression.Codec;
-import waves.agent.compression.Codecs;
+import waves.agent.compression.EffortChooser;
 import waves.agent.stream.StreamStatus.LaneStatus;
 import waves.net.Identity;
 import waves.net.SecureSocket;
 
 /**
- * The source's end of a stream. One thread runs its {@link Intake}, which fills the outbox, and
- * each lane takes the earliest bytes that need sending when it has the tokens. With no lease or no
- * lane the stream waits, for as long as it takes.
+ * The source's end of a stream. It has an {@link OutgoingChannel} for each channel of the
+ * hypervisor, and a {@link Lane} for each link. Each connection takes its channel's earliest bytes
+ * that need sending when its lane has the tokens, so all channels are under the same leases. With
+ * no lease or no lane the stream waits, for as long as it takes.
  *
- * <p>One lock guards the stream, its intake, its outbox and its lanes. No I/O is done while it is
- * held.
+ * <p>One lock guards the stream, its channels and its lanes. No I/O is done while it is held.
  */
 public final class OutgoingStream implements Closeable {
   /** Called on the stream's own threads. */
@@ -57,21 +59,21 @@ public final class OutgoingStream implements Closeable {
   final ReentrantLock lock = new BriefLock();
   final StreamId id;
   final StreamSettings settings;
-  final SSLContext context;
-  final Outbox outbox;
+  final Identity destination;
   final Listener listener;
 
-  private final Intake intake;
+  private final List<OutgoingChannel> channels = new ArrayList<>();
   private final Map<Route, Lane> lanes = new LinkedHashMap<>();
   private final Map<String, Double> closedLanesBytes = new HashMap<>();
   private double closedLanesGivenBytes;
   private double closedLanesStalledBytes;
   private double owedUntilS = Double.NEGATIVE_INFINITY;
   private double heardAtS = Double.NEGATIVE_INFINITY;
-  private volatile @Nullable ReadableByteChannel hypervisor;
-  private double takenAtS = Double.NEGATIVE_INFINITY;
+  private volatile List<ReadableByteChannel> hypervisor = List.of();
+  private long readBytes;
+  private long expectedBytes;
+  private boolean compressing;
   private volatile boolean hurried;
-  private boolean ended;
   private volatile boolean confirmed;
   private volatile boolean closed;
 
@@ -80,21 +82,34 @@ public final class OutgoingStream implements Closeable {
       StreamSettings settings, StreamId id, String destinationHost, Listener listener) {
     this.settings = settings;
     this.id = id;
-    this.context =
-        TlsChannel.context(settings.credentials(), Identity.agent(destinationHost)::equals);
+    this.destination = Identity.agent(destinationHost);
     this.listener = listener;
-    this.outbox = new Outbox(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
-    this.intake = new Intake(this);
+    channels.add(new OutgoingChannel(this, 0));
   }
 
   /** Starts sending what a hypervisor gives. The stream owns the channel, even if it is closed. */
   public void start(ReadableByteChannel channel, Supplier<Codec> codecs) {
-    hypervisor = channel;
+    start(channel, List.of(), codecs);
+  }
+
+  /**
+   * The same for a hypervisor that sends most of its bytes on side channels. The destination must
+   * expect as many. Each channel arrives in order, and nothing orders one against another.
+   */
+  public void start(
+      ReadableByteChannel main, List<ReadableByteChannel> sides, Supplier<Codec> codecs) {
+    hypervisor = Stream.concat(Stream.of(main), sides.stream()).toList();
     if (closed) {
-      SecureSocket.closeQuietly(channel);
-    } else {
-      StreamThreads.named("stream-reader").start(() -> readHypervisor(channel, codecs));
+      hypervisor.forEach(SecureSocket::closeQuietly);
+      return;
     }
+    change(() -> {
+      while (channels.size() < hypervisor.size()) {
+        channels.add(new OutgoingChannel(this, channels.size()));
+      }
+      lanes.values().forEach(Lane::openStrands);
+      channels.forEach(channel -> channel.start(hypervisor.get(channel.index), codecs));
+    });
   }
 
   /** Replaces all its leases, opening lanes to match and resetting those that are left out. */
@@ -162,12 +177,12 @@ public final class OutgoingStream implements Closeable {
 
   /** Says how many more modelled bytes the hypervisor has, at least. It is only a hint. */
   public void expect(long remainingBytes) {
-    change(() -> intake.expect(remainingBytes / settings.scale()));
+    change(() -> expectedBytes = readBytes + remainingBytes / settings.scale());
   }
 
   /** Says whether to compress what it reads from now on. At first it does not. */
   public void compress(boolean on) {
-    change(() -> intake.compress(on));
+    change(() -> compressing = on);
   }
 
   /** The guest is being stopped, so from now on nothing is held back to make a batch. */
@@ -189,7 +204,8 @@ public final class OutgoingStream implements Closeable {
         String link = lane.route.link();
         leasedBytes += pacer.givenBytes(nowS);
         carriedBytes += pacer.spentBytes();
-        travellingBytes += lane.isSending(nowS) ? lane.travellingPayloadBytes() : 0;
+        travellingBytes +=
+            lane.isSending(channels.getFirst(), nowS) ? lane.travellingPayloadBytes() : 0;
         stalledBytes += pacer.forgoneForAnswersBytes();
         open.add(
             new LaneStatus(
@@ -199,36 +215,44 @@ public final class OutgoingStream implements Closeable {
                 lane.stalledS(nowS),
                 pacer.roundTrip().isFresh(nowS) ? pacer.roundTrip().seconds() : 0));
       }
-      long undeliveredBytes = outbox.undeliveredMemoryBytes() * settings.scale();
+      long undeliveredMemoryBytes = total(channel -> channel.outbox.undeliveredMemoryBytes());
+      double packed =
+          (total(channel -> channel.outbox.undeliveredBytes()) + 1.0)
+              / (undeliveredMemoryBytes + 1);
       long bufferedBytes =
-          intake.heldBytes() * settings.scale()
-              + Math.max(0, undeliveredBytes - (long) (travellingBytes / outbox.packed()));
+          total(channel -> channel.intake.heldBytes())
+              + Math.max(0, undeliveredMemoryBytes - (long) (travellingBytes / packed));
       return new StreamStatus(
           nowS - heardAtS,
           bufferedBytes,
-          outbox.deliveredBytes() * settings.scale(),
+          total(channel -> channel.outbox.deliveredBytes()),
           leasedBytes,
           carriedBytes,
           stalledBytes,
-          outbox.isBackedUp(),
-          intake.isShortOfCores(nowS),
-          intake.compressed(),
+          channels.stream().anyMatch(channel -> channel.outbox.isBackedUp()),
+          channels.stream().anyMatch(channel -> channel.intake.isShortOfCores(nowS)),
+          channels.stream()
+              .map(channel -> channel.intake.compressed())
+              .reduce(EffortChooser.Totals::plus)
+              .orElseThrow(),
           open);
     } finally {
       lock.unlock();
     }
   }
 
-  /** Resets every lane and closes the hypervisor's channel. */
+  /** Adds up real bytes over its channels, and returns modelled ones. */
+  private long total(ToLongFunction<OutgoingChannel> bytes) {
+    return channels.stream().mapToLong(bytes).sum() * settings.scale();
+  }
+
+  /** Resets every lane and closes the hypervisor's channels. */
   @Override
   public void close() {
     closed = true;
     lease(Map.of());
-    change(outbox::close);
-    ReadableByteChannel channel = hypervisor;
-    if (channel != null) {
-      SecureSocket.closeQuietly(channel);
-    }
+    change(() -> channels.forEach(channel -> channel.outbox.close()));
+    hypervisor.forEach(SecureSocket::closeQuietly);
   }
 
   void confirmed() {
@@ -236,46 +260,71 @@ public final class OutgoingStream implements Closeable {
     listener.confirmed();
   }
 
-  int laneCount() {
-    return lanes.size();
+  Collection<Lane> lanes() {
+    return lanes.values();
   }
 
-  boolean ended() {
-    return ended;
+  List<OutgoingChannel> channels() {
+    return channels;
+  }
+
+  int sideCount() {
+    return channels.size() - 1;
+  }
+
+  boolean isCompressing() {
+    return compressing;
   }
 
   /** Whether more is known to come, and no stopped guest or note waits for any one frame. */
-  boolean bulk() {
-    return intake.hasExpected() && !hurried && !ended && !listener.awaitsNote();
+  boolean bulk(OutgoingChannel channel) {
+    return expectedBytes > 0 && !hurried && !channel.ended() && !listener.awaitsNote();
+  }
+
+  /** One of the hypervisor's channels has given so many real bytes. */
+  void gave(int bytes) {
+    readBytes += bytes;
+  }
+
+  long readBytes() {
+    return readBytes;
+  }
+
+  /** What the hypervisor is known to have left, while no stopped guest waits for it. */
+  long restBytes() {
+    return hurried ? 0 : Math.max(0, expectedBytes - readBytes);
   }
 
   void answered(double sentAtS) {
     heardAtS = Math.max(heardAtS, sentAtS);
   }
 
-  /** When a lane last took bytes. */
-  double takenAtS() {
-    return takenAtS;
+  /** Has a channel add its end, under the lock, and tells the listener if it was the last. */
+  void endChannel(Runnable addEnd) {
+    var last = new AtomicBoolean();
+    change(() -> {
+      addEnd.run();
+      wakeLanes();
+      last.set(channels.stream().allMatch(OutgoingChannel::ended));
+    });
+    if (last.get()) {
+      listener.ended();
+    }
   }
 
-  Outbox.Piece take(int bytes, List<ByteBuffer> views, double nowS) {
-    takenAtS = nowS;
-    Outbox.Piece piece = outbox.take(bytes, views);
-    if (ended && outbox.unsentBytes() == 0) {
+  /** The lanes have taken the last byte of a channel. */
+  void channelSent() {
+    if (channels.stream().allMatch(OutgoingChannel::hasSentAll)) {
       listener.sentAll();
     }
-    return piece;
   }
 
   /** Something has changed how far ahead it should read. */
   void planReading() {
-    sizeReads();
-    wantMore();
-  }
-
-  /** Wakes the reader, if that is worth it. */
-  void wantMore() {
-    intake.wantMore();
+    for (OutgoingChannel channel : channels) {
+      channel.sizeReads();
+      channel.intake.wantMore();
+    }
   }
 
   void wakeLanes() {
@@ -296,46 +345,9 @@ public final class OutgoingStream implements Closeable {
     return closed;
   }
 
-  void filled(int bytes) {
-    outbox.filled(bytes);
-    lanes.values().forEach(Lane::wakeIfFed);
-  }
-
   void fail(IOException cause) {
     if (!closed) {
       listener.failed(cause);
-    }
-  }
-
-  void sizeReads() {
-    int frameBytes = 0;
-    double bytesPerS = 0;
-    double roundTripS = 0;
-    double nowS = settings.nowS();
-    for (Lane lane : lanes.values()) {
-      if (lane.isSending(nowS)) {
-        frameBytes = Math.max(frameBytes, lane.fullPayloadBytes());
-        bytesPerS += lane.pacer.bytesPerS() / settings.scale();
-        roundTripS = Math.max(roundTripS, lane.pacer.roundTrip().seconds());
-      }
-    }
-    outbox.allowFor(2 * roundTripS * bytesPerS);
-    intake.size(frameBytes, bytesPerS);
-  }
-
-  private void readHypervisor(ReadableByteChannel channel, Supplier<Codec> codecs) {
-    try (var codec = new Codecs(codecs)) {
-      intake.readAll(channel, codec);
-      change(() -> {
-        outbox.begin(Records.Kind.END, 0);
-        ended = true;
-        wakeLanes();
-      });
-      listener.ended();
-    } catch (IOException e) {
-      fail(e);
-    } catch (RuntimeException | Error e) {
-      fail(new IOException("reading the hypervisor failed: " + e, e));
     }
   }
 

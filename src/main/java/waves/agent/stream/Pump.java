@@ -1,7 +1,6 @@
 package waves.agent.stream;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
@@ -10,18 +9,26 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.net.SecureSocket;
 
 /**
- * One thread that serves many connections and never blocks on any. Waking a thread costs more than
- * a small frame does, so when one connection's time has come, those that are nearly due go with it,
- * and from then on they stay in step. With many frames to carry it also stops waking for each
- * arrival, and looks at its sockets once a tick.
+ * One thread that carries connections' bytes, and never blocks on a connection. A fast connection
+ * has a pump to itself, which also reads or writes the hypervisor, as an <em>errand</em>. Its bytes
+ * then stay on one core from socket to socket. If the hypervisor keeps that thread waiting, {@link
+ * Pumps} gives the pump a new one, so leases, answers and resets never wait for a hypervisor for
+ * long.
+ *
+ * <p>A lab's slow connections share a pump. Waking a thread costs more than a small frame does, so
+ * when one connection's time has come, those that are nearly due go with it, and from then on they
+ * stay in step. With many frames to carry it also stops waking for each arrival, and looks at its
+ * sockets once a tick.
  */
 final class Pump {
   /** One end of a lane. Both calls come on the pump's thread. */
@@ -36,8 +43,11 @@ final class Pump {
     /** Must close the connection. */
     void failed(IOException cause);
 
-    /** The stream that it belongs to. Any thread may ask. */
-    Closeable stream();
+    /** The end of the stream's channel that it belongs to. Any thread may ask. */
+    Object channel();
+
+    /** How many pumps that channel's connections may have between them. */
+    int mostPumps();
   }
 
   /** A selector counts in milliseconds. Longer waits are rounded up, and shorter ones are exact. */
@@ -59,7 +69,12 @@ final class Pump {
   private final TlsChannel.Scratch scratch;
   private final List<Seat> seats = new CopyOnWriteArrayList<>();
   private final Consumer<SelectionKey> onReady = key -> ((Seat) key.attachment()).ready();
-  private final Thread thread = StreamThreads.named("pump").unstarted(this::run);
+
+  /** It is odd while the thread is on an errand, and rises as one begins or ends. */
+  private final AtomicLong errandMark = new AtomicLong();
+
+  private long lastSeenMark;
+  private volatile @Nullable Thread thread;
   private volatile boolean ticking;
   private boolean busy;
   private double tickedAtS = Double.NEGATIVE_INFINITY;
@@ -74,8 +89,8 @@ final class Pump {
     return seats.size();
   }
 
-  boolean serves(Closeable stream) {
-    return seats.stream().anyMatch(seat -> seat.client.stream().equals(stream));
+  boolean serves(Object channel) {
+    return seats.stream().anyMatch(seat -> seat.client.channel().equals(channel));
   }
 
   Seat seat(TlsChannel channel, Client client) throws IOException {
@@ -86,13 +101,56 @@ final class Pump {
   }
 
   void start() {
-    thread.start();
+    StreamThreads.named("pump").start(this::run);
+  }
+
+  /**
+   * Gives the pump a new thread, if its own is on the same errand as at the last call. Returns
+   * whether any errand has been run since then. One thread calls it.
+   */
+  boolean replaceThreadIfStuck() {
+    long mark = errandMark.get();
+    boolean unchanged = mark == lastSeenMark;
+    lastSeenMark = mark;
+    if (unchanged && isOnErrand(mark) && errandMark.compareAndSet(mark, mark + 1)) {
+      start();
+    }
+    return !unchanged;
+  }
+
+  boolean isOnErrand() {
+    return isOnErrand(errandMark.get());
+  }
+
+  private static boolean isOnErrand(long mark) {
+    return (mark & 1) == 1;
+  }
+
+  /** Returns false if the pump has been given another thread meanwhile. */
+  private boolean runErrands() {
+    for (Seat seat : seats) {
+      if (seat.errand instanceof Runnable errand) {
+        seat.errand = null;
+        seat.poked = true;
+        long mark = errandMark.incrementAndGet();
+        pumps.watchErrands();
+        errand.run();
+        if (!errandMark.compareAndSet(mark, mark + 1)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private void run() {
+    thread = Thread.currentThread();
     try {
       while (!seats.isEmpty() || !pumps.retire(this)) {
         turn();
+        if (!runErrands()) {
+          return;
+        }
       }
       selector.close();
     } catch (IOException | RuntimeException | Error e) {
@@ -161,6 +219,7 @@ final class Pump {
     private final CountDownLatch left = new CountDownLatch(1);
     private volatile boolean poked;
     private volatile boolean wanted;
+    private @Nullable Runnable errand;
     private boolean selected;
     private double earliestAtS = Double.POSITIVE_INFINITY;
     private double dueAtS = Double.POSITIVE_INFINITY;
@@ -205,6 +264,14 @@ final class Pump {
         cause.addSuppressed(e);
       }
       left.countDown();
+    }
+
+    /**
+     * Has the pump's thread make a call to the hypervisor after this turn, and then serve the
+     * client again. The call may block, must not throw, and must not use the connection.
+     */
+    void runErrand(Runnable call) {
+      errand = call;
     }
 
     /** Asks to be served at the later time, or from the earlier one on beside another client. */

@@ -1,24 +1,46 @@
 package waves.agent.stream;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 
 /** An agent's pumps: as few as its open connections need, and none while it is idle. */
 final class Pumps {
   /** A hypervisor's one channel gives no more than this many can carry. */
-  static final int MOST_A_STREAM = 2;
+  static final int MOST_A_CHANNEL = 2;
+
+  /**
+   * A call to the hypervisor that takes longer than this is slow, and a pump's thread is replaced
+   * within twice this. That is less than the least margin of a lease.
+   */
+  static final double PROMPT_CALL_S = 0.002;
+
+  /** After a slow call, the pumps leave that hypervisor to its own thread for this long. */
+  static final double WARY_S = 0.02;
+
+  /** The watch ends after so many looks in a row have found no errand. */
+  private static final int MOST_IDLE_LOOKS = 50;
 
   private final int scale;
   private final DoubleSupplier clock;
-  private final List<Pump> running = new ArrayList<>();
+  private final List<Pump> running = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean watching = new AtomicBoolean();
 
   Pumps(int scale, DoubleSupplier clock) {
     this.scale = scale;
     this.clock = clock;
+  }
+
+  /**
+   * For one channel's connections. Side channels are as many as the rate needs, so each has one.
+   */
+  static int mostFor(int channel) {
+    return channel == 0 ? MOST_A_CHANNEL : 1;
   }
 
   /** Has a connection served from now until it is closed. */
@@ -28,8 +50,8 @@ final class Pumps {
         return pump.seat(channel, client);
       }
     }
-    List<Pump> own = running.stream().filter(pump -> pump.serves(client.stream())).toList();
-    if (own.size() >= MOST_A_STREAM) {
+    List<Pump> own = running.stream().filter(pump -> pump.serves(client.channel())).toList();
+    if (own.size() >= client.mostPumps()) {
       return Collections.min(own, Comparator.comparingInt(Pump::seatCount)).seat(channel, client);
     }
     var pump = new Pump(this, clock, scale);
@@ -48,5 +70,30 @@ final class Pumps {
   /** Returns whether the pump may end: it is empty, and gets no more connections. */
   synchronized boolean retire(Pump pump) {
     return pump.seatCount() == 0 && running.remove(pump);
+  }
+
+  /** An errand has begun. */
+  void watchErrands() {
+    if (!watching.get() && watching.compareAndSet(false, true)) {
+      StreamThreads.named("errand-watch").start(this::watch);
+    }
+  }
+
+  private void watch() {
+    do {
+      for (int idleLooks = 0; idleLooks < MOST_IDLE_LOOKS; idleLooks = look() ? 0 : idleLooks + 1) {
+        LockSupport.parkNanos((long) (PROMPT_CALL_S * 1e9));
+      }
+      watching.set(false);
+      // An errand that began just now has started no watch of its own.
+    } while (running.stream().anyMatch(Pump::isOnErrand) && watching.compareAndSet(false, true));
+  }
+
+  private boolean look() {
+    boolean any = false;
+    for (Pump pump : running) {
+      any |= pump.replaceThreadIfStuck();
+    }
+    return any;
   }
 }

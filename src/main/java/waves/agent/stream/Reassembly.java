@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a stream in order, from pieces that repeat and overlap, for the one thread that writes it to
- * the hypervisor.
+ * Puts a stream in order, from pieces that repeat and overlap, for the threads that take turns to
+ * write it to the hypervisor.
  */
 final class Reassembly {
   /** The writer is not woken for less than this share of the window, unless the source asks. */
@@ -40,6 +40,10 @@ final class Reassembly {
   private long whole;
   private long pushed;
   private long written;
+
+  /** A thread has the turn to write, until it says what it has {@link #written}. */
+  private boolean writing;
+
   private boolean closed;
 
   /**
@@ -108,7 +112,7 @@ final class Reassembly {
    */
   synchronized long push(long urgentUpTo) {
     pushed = Math.max(pushed, urgentUpTo);
-    if (hasWork()) {
+    if (!writing && hasWork()) {
       notifyAll();
     }
     return taken();
@@ -122,12 +126,27 @@ final class Reassembly {
     return Math.min(Math.min(whole, rawUpTo), written + 2L * batchBytes);
   }
 
-  /** Waits until there is something to write. Returns false once it is closed. */
+  /**
+   * Waits until there is something to write, and takes the turn. Returns false once it is closed.
+   */
   synchronized boolean awaitWork() throws InterruptedException {
-    while (!closed && !hasWork()) {
+    while (!closed && (writing || !hasWork())) {
       wait();
     }
+    writing = true;
     return !closed;
+  }
+
+  /** Whether raw memory is next, however little, and nobody is writing. */
+  synchronized boolean hasRawWork() {
+    return !closed && !writing && Math.min(whole, rawUpTo) > written;
+  }
+
+  /** Takes the turn to write, if it {@link #hasRawWork}. */
+  synchronized boolean claimRawWork() {
+    boolean claimed = hasRawWork();
+    writing |= claimed;
+    return claimed;
   }
 
   /** The first of these bytes, as far as they have arrived. They stay until {@link #written}. */
@@ -172,9 +191,10 @@ final class Reassembly {
     }
   }
 
-  /** Returns whether the source may be waiting to hear of it. */
+  /** Ends a turn to write. Returns whether the source may be waiting to hear of it. */
   synchronized boolean written(int bytes) {
     long before = taken();
+    writing = false;
     written += bytes;
     spool.release(written);
     if (written > rawUpTo) {

@@ -14,6 +14,9 @@ final class Strand {
   private static final double REDIAL_S = 0.2;
 
   final Lane lane;
+  final OutgoingChannel channel;
+
+  /** Among those of its channel on its lane. */
   final int index;
 
   private final OutgoingStream stream;
@@ -21,22 +24,27 @@ final class Strand {
   private double diallingSinceS;
   private String lastFailure = "";
 
-  private Strand(Lane lane, int index) {
+  private Strand(Lane lane, OutgoingChannel channel, int index) {
     this.lane = lane;
+    this.channel = channel;
     this.index = index;
     stream = lane.stream;
     // The lane does not wait for its later strands to open.
     diallingSinceS = index == 0 ? stream.settings.nowS() : Double.POSITIVE_INFINITY;
   }
 
-  static Strand start(Lane lane, int index) {
-    var strand = new Strand(lane, index);
+  static Strand start(Lane lane, OutgoingChannel channel, int index) {
+    var strand = new Strand(lane, channel, index);
     strand.dialAt(Double.NEGATIVE_INFINITY);
     return strand;
   }
 
   @Nullable LaneConnection connection() {
     return connection;
+  }
+
+  boolean carries(OutgoingChannel other) {
+    return channel.equals(other);
   }
 
   boolean isOpen() {
@@ -100,8 +108,8 @@ final class Strand {
               this,
               new TlsChannel(
                   SocketChannel.open(),
-                  stream.context,
-                  stream.settings.credentials()::revoked,
+                  stream.settings.credentials(),
+                  stream.destination::equals,
                   true));
       return connection;
     } catch (IOException e) {

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.compression.Codec;
@@ -38,7 +38,7 @@ public final class StreamServer implements Closeable {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final StreamSettings settings;
-  private final SSLContext context;
+
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Set<SocketChannel> open = ConcurrentHashMap.newKeySet();
   private final Set<SocketChannel> greeting = ConcurrentHashMap.newKeySet();
@@ -47,7 +47,7 @@ public final class StreamServer implements Closeable {
 
   public StreamServer(StreamSettings settings, Address address) throws IOException {
     this.settings = settings;
-    context = TlsChannel.context(settings.credentials(), peer -> peer.role() == Role.AGENT);
+
     try {
       listener.socket().bind(address.resolve(), MAX_CONNECTIONS);
       if (settings.scale() == 1) {
@@ -69,17 +69,28 @@ public final class StreamServer implements Closeable {
    *
    * @param onFailure told, on any thread, if the stream cannot be given to the hypervisor
    */
-  public synchronized IncomingStream expect(
+  public IncomingStream expect(
       StreamId id,
       String sourceHost,
       WritableByteChannel hypervisor,
+      Supplier<Codec> codecs,
+      Consumer<IOException> onFailure) {
+    return expect(id, sourceHost, hypervisor, List.of(), codecs, onFailure);
+  }
+
+  /** The same for a hypervisor with side channels, which the source must have too. */
+  public synchronized IncomingStream expect(
+      StreamId id,
+      String sourceHost,
+      WritableByteChannel main,
+      List<WritableByteChannel> sides,
       Supplier<Codec> codecs,
       Consumer<IOException> onFailure) {
     var stream =
         new IncomingStream(
             settings,
             Identity.agent(sourceHost),
-            hypervisor,
+            Stream.concat(Stream.of(main), sides.stream()).toList(),
             codecs,
             onFailure,
             ended -> closed(id, ended));
@@ -164,8 +175,11 @@ public final class StreamServer implements Closeable {
   /** A handshake takes milliseconds of processor time, which a pump's other lanes cannot spare. */
   private void greet(SocketChannel tcp, double acceptedAtS) {
     var from = tcp.socket().getRemoteSocketAddress();
+    Closeable connection = tcp;
     try {
-      var channel = new TlsChannel(tcp, context, settings.credentials()::revoked, false);
+      var channel =
+          new TlsChannel(tcp, settings.credentials(), each -> each.role() == Role.AGENT, false);
+      connection = channel;
       Identity peer = channel.handshake(_ -> settings.freezes.requireNoneSince(acceptedAtS));
       Frames.Opening opening = Frames.Opening.read(channel.receive());
       IncomingStream stream = await(opening.stream());
@@ -175,7 +189,7 @@ public final class StreamServer implements Closeable {
       stream.adopt(opening, channel, acceptedAtS, () -> open.remove(tcp));
     } catch (IOException e) {
       LOG.info("dropped {}: {}", from, e.toString());
-      SecureSocket.closeQuietly(tcp);
+      SecureSocket.closeQuietly(connection);
       open.remove(tcp);
     } finally {
       greeting.remove(tcp);

@@ -1,7 +1,9 @@
 package waves.agent.stream;
 
-import com.google.common.collect.ObjectArrays;
+import static waves.net.BoringTls.RECORD_CONTENT_BYTES;
+
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,22 +13,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
-import java.security.GeneralSecurityException;
-import java.security.Provider;
 import java.security.cert.CertificateException;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult;
-import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManager;
-import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
+import waves.net.BoringTls;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.KernelSocket;
@@ -51,18 +43,21 @@ final class TlsChannel implements Closeable {
     void take(ByteBuffer plain) throws IOException;
   }
 
-  /** Buffers that one thread's connections share. */
+  /**
+   * Buffers that one thread's connections share.
+   *
+   * @param plain takes what is decrypted, and gathers a record that is sealed from several parts
+   */
   record Scratch(ByteBuffer wire, ByteBuffer plain) {
     static Scratch forFrames(int scale) {
       int wireBytes =
           scale == 1 ? LEAST_PART_BYTES + 2 * RECORD_BYTES : 2 * Framing.USUAL_PAYLOAD_BYTES;
-      return new Scratch(
-          ByteBuffer.allocateDirect(wireBytes),
-          ByteBuffer.allocateDirect(scale == 1 ? wireBytes + RECORD_BYTES : RECORD_BYTES));
+      return of(wireBytes, scale == 1 ? wireBytes + RECORD_BYTES : RECORD_BYTES);
     }
 
-    private static Scratch forHandshake() {
-      return new Scratch(ByteBuffer.allocate(2 * RECORD_BYTES), ByteBuffer.allocate(RECORD_BYTES));
+    private static Scratch of(int wireBytes, int plainBytes) {
+      return new Scratch(
+          ByteBuffer.allocateDirect(wireBytes), ByteBuffer.allocateDirect(plainBytes));
     }
   }
 
@@ -75,38 +70,37 @@ final class TlsChannel implements Closeable {
   /** DSCP 1, lower effort (RFC 8622), in its place in the traffic class byte. */
   static final int LOWER_EFFORT = 1 << 2;
 
-  /** It costs half of the JDK's TLS, and is as quick in a first move as in later ones. */
-  private static final Provider BORING_SSL = Conscrypt.newProvider();
+  /** A record's type, version and length. */
+  private static final int RECORD_HEADER_BYTES = 5;
 
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
-  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+  private static final ByteBuffer NOTHING = ByteBuffer.allocateDirect(0);
 
   private final SocketChannel tcp;
-  private final SSLEngine engine;
-  private final Supplier<Revocations> revoked;
+  private final BoringTls tls;
+  private final Credentials credentials;
   private Revocations checked = Revocations.NONE;
-  private Scratch scratch = Scratch.forHandshake();
-
-  /** Received and not yet opened: part of a record, once a pump has the connection. */
-  private ByteBuffer unopened = NOTHING;
-
+  private Scratch scratch = Scratch.of(2 * RECORD_BYTES, RECORD_BYTES);
+  private @Nullable KernelSocket kernel;
   private ByteBuffer unsent = NOTHING;
   private volatile boolean blocked;
 
-  /** Owns the channel, which may be yet to connect. */
-  TlsChannel(SocketChannel tcp, SSLContext context, Supplier<Revocations> revoked, boolean dials)
+  /**
+   * Owns the channel, which may be yet to connect. The handshake fails unless the peer's identity
+   * is accepted.
+   */
+  TlsChannel(
+      SocketChannel tcp, Credentials credentials, Predicate<Identity> accepted, boolean dials)
       throws IOException {
-    this.revoked = revoked;
+    this.credentials = credentials;
     this.tcp = tcp;
-    engine = context.createSSLEngine();
-    engine.setUseClientMode(dials);
-    SSLParameters parameters = Credentials.parameters();
-    // Conscrypt takes the kind of key from a suite of TLS 1.2, though that protocol stays off.
-    parameters.setCipherSuites(
-        ObjectArrays.concat(
-            parameters.getCipherSuites(), "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256"));
-    engine.setSSLParameters(parameters);
+    try {
+      tls = new BoringTls(credentials, accepted, dials);
+    } catch (IOException e) {
+      tcp.close();
+      throw e;
+    }
     try {
       tcp.setOption(StandardSocketOptions.TCP_NODELAY, true);
       tcp.setOption(StandardSocketOptions.SO_LINGER, 0);
@@ -118,43 +112,29 @@ final class TlsChannel implements Closeable {
     }
   }
 
-  /** A context for either end, whose handshake fails unless the peer's identity is accepted. */
-  static SSLContext context(Credentials credentials, Predicate<Identity> accepted) {
-    try {
-      SSLContext context = SSLContext.getInstance("TLSv1.3", BORING_SSL);
-      context.init(
-          new KeyManager[] {credentials.keyManager()},
-          new TrustManager[] {credentials.trustManager(accepted)},
-          null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("BoringSSL has no TLS 1.3", e);
-    }
+  /** Gives it its own address and port, after which it has a {@link #kernelSocket}. */
+  void bind(@Nullable InetAddress address) throws IOException {
+    tcp.bind(new InetSocketAddress(address, 0));
   }
 
-  void connect(@Nullable InetAddress from, Address to) throws IOException {
-    if (from != null) {
-      tcp.bind(new InetSocketAddress(from, 0));
-    }
+  void connect(Address to) throws IOException {
     tcp.socket().connect(to.resolve(), CONNECT_TIMEOUT_MS);
   }
 
-  /** Once it is connected. */
   KernelSocket kernelSocket() throws IOException {
-    return new KernelSocket(tcp.getLocalAddress(), tcp.getRemoteAddress());
+    if (kernel == null) {
+      kernel = new KernelSocket(tcp.getLocalAddress(), tcp.getRemoteAddress());
+    }
+    return kernel;
   }
 
   /** Returns whom the peer's certificate names. */
   Identity handshake(Gate gate) throws IOException {
     try {
-      engine.beginHandshake();
-      while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
-        if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
-          send(gate, NOTHING);
-        } else {
-          receive();
-        }
+      for (ByteBuffer heard = NOTHING; !tls.shakeHands(heard); heard = receiveRecord()) {
+        send(gate, NOTHING);
       }
+      send(gate, NOTHING);
     } catch (SSLException refusal) {
       try {
         send(gate, NOTHING); // The alert that tells the peer why.
@@ -164,23 +144,43 @@ final class TlsChannel implements Closeable {
       throw refusal;
     }
     refuseIfRevoked();
-    return Identity.of(engine.getSession());
+    try {
+      return Identity.of(tls.peerChain()[0]);
+    } catch (CertificateException e) {
+      throw new SSLException(e.getMessage(), e);
+    }
   }
 
   /** Seals and sends, blocking. */
   void send(Gate gate, ByteBuffer plain) throws IOException {
-    gate.pass(seal(plain));
-    flush();
+    int bytes = seal(plain);
+    if (bytes > 0) {
+      gate.pass(bytes);
+      flush();
+    }
   }
 
   /** Blocks for one record, and returns its contents. */
   ByteBuffer receive() throws IOException {
-    while (!open(unopened, scratch.plain.clear())) {
-      ByteBuffer wire = scratch.wire.clear().put(unopened);
-      int read = tcp.socket().getInputStream().read(wire.array(), wire.position(), RECORD_BYTES);
-      keepUnopened(wire.position(wire.position() + requireMore(read)).flip());
-    }
+    tls.open(receiveRecord(), scratch.plain.clear());
     return scratch.plain.flip();
+  }
+
+  /** It reads no further, so that a pump finds all later records in the kernel. */
+  private ByteBuffer receiveRecord() throws IOException {
+    var in = new DataInputStream(tcp.socket().getInputStream());
+    var header = ByteBuffer.allocate(RECORD_HEADER_BYTES);
+    try {
+      in.readFully(header.array());
+      var body = new byte[header.getChar(RECORD_HEADER_BYTES - Character.BYTES)];
+      if (body.length > RECORD_BYTES) {
+        throw new SSLException("the other end does not speak TLS");
+      }
+      in.readFully(body);
+      return scratch.wire.clear().put(header).put(body).flip();
+    } catch (EOFException e) {
+      throw closedByPeer();
+    }
   }
 
   SelectionKey register(Selector selector, Scratch shared, Object attachment) throws IOException {
@@ -196,19 +196,20 @@ final class TlsChannel implements Closeable {
   /** Reads once from the kernel. Returns whether it seems to hold more. */
   boolean read(Reader reader) throws IOException {
     refuseIfRevoked();
-    ByteBuffer wire = scratch.wire.clear().put(unopened);
-    requireMore(tcp.read(wire));
+    ByteBuffer wire = scratch.wire.clear();
+    if (tcp.read(wire) < 0) {
+      throw closedByPeer();
+    }
     boolean full = !wire.hasRemaining();
     wire.flip();
-    ByteBuffer plain = scratch.plain.clear();
-    for (boolean more = true; more; ) {
-      more = open(wire, plain);
-      if (plain.position() > 0 && (!more || plain.remaining() < RECORD_BYTES)) {
+    for (boolean more = wire.hasRemaining(); more; ) {
+      ByteBuffer plain = scratch.plain.clear();
+      tls.open(wire, plain);
+      more = !plain.hasRemaining();
+      if (plain.position() > 0) {
         reader.take(plain.flip());
-        plain.clear();
       }
     }
-    keepUnopened(wire);
     return full;
   }
 
@@ -218,16 +219,25 @@ final class TlsChannel implements Closeable {
    */
   int seal(ByteBuffer... plain) throws IOException {
     ByteBuffer wire = scratch.wire.clear();
-    ByteBuffer last = plain[plain.length - 1];
-    SSLEngineResult result;
-    do {
-      result = engine.wrap(plain, wire);
-      if (result.bytesProduced() == 0
-          && (last.hasRemaining() || result.getStatus() != SSLEngineResult.Status.OK)) {
-        throw new SSLException("cannot encrypt: " + result.getStatus());
+    ByteBuffer gathered = scratch.plain.clear().limit(RECORD_CONTENT_BYTES);
+    for (ByteBuffer part : plain) {
+      while (part.hasRemaining() && wire.remaining() >= RECORD_BYTES) {
+        if (gathered.position() == 0
+            && part.isDirect()
+            && part.remaining() >= RECORD_CONTENT_BYTES) {
+          int records =
+              Math.min(part.remaining() / RECORD_CONTENT_BYTES, wire.remaining() / RECORD_BYTES);
+          int limit = part.limit();
+          tls.seal(part.limit(part.position() + records * RECORD_CONTENT_BYTES), wire);
+          part.limit(limit);
+        } else if (Frames.collect(part, gathered)) {
+          // Records are full wherever the parts end, since a frame is paid for as full records.
+          tls.seal(gathered.flip(), wire);
+          gathered.rewind();
+        }
       }
-    } while ((last.hasRemaining() || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP)
-        && wire.remaining() >= RECORD_BYTES);
+    }
+    tls.seal(gathered.flip(), wire);
     unsent = wire.flip();
     return unsent.remaining();
   }
@@ -264,15 +274,16 @@ final class TlsChannel implements Closeable {
   @Override
   public void close() {
     SecureSocket.closeQuietly(tcp);
+    tls.close();
   }
 
-  /** Not left to the handshake: a resumed session skips its checks, and news may come later. */
+  /** Not left to the handshake: news of a revocation may come later. */
   @SuppressWarnings("ReferenceEquality") // It is asked at every read.
   private void refuseIfRevoked() throws IOException {
-    Revocations now = revoked.get();
+    Revocations now = credentials.revoked();
     if (now != checked) {
       try {
-        now.check(engine.getSession().getPeerCertificates());
+        now.check(tls.peerChain());
       } catch (CertificateException e) {
         throw new SSLException(e.getMessage(), e);
       }
@@ -280,36 +291,7 @@ final class TlsChannel implements Closeable {
     }
   }
 
-  /** Decrypts the next record, if it is whole. */
-  private boolean open(ByteBuffer wire, ByteBuffer plain) throws IOException {
-    if (!wire.hasRemaining()) {
-      return false;
-    }
-    SSLEngineResult result = engine.unwrap(wire, plain);
-    if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
-      for (var task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
-        task.run();
-      }
-    }
-    return switch (result.getStatus()) {
-      case OK -> true;
-      case BUFFER_UNDERFLOW -> false;
-      case CLOSED, BUFFER_OVERFLOW -> throw new SSLException("cannot decrypt: " + result);
-    };
-  }
-
-  private void keepUnopened(ByteBuffer wire) {
-    if (wire.hasRemaining()) {
-      boolean fits = wire.remaining() <= unopened.capacity();
-      unopened = fits ? unopened.clear() : ByteBuffer.allocate(wire.remaining());
-      unopened.put(wire).flip();
-    }
-  }
-
-  private static int requireMore(int read) throws EOFException {
-    if (read < 0) {
-      throw new EOFException("closed by the other end");
-    }
-    return read;
+  private static EOFException closedByPeer() {
+    return new EOFException("closed by the other end");
   }
 }

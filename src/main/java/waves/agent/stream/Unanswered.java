@@ -13,14 +13,16 @@ final class Unanswered {
   private record Frame(Piece piece, double spentBytes, double sentAtS) {}
 
   private final Lane lane;
+  private final Outbox outbox;
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
   private double spentBytes;
   private double settledBytes;
   private double lastSentAtS;
   private boolean givenBack;
 
-  Unanswered(Lane lane) {
+  Unanswered(Lane lane, Outbox outbox) {
     this.lane = lane;
+    this.outbox = outbox;
   }
 
   void spend(double wireBytes) {
@@ -79,7 +81,7 @@ final class Unanswered {
   void giveBack() {
     if (!givenBack) {
       givenBack = true;
-      frames.forEach(frame -> lane.stream.outbox.giveBack(frame.piece()));
+      frames.forEach(frame -> outbox.giveBack(frame.piece()));
     }
   }
 

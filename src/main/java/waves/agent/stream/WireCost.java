@@ -50,7 +50,7 @@ public record WireCost(int scale, int mtu) {
 
   /** The longest payload, up to a limit, whose frame costs no more than this; else 0. */
   int payloadFor(double wireBytes, int limit) {
-    int fits = 0;
+    int fits = ofFrame(limit) <= wireBytes ? limit : 0;
     int tooLong = limit + 1;
     while (tooLong - fits > 1) {
       int middle = (fits + tooLong) >>> 1;

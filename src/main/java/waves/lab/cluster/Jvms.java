@@ -88,7 +88,7 @@ public final class Jvms {
    */
   private static final String ONLY_TLS =
       """
-      [{match: ["org/conscrypt/*.*", "sun/nio/ch/*.*"], c2: {Exclude: false}},
+      [{match: ["waves/net/BoringTls.*", "sun/nio/ch/*.*"], c2: {Exclude: false}},
        {match: "*.*", c2: {Exclude: true}}]
       """;
 

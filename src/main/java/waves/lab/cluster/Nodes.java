@@ -80,6 +80,9 @@ public final class Nodes {
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-XX:-UsePerfData");
+    // Without it each process would unpack a copy of BoringSSL, and share none of its pages.
+    Path ownJar = Path.of(classPath().split(":", -1)[0]);
+    command.add("-Djava.library.path=" + ownJar.resolveSibling("lib/native"));
     command.addAll(Jvms.priorities());
     command.addAll(options);
     command.addAll(classes);

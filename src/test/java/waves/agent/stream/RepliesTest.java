@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +30,6 @@ import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
-import waves.net.Revocations;
 
 /** What a destination sends back over a link. Its clock stands still unless a test moves it. */
 class RepliesTest {
@@ -212,16 +210,18 @@ class RepliesTest {
 
   private static List<String> receive(TlsChannel source) throws IOException {
     ByteBuffer plain = source.receive();
-    return RecordsTest.replies(Arrays.copyOf(plain.array(), plain.limit()));
+    var bytes = new byte[plain.remaining()];
+    plain.get(bytes);
+    return RecordsTest.replies(bytes);
   }
 
   /** A connection whose opening has been answered. */
   private TlsChannel dial(String name) throws IOException {
-    var context = TlsChannel.context(Credentials.load(folder, Identity.agent("a")), _ -> true);
-    var source = new TlsChannel(SocketChannel.open(), context, () -> Revocations.NONE, true);
-    source.connect(null, entrance);
+    var credentials = Credentials.load(folder, Identity.agent("a"));
+    var source = new TlsChannel(SocketChannel.open(), credentials, _ -> true, true);
+    source.connect(entrance);
     source.handshake(_ -> {});
-    source.send(_ -> {}, new Frames.Opening(ID, name, 0, timed).toBytes());
+    source.send(_ -> {}, new Frames.Opening(ID, name, 0, timed, 0).toBytes());
     await().pollInSameThread().until(() -> source.receive().hasRemaining());
     return source;
   }

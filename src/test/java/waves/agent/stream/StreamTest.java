@@ -245,7 +245,7 @@ class StreamTest implements OutgoingStream.Listener {
     one.delay(Duration.ofMillis(20));
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(0.4e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
-    await(() -> one.connections.get() > Pumps.MOST_A_STREAM && outgoing.status().silentS() < 1);
+    await(() -> one.connections.get() > Pumps.MOST_A_CHANNEL && outgoing.status().silentS() < 1);
     one.stall();
     outgoing.start(source, ZstdCodec::new);
     await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
