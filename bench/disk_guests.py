@@ -214,6 +214,10 @@ exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${{bytes}}B" -a
     def libvirt_uri(self, host: str) -> str:
         return f"qemu+unix:///session?socket={self.socket(host)}"
 
+    def stores(self) -> list[dict[str, object]]:
+        """For site.yaml."""
+        return []
+
     def hypervisor(self, host: str) -> str:
         home = self.folder / host
         start = (f"libvirt:{self.socket(host)}?folder={home}/agent" if self.driver == "libvirt"
@@ -224,22 +228,26 @@ exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${{bytes}}B" -a
         return [(self.shared if self.shared_disks else self.folder / host / "disks") / f"{vm}.{kind}"
                 for kind in FORMATS]
 
+    def make_disks(self, name: str, content: Path) -> list[tuple[str, str, str]]:
+        """Makes two disks from a raw file. Returns each one's type, format and source for libvirt."""
+        run("qemu-img", "convert", "-f", "raw", "-O", "qcow2", content, self.images("a", name)[0])
+        return [("file", kind, f"<source file='{image}'/>") for kind, image in zip(FORMATS, self.images("a", name))]
+
     def boot(self, name: str, data_mib: int) -> Guest:
         """Starts a guest on host a. Each disk has a hole where half of the writes go, and then so much random data."""
         guest = Guest(self.stack, self.shared, name)
-        first, second = self.images("a", name)
-        with second.open("wb") as image:
+        with (content := self.images("a", name)[1]).open("wb") as image:
             image.seek(BLOCK * BLOCKS_A_DISK // 2)
             image.writelines(random.randbytes(MIB) for _ in range(data_mib))
             image.truncate(image.tell() + 16 * MIB)
-        run("qemu-img", "convert", "-f", "raw", "-O", "qcow2", second, first)
+        sources = self.make_disks(name, content)
         home = self.folder / "a"
         if self.driver == "qemu":
             run(home / "start", name, str(MEMORY_MIB * MIB), *agent_monitors(home, name))
             return guest
-        disks = "".join(f"<disk type='file'><driver type='{kind}'/><source file='{image}'/>"
+        disks = "".join(f"<disk type='{sort}'><driver type='{kind}'/>{source}"
                         f"<target dev='vd{letter}' bus='virtio'/></disk>"
-                        for kind, image, letter in zip(FORMATS, (first, second), "ab"))
+                        for (sort, kind, source), letter in zip(sources, "ab"))
         (definition := self.folder / f"{name}.xml").write_text(f"""
 <domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
   <name>{name}</name><memory unit='MiB'>{MEMORY_MIB}</memory>

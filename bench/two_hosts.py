@@ -39,10 +39,10 @@ def loopback_bytes() -> int:
     return int(re.search(r"lo: *(\d+)", Path("/proc/net/dev").read_text())[1])
 
 
-def isolate() -> None:
+def isolate(waves: Path = ROOT / "waves") -> None:
     """Runs this program again in a network namespace of its own, whose loopback then counts only its bytes."""
     if "BENCH_IS_ISOLATED" not in os.environ:
-        subprocess.run([ROOT / "waves", "--version"], check=True, stdout=sys.stderr)  # A build needs the network.
+        subprocess.run([waves, "--version"], check=True, stdout=sys.stderr)  # A build needs the network.
         os.environ["BENCH_IS_ISOLATED"] = "1"
         as_root = ["--map-root-user"] if os.geteuid() else []
         os.execvp("unshare", ["unshare", *as_root, "--net", sys.executable, *sys.argv])

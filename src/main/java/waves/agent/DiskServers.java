@@ -176,7 +176,10 @@ final class DiskServers {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            var now = new Found(serversOf(vm, disk), stores.holding(disk.words()));
+            var now =
+                new Found(
+                    serversOf(vm, disk),
+                    storage.storeOf(disk).or(() -> stores.holding(disk.words())));
             if (!now.equals(found.put(disk, now))) {
               hasNews = true;
             }
@@ -217,7 +220,8 @@ final class DiskServers {
         file.setStore(where.store.orElse("")).setTrace(trace(item, where));
       } else {
         listed.setDiskServersUnknown(true);
-        file.setStore(stores.byName(name).orElse("")).setTrace(Trace.FAILED);
+        file.setStore(storage.storeOf(item.disk).or(() -> stores.byName(name)).orElse(""))
+            .setTrace(Trace.FAILED);
       }
     }
     return listed.addAllDiskServers(servers).build();

@@ -48,6 +48,11 @@ public final class QemuDriver implements HypervisorDriver {
 
   @Override
   public void check(URI uri) {
+    if (!FORM.read(uri).pools().isEmpty()) {
+      throw new BadInput(
+          "only the libvirt driver moves disks between Ceph pools; remove that &store= from "
+              + uri);
+    }
     Path start = FORM.read(uri).option();
     if (!Files.isRegularFile(start) || !Files.isExecutable(start)) {
       throw new BadInput(start + ", which should start a destination's QEMU, cannot be run");

@@ -1,6 +1,9 @@
 package waves.agent.ceph;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * How a guest's disk reaches its Ceph cluster. The agent logs in the same way, so it needs no key
@@ -21,12 +25,64 @@ import java.util.concurrent.TimeUnit;
 public record CephLogin(List<String> monitors, String config, String user, String key) {
   private static final String USUAL_CONFIG = "/etc/ceph/ceph.conf";
 
+  /** The exit status after SIGKILL. */
+  private static final int KILLED = 137;
+
+  /** One of Ceph's programs has ended with an error, or was ended for taking too long. */
+  public static final class Failure extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Failure(String message) {
+      super(message);
+    }
+
+    boolean says(String words) {
+      return String.valueOf(getMessage()).contains(words);
+    }
+  }
+
+  /** Runs one of Ceph's programs, as {@link #start} does, and returns its output. */
+  @CanIgnoreReturnValue
+  byte[] run(String program, List<String> arguments, Duration limit) throws IOException {
+    Path errors = Files.createTempFile("waves-ceph", "");
+    try {
+      Process process = start(program, arguments, limit, Redirect.to(errors.toFile()));
+      byte[] output = process.getInputStream().readAllBytes();
+      int status = process.onExit().join().exitValue();
+      if (status != 0) {
+        String said =
+            status == KILLED
+                ? "the cluster did not answer in %d s".formatted(limit.toSeconds())
+                : messages(errors);
+        throw new Failure(
+            "`%s %s` failed for %s: %s"
+                .formatted(program, String.join(" ", arguments), this, said));
+      }
+      return output;
+    } finally {
+      Files.delete(errors);
+    }
+  }
+
+  /** Ceph's programs also print their log there, whose lines begin with a date. */
+  private static String messages(Path errors) throws IOException {
+    return Files.readAllLines(errors, StandardCharsets.ISO_8859_1).stream()
+        .filter(line -> !line.isBlank() && !line.matches("\\d{4}-\\d\\d-\\d\\dT.*"))
+        .map(line -> line.replaceFirst("\\d{4}-\\d\\d-\\d\\dT.*", "").strip())
+        .collect(Collectors.joining("; "));
+  }
+
   /**
    * Starts one of Ceph's programs against this cluster, and kills it after {@code limit}, since
    * Ceph's clients wait for ever on a cluster that is down. The key is passed in the environment,
    * which other users cannot read.
    */
   Process start(String program, List<String> arguments, Duration limit) throws IOException {
+    return start(program, arguments, limit, Redirect.DISCARD);
+  }
+
+  private Process start(String program, List<String> arguments, Duration limit, Redirect errors)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(program, "--conf=" + configFile(), "--log-file=", "--admin-socket="));
@@ -37,7 +93,8 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
       command.add("--id=" + user);
     }
     command.addAll(arguments);
-    var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
+    var builder = new ProcessBuilder(command).redirectError(errors);
+    builder.environment().put("TZ", "UTC");
     builder.environment().put("CEPH_ARGS", key.isEmpty() ? "" : "--key=" + key);
     Process process = builder.start();
     CompletableFuture.delayedExecutor(limit.toMillis(), TimeUnit.MILLISECONDS)

@@ -23,18 +23,11 @@ public record ClusterMap(String fsid, Set<String> addresses) {
 
   /** A key with {@code profile rbd}, as guests have, may read both maps. */
   public static ClusterMap read(CephLogin login) throws IOException {
-    Process monitors = login.start("ceph", List.of("--format=json", "mon", "dump"), LIMIT);
-    Process osds = login.start("ceph", List.of("--format=json", "osd", "dump"), LIMIT);
-    return of(output(monitors, login), output(osds, login));
+    return of(dump("mon", login), dump("osd", login));
   }
 
-  private static JsonNode output(Process dump, CephLogin login) throws IOException {
-    byte[] json = dump.getInputStream().readAllBytes();
-    int status = dump.onExit().join().exitValue();
-    if (status != 0) {
-      throw new IOException("`ceph` exited with status %d for %s".formatted(status, login));
-    }
-    return Json.MAPPER.readTree(json);
+  private static JsonNode dump(String map, CephLogin login) throws IOException {
+    return Json.MAPPER.readTree(login.run("ceph", List.of("--format=json", map, "dump"), LIMIT));
   }
 
   static ClusterMap of(JsonNode monitorMap, JsonNode osdMap) throws IOException {

@@ -207,6 +207,7 @@ final class DiskReceiver implements Inflow {
   }
 
   private void closeCopies(Seed seed, Path file) throws IOException {
+    List<FileTime> restedAt = own.restedAt();
     boolean ours = false;
     try {
       ours = own.claim();
@@ -219,11 +220,17 @@ final class DiskReceiver implements Inflow {
       }
       noteFailure(file);
     }
-    List<FileTime> writtenAt = LentCopy.writtenAt(seed.copies(folders));
+    List<LentCopy> lent = seed.copies(folders);
+    List<FileTime> writtenAt = LentCopy.stamps(lent);
+    for (int i = 0; i < restedAt.size(); i++) {
+      if (!lent.get(i).store().hasExactTimes()) {
+        writtenAt.set(i, restedAt.get(i));
+      }
+    }
     // A store may have hung in the close for long enough to let somebody else write.
     ours = ours && own.claim();
     if (ours && seed.lentTo() != 0) {
-      LentCopy.noteLastOwnWrites(seed.copies(folders), writtenAt);
+      LentCopy.noteLastOwnWrites(lent, writtenAt);
     }
     closedAt.complete(ours ? writtenAt : List.of());
   }

@@ -72,6 +72,13 @@ record Drive(
                 .setStore(store)
                 .setPath(folders.images(store).imageOf(leaf).orElseThrow())
                 .setObstacle(obstacle(qmp, device, image, format));
+        if (folders.images(store).survey(disk.getPath()).orElse(null)
+            instanceof ImageStore.Survey found) {
+          disk.setDataBytes(Math.min(sizeBytes, inSteps(Math.min(sizeBytes, found.dataBytes()))));
+          if (!found.obstacle().isEmpty()) {
+            disk.setObstacle(found.obstacle());
+          }
+        }
         if (!store.isEmpty()) {
           disk.setPathInFolder(folders.images(store).nameOf(disk.getPath()));
           addBacking(disk, underFilters(device.at("/inserted/image")), folders, store);
@@ -207,6 +214,10 @@ record Drive(
                   sizeBytes,
                   fileBytes);
     }
+    return inSteps(bytes);
+  }
+
+  private static long inSteps(long bytes) {
     long step = Math.max(1, Long.highestOneBit(bytes) / STEPS);
     return Math.ceilDiv(bytes, step) * step;
   }
@@ -238,7 +249,8 @@ record Drive(
   }
 
   private static String leftBehind(JsonNode image) {
-    if (image.path("image").has("snapshots")) {
+    // An RBD image's snapshots are in its survey, which is more recent than QEMU's description.
+    if (image.path("image").has("snapshots") && !image.path("drv").asText().equals("rbd")) {
       return "its internal snapshots would be left behind; it can move once they are deleted";
     }
     return image.path("dirty-bitmaps").findValues("persistent").stream()

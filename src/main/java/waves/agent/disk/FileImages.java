@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -22,6 +23,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import waves.agent.storage.FileLocks;
@@ -44,22 +47,25 @@ final class FileImages implements ImageStore {
   private final Folders folders;
   private final String store;
 
-  /** Set in the view that {@link #forListing} returns. */
-  private final @Nullable FileLocks locks;
+  /**
+   * In the view that {@link #forListing} returns, one reading of the locks serves for all images.
+   */
+  private final @Nullable Supplier<CompletableFuture<FileLocks>> locks;
 
   FileImages(Folders folders, String store) {
     this(folders, store, null);
   }
 
-  private FileImages(Folders folders, String store, @Nullable FileLocks locks) {
+  private FileImages(
+      Folders folders, String store, @Nullable Supplier<CompletableFuture<FileLocks>> locks) {
     this.folders = folders;
     this.store = store;
     this.locks = locks;
   }
 
   @Override
-  public ImageStore forListing() throws IOException {
-    return new FileImages(folders, store, FileLocks.read());
+  public ImageStore forListing() {
+    return new FileImages(folders, store, Suppliers.memoize(() -> Workers.begin(FileLocks::read)));
   }
 
   @Override
@@ -76,6 +82,11 @@ final class FileImages implements ImageStore {
   @Override
   public String nameOf(String image) throws IOException {
     return folders.pathIn(store, image);
+  }
+
+  @Override
+  public boolean isSeed(String image) throws IOException {
+    return Path.of(image).startsWith(folders.hidden(store));
   }
 
   @Override
@@ -117,7 +128,7 @@ final class FileImages implements ImageStore {
   public boolean isOpen(String image) throws IOException {
     return locks == null
         ? ImageLocks.isOpen(Path.of(image))
-        : ImageLocks.isOpen(Path.of(image), locks);
+        : ImageLocks.isOpen(Path.of(image), Workers.await(locks.get()));
   }
 
   @Override
@@ -157,9 +168,10 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
     Files.deleteIfExists(copy.path());
     ImageServer.create(copy, original, group);
+    return false;
   }
 
   /** libvirt may have left a copy to another owner, which is then of no use. */
@@ -185,7 +197,8 @@ final class FileImages implements ImageStore {
 
   @Override
   public ImageServer open(Seed.Image copy, String label) throws IOException {
-    return new ImageServer(List.of("--format=" + copy.format(), copy.file()), label);
+    return new ImageServer(
+        List.of("--format=" + copy.format(), copy.file()), ImageServer.Orphan.DIES, label);
   }
 
   @Override

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,7 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import waves.agent.ceph.PoolSettings;
+import waves.agent.ceph.RbdPool;
+import waves.agent.storage.Disk;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.agent.storage.Subfolders;
@@ -31,15 +37,47 @@ import waves.site.WholeFile;
  * folder in which this host keeps its seeds and what it has set aside.
  *
  * @param byStore with the empty name for the host's local disks
+ * @param pools the stores that are RBD pools. Their hidden folders are on the host's own disk
  */
-public record Folders(Map<String, Path> byStore, String host) {
+public record Folders(Map<String, Path> byStore, String host, Map<String, RbdImages> pools) {
   static final String HIDDEN = ".waves";
   private static final Path FSTAB = Path.of("/etc/fstab");
 
-  /** The store whose folder holds a file. Of nested folders, the innermost counts. */
+  public Folders(Map<String, Path> byStore, String host) {
+    this(byStore, host, Map.of());
+  }
+
+  /**
+   * Adds the stores that are pools. {@code lasting} is the agent's folder that outlasts a reboot.
+   */
+  public Folders withPools(Map<String, PoolSettings> settings, RbdPool.Keys keys, Path lasting) {
+    Map<String, RbdImages> all = new TreeMap<>();
+    settings.forEach((store, pool) ->
+        all.put(
+            store,
+            new RbdImages(
+                store,
+                host,
+                new RbdPool(pool, keys),
+                lasting.resolve("pools").resolve(key(host)).resolve(key(store)))));
+    return new Folders(byStore, host, all);
+  }
+
+  /** The name by which the stores know a disk's image, if one of them holds it. */
+  public Optional<String> imageOf(Disk disk) {
+    return disk.hasPath()
+        ? storeOf(disk.name()).map(_ -> disk.name())
+        : pools.values().stream().flatMap(pool -> pool.imageOf(disk).stream()).findFirst();
+  }
+
+  public Optional<String> storeOf(Disk disk) {
+    return imageOf(disk).flatMap(this::storeOf);
+  }
+
+  /** The store that holds an image. Of nested folders, the innermost counts. */
   public Optional<String> storeOf(String file) {
     if (!file.startsWith("/")) {
-      return Optional.empty();
+      return Maps.filterValues(pools, pool -> pool.holds(file)).keySet().stream().findFirst();
     }
     Path path = RealPath.parse(file).normalize();
     return byStore.entrySet().stream()
@@ -66,11 +104,14 @@ public record Folders(Map<String, Path> byStore, String host) {
   }
 
   /** The names of all the stores whose images may leave this host or arrive. */
-  Set<String> stores() {
-    return byStore.keySet();
+  public Set<String> stores() {
+    return Sets.union(byStore.keySet(), pools.keySet());
   }
 
   ImageStore images(String store) throws IOException {
+    if (pools.get(store) instanceof RbdImages pool) {
+      return pool;
+    }
     var _ = of(store);
     return new FileImages(this, store);
   }
@@ -92,7 +133,9 @@ public record Folders(Map<String, Path> byStore, String host) {
   }
 
   Path hidden(String store) throws IOException {
-    return of(store).resolve(HIDDEN).resolve(key(host));
+    return pools.get(store) instanceof RbdImages pool
+        ? pool.notes()
+        : of(store).resolve(HIDDEN).resolve(key(host));
   }
 
   /**
@@ -149,6 +192,16 @@ public record Folders(Map<String, Path> byStore, String host) {
     Path own = Files.createDirectories(hidden(store));
     syncName(store, own);
     return own;
+  }
+
+  /** Makes a folder on the host's own disk, with any above it, so that it outlasts a power cut. */
+  static void makeLasting(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = requireNonNull(folder.getParent());
+      makeLasting(parent);
+      Files.createDirectories(folder);
+      sync(parent);
+    }
   }
 
   /** Makes a file's name outlast a power cut, with those of the folders above it. */

@@ -35,6 +35,14 @@ import waves.site.Json;
 final class ImageServer implements Closeable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** What a server does when its agent dies. */
+  enum Orphan {
+    /** It must write nothing more, as somebody else may take its file over. */
+    DIES,
+    /** It closes its image, which on Ceph would otherwise count as open for 30 s more. */
+    CLOSES
+  }
+
   /** For all but flushes. */
   final Nbd writer;
 
@@ -44,14 +52,14 @@ final class ImageServer implements Closeable {
   private final Process process;
 
   /** {@code image} is the arguments that tell {@code qemu-nbd} what to open. */
-  ImageServer(List<String> image, String label) throws IOException {
+  ImageServer(List<String> image, Orphan orphan, String label) throws IOException {
     Path folder = Files.createTempDirectory("waves-nbd");
     Path socket = folder.resolve("socket");
     try (Closeable _ = () -> MoreFiles.deleteRecursively(folder)) {
       List<String> command =
           Lists.newArrayList(
               "setpriv",
-              "--pdeathsig=KILL",
+              orphan == Orphan.DIES ? "--pdeathsig=KILL" : "--pdeathsig=TERM",
               "qemu-nbd",
               "--discard=unmap",
               "--shared=2",

@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -32,6 +33,14 @@ interface ImageStore {
     }
   }
 
+  /**
+   * What only the storage knows of an image that a guest has open.
+   *
+   * @param dataBytes at most this much of it holds data
+   * @param obstacle why it cannot be copied, or empty
+   */
+  record Survey(long dataBytes, String obstacle) {}
+
   /** A check that is cheap enough to repeat after every few MiB of a copy. */
   interface Room {
     boolean isLeft() throws IOException;
@@ -47,6 +56,22 @@ interface ImageStore {
 
   /** The image's name within the store, which its copy gets in another store. */
   String nameOf(String image) throws IOException;
+
+  /** Whether this is the hidden name of one of this host's copies. */
+  boolean isSeed(String image) throws IOException;
+
+  /**
+   * Whether every write changes the times in a {@link Status}, and those are quick to read. If not,
+   * an image that the agent has not watched throughout may have been written.
+   */
+  default boolean hasExactTimes() {
+    return true;
+  }
+
+  /** Empty if QEMU's description tells all. It does not wait for the storage, so it may be old. */
+  default Optional<Survey> survey(String image) throws IOException {
+    return Optional.empty();
+  }
 
   /** Empty only if there is surely no such image. */
   Optional<Status> find(String image) throws IOException;
@@ -68,7 +93,10 @@ interface ImageStore {
   /** Whether any program has the image open, on any host that the storage knows of. */
   boolean isOpen(String image) throws IOException;
 
-  /** The same store, for one look at many images, which may share what it reads of their locks. */
+  /**
+   * The same store, for looks that are frequent or at many images, whose answers may be some
+   * seconds old.
+   */
   default ImageStore forListing() throws IOException {
     return this;
   }
@@ -90,11 +118,12 @@ interface ImageStore {
   String seedImage(String name) throws IOException;
 
   /**
-   * Makes an empty copy, in place of any earlier one of that seed.
+   * Makes a copy, in place of any earlier one of that seed. It returns true if the copy starts with
+   * data that may match its original, and false if it is empty.
    *
    * @param group the one that the agent shares with QEMU
    */
-  void create(Seed.Image copy, OfferedDisk original, int group) throws IOException;
+  boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException;
 
   /** Whether the copy exists, and the agent may write it. */
   boolean isUsable(Seed.Image copy) throws IOException;
@@ -123,6 +152,11 @@ interface ImageStore {
    * @param hadCopies the store has had copies of this disk before
    */
   String place(String vm, OfferedDisk disk, boolean hadCopies) throws IOException;
+
+  /** How a guest's definition names an image. */
+  default DiskAddress addressOf(String image) throws IOException {
+    return DiskAddress.ofPath(image);
+  }
 
   /** It never replaces an image, and its effect outlasts a power cut. */
   void publish(Seed.Image copy, String place) throws IOException;
@@ -154,4 +188,11 @@ interface ImageStore {
    * Deletes an image that is set aside, or a seed's copy. One that is published stays its guest's.
    */
   void delete(String image) throws IOException;
+
+  /**
+   * Deletes one of an ended seed's files in the hidden folder, with any copy that it stands for.
+   */
+  default void deleteSeedFile(Path file) throws IOException {
+    Files.delete(file);
+  }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,10 +48,24 @@ record LentCopy(ImageStore store, String image) {
     return store.status(image).changed();
   }
 
-  static List<FileTime> writtenAt(List<LentCopy> copies) throws IOException {
+  /**
+   * A time by which a later write can be told. It is that of the last write if the store has exact
+   * times, and otherwise the present.
+   */
+  FileTime stamp() throws IOException {
+    return store.hasExactTimes() ? writtenAt() : FileTime.from(Instant.now());
+  }
+
+  boolean isWrittenSince(FileTime stamp) throws IOException {
+    return store.hasExactTimes()
+        ? !writtenAt().equals(stamp)
+        : Pulse.hadEndedBy(writtenAt(), stamp);
+  }
+
+  static List<FileTime> stamps(List<LentCopy> copies) throws IOException {
     List<FileTime> times = new ArrayList<>();
     for (LentCopy copy : copies) {
-      times.add(copy.writtenAt());
+      times.add(copy.stamp());
     }
     return times;
   }
@@ -76,7 +91,8 @@ record LentCopy(ImageStore store, String image) {
 
   /** Whether its time is exactly the noted one, which proves that nobody has written it since. */
   boolean isAsNoted() throws IOException {
-    return exists()
+    return store.hasExactTimes()
+        && exists()
         && Folders.exists(pulse())
         && Arrays.equals(Files.readAllBytes(pulse()), noteOf(writtenAt()));
   }
@@ -85,8 +101,12 @@ record LentCopy(ImageStore store, String image) {
     return Json.MAPPER.writeValueAsBytes(Map.of("written_epoch_ns", time.to(TimeUnit.NANOSECONDS)));
   }
 
+  /** Whether that is sure, which takes exact times. */
   boolean wasWrittenByOthers() throws IOException {
-    return exists() && Folders.exists(pulse()) && Pulse.hadEndedBy(writtenAt(), pulse());
+    return store.hasExactTimes()
+        && exists()
+        && Folders.exists(pulse())
+        && Pulse.hadEndedBy(writtenAt(), pulse());
   }
 
   /** Unlike the time of a write, that of a change cannot be set back, as by {@code cp -p}. */

@@ -7,4 +7,9 @@ import java.nio.file.Path;
  *
  * @param from the path of the top image at the source
  */
-public record MovedDisk(String from, Path to, String format, long sizeBytes) {}
+public record MovedDisk(String from, Path to, String format, long sizeBytes, DiskAddress address) {
+  /** A copy that is a file. */
+  public MovedDisk(String from, Path to, String format, long sizeBytes) {
+    this(from, to, format, sizeBytes, DiskAddress.ofPath(to.toString()));
+  }
+}

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
@@ -16,12 +17,16 @@ import waves.agent.storage.RealPath;
 record OtherGuests(Map<String, List<Disk>> disks) {
   static final OtherGuests NONE = new OtherGuests(Map.of());
 
-  /** A guest that names a file, by whichever path. The file need not exist. */
-  Optional<String> naming(String image) {
-    Path file = Path.of(image);
-    Path real = RealPath.followed(file.toString());
+  /** A guest that names an image, by whichever path or monitor. The image need not exist. */
+  Optional<String> naming(String image, Folders folders) {
+    Predicate<Disk> isIt = disk -> folders.imageOf(disk).equals(Optional.of(image));
+    if (image.startsWith("/")) {
+      Path real = RealPath.followed(image);
+      isIt = disk -> leadsTo(disk, Path.of(image), real);
+    }
+    Predicate<Disk> wanted = isIt;
     return disks.entrySet().stream()
-        .filter(guest -> guest.getValue().stream().anyMatch(disk -> leadsTo(disk, file, real)))
+        .filter(guest -> guest.getValue().stream().anyMatch(wanted))
         .map(Map.Entry::getKey)
         .findFirst();
   }

@@ -74,6 +74,12 @@ final class OwnWrites implements Closeable {
       if (restedAt == null && clock.read() - beat.nanos < LONG_GAP.toNanos()) {
         continue;
       }
+      if (!copies.get(i).store().hasExactTimes()) {
+        // A write during a rest shows against the rest's stamp. One in a gap might not show at all.
+        disowned |= restedAt == null;
+        beats.put(file, new Beat(clock.read(), beat.time));
+        continue;
+      }
       FileTime written = copies.get(i).writtenAt();
       if (restedAt != null
           && !written.equals(restedAt.get(i))
@@ -112,13 +118,18 @@ final class OwnWrites implements Closeable {
     return !pulses.isEmpty() && restedAt == null && claims == since;
   }
 
+  /** The copies' stamps from when they came to rest, or none if they are not at rest. */
+  synchronized List<FileTime> restedAt() {
+    return restedAt == null ? List.of() : List.copyOf(restedAt);
+  }
+
   synchronized boolean isAtRest() {
     return restedAt != null;
   }
 
   /** All that was claimed up to that count has been flushed. */
   void rest(long flushed) throws IOException {
-    List<FileTime> times = LentCopy.writtenAt(copies);
+    List<FileTime> times = LentCopy.stamps(copies);
     synchronized (this) {
       if (mayRest(flushed) && areOwn()) {
         restedAt = times;

@@ -145,7 +145,7 @@ public final class QemuDiskMoves implements DiskMoves {
     Set<String> stores =
         qemus.disks(vm).stream()
             .filter(disk -> !disk.readOnly())
-            .flatMap(disk -> folders.storeOf(disk.name()).stream())
+            .flatMap(disk -> folders.storeOf(disk).stream())
             .collect(toSet());
     return Workers.await(Workers.begin(() -> shelf.notes(vm, attempt, stores))).values().stream()
         .map(Shelf.Entry::from)
@@ -356,7 +356,7 @@ public final class QemuDiskMoves implements DiskMoves {
         transfer.getVm(),
         () ->
             !(Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed)
-                || seed.hasAny(folders, copy -> !copy.exists()));
+                || seed.hasAny(folders, copy -> !copy.store().forListing().exists(copy.image())));
   }
 
   @Override
@@ -400,7 +400,7 @@ public final class QemuDiskMoves implements DiskMoves {
       if (moved.stream().anyMatch(earlierDisk -> earlierDisk.to().toString().equals(place))) {
         throw new IOException("two of its disks would both become %s: rename one".formatted(place));
       }
-      if (others.naming(place).orElse(null) instanceof String other) {
+      if (others.naming(place, folders).orElse(null) instanceof String other) {
         throw new IOException(
             "its domain %s names %s too, and would start on this guest's disk"
                 .formatted(other, place));
@@ -408,7 +408,11 @@ public final class QemuDiskMoves implements DiskMoves {
       GuestDisk original = disk.getDisk();
       moved.add(
           new MovedDisk(
-              original.getPath(), Path.of(place), original.getFormat(), original.getSizeBytes()));
+              original.getPath(),
+              Path.of(place),
+              original.getFormat(),
+              original.getSizeBytes(),
+              images.addressOf(place)));
     }
     receivers.remove(transfer.getVm());
     Seed seed =
@@ -431,7 +435,9 @@ public final class QemuDiskMoves implements DiskMoves {
 
   private static void requireFree(ImageStore images, String place) throws IOException {
     if (images.exists(place)) {
-      throw new IOException("it already has a file " + place + ", which is not replaced");
+      throw new IOException(
+          "it already has %s %s, which is not replaced"
+              .formatted(place.startsWith("/") ? "a file" : "an image", place));
     }
   }
 
@@ -465,7 +471,7 @@ public final class QemuDiskMoves implements DiskMoves {
           && seed.lentTo() == 0) {
         for (int i = 0; i < seed.places().size(); i++) {
           ImageStore images = folders.images(seed.images().get(i).store());
-          requireFree(images, seed.places().get(i));
+          requireFree(images.forListing(), seed.places().get(i));
           DiskReceiver.requireSpace(images.room(), "the copy " + seed.places().get(i));
         }
       }
@@ -571,7 +577,7 @@ public final class QemuDiskMoves implements DiskMoves {
     boolean missing = seed.hasAny(folders, copy -> !copy.exists());
     boolean written =
         writtenAt.isPresent() && !missing
-            ? !writtenAt.get().equals(LentCopy.writtenAt(seed.copies(folders)))
+            ? seed.isWrittenSince(writtenAt.get(), folders)
             : seed.hasAny(folders, LentCopy::wasWrittenByOthers);
     if (isOpenIn(vm, seed) || (written && seed.hasAny(folders, LentCopy::wasWrittenByOthers))) {
       leaveToOthers(vm, seed, file);
@@ -690,7 +696,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private void deleteSeed(Transfer transfer) throws IOException {
     for (String store : storesOf(transfer)) {
       for (Path file : folders.hiddenFiles(store, Seed.prefix(transfer) + "*")) {
-        Files.delete(file);
+        folders.images(store).deleteSeedFile(file);
       }
     }
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,10 +117,15 @@ record Seed(
       return sound;
     }
     UNMADE.saved(file);
+    long end = 0;
+    long filledTo = 0;
     for (int i = 0; i < images.size(); i++) {
-      folders.images(images.get(i).store).create(images.get(i), offered.get(i), group);
+      end += images.get(i).sizeBytes;
+      if (folders.images(images.get(i).store).create(images.get(i), offered.get(i), group)) {
+        filledTo = end;
+      }
     }
-    return new Seed(images, "", 0, 0, List.of()).saved(file);
+    return new Seed(images, "", filledTo, 0, List.of()).saved(file);
   }
 
   private static @Nullable Seed takeOver(
@@ -165,6 +171,15 @@ record Seed(
       }
     }
     return seed;
+  }
+
+  /** Whether some copy may have been written since these {@linkplain LentCopy#stamp stamps}. */
+  boolean isWrittenSince(List<FileTime> stamps, Folders folders) throws IOException {
+    boolean written = stamps.size() != images.size();
+    for (int i = 0; !written && i < images.size(); i++) {
+      written = images.get(i).lent(folders).isWrittenSince(stamps.get(i));
+    }
+    return written;
   }
 
   boolean isOpen(Folders folders) throws IOException {
@@ -224,7 +239,7 @@ record Seed(
   Seed lend(Path file, long attempt, Folders folders) throws IOException {
     for (LentCopy copy : copies(folders)) {
       Folders.save(copy.pulse(), Map.of());
-      copy.noteLastOwnWrite(copy.writtenAt());
+      copy.noteLastOwnWrite(copy.stamp());
     }
     Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {

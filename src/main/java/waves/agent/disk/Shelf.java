@@ -153,7 +153,7 @@ record Shelf(Folders folders) {
       if (!images.exists(to)
           && dataOf(from, images) instanceof Status now
           && now.identity() == entry.inode) {
-        if (others.naming(from).orElse(null) instanceof String other) {
+        if (others.naming(from, folders).orElse(null) instanceof String other) {
           LOG.warn(
               "left an image to another guest that names it vm={} other={} image={}",
               vm,
@@ -186,16 +186,16 @@ record Shelf(Folders folders) {
   }
 
   /** {@code cp -p} sets the time of a write back, but not that of the change. */
-  private static boolean isDoubtful(Entry entry, Status now, Path note, Watch watch)
-      throws IOException {
+  private boolean isDoubtful(Entry entry, Status now, Path note, Watch watch) throws IOException {
     return watch == Watch.BROKEN
+        || (watch == Watch.RESTARTED && !folders.images(entry.store).hasExactTimes())
         || (now.writtenEpochNs() != entry.writtenEpochNs
             && (watch == Watch.RESTARTED || Pulse.hadEndedBy(now.changed(), note)));
   }
 
   /** The move may be days old. Its {@link Pulse} has touched the note. */
   private boolean isInUseAgain(Entry entry, Status now, Path note) throws IOException {
-    if (Path.of(entry.from).startsWith(folders.hidden(entry.store))) {
+    if (folders.images(entry.store).isSeed(entry.from)) {
       return false;
     }
     return (now.writtenEpochNs() != entry.writtenEpochNs && Pulse.hadEndedBy(now.written(), note))

@@ -29,6 +29,11 @@ public interface Storage extends Capability {
   /** By store, its folder on this host. The empty name stands for the local disks. */
   Map<String, Path> storeFolders();
 
+  /** The store that holds a disk which is no file, if the agent has been told of it. */
+  default Optional<String> storeOf(Disk disk) {
+    return Optional.empty();
+  }
+
   /** The VMs that this host keeps a definition of, and does not run. */
   List<String> shutOff() throws IOException;
 }

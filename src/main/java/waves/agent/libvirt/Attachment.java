@@ -81,7 +81,7 @@ final class Attachment implements Closeable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
-    Path lasting = Places.root(folder).resolve("var/lib/waves-agent");
+    Path lasting = lasting(folder);
     nvramFiles = new NvramFiles(notes, stateFiles, lasting);
     keptDefinitions = new KeptDefinitions(lasting, folder);
     offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
@@ -96,6 +96,11 @@ final class Attachment implements Closeable {
     }
     var _ = daemon.connection.ended().thenAccept(this::ended);
     Thread.startVirtualThread(this::watchClaim);
+  }
+
+  /** The agent's folder that outlasts a reboot, given the driver's folder. */
+  static Path lasting(Path folder) {
+    return Places.root(folder).resolve("var/lib/waves-agent");
   }
 
   Libvirt connect() throws IOException {

@@ -61,7 +61,11 @@ public final class LibvirtDriver implements HypervisorDriver {
             given.path(),
             given.option(),
             new Volumes(given.same()),
-            new Folders(given.diskFolders(), host),
+            new Folders(given.diskFolders(), host)
+                .withPools(
+                    given.pools(),
+                    secret -> RbdDisks.keyOf(secret, given.path()),
+                    Attachment.lasting(given.option())),
             emulated,
             onLost),
         given.waivers(),

@@ -485,7 +485,7 @@ final class LibvirtGuest implements DrivenGuest {
     requireNone(unopenedDisk(domain));
     Definition stored = new Definitions(client()).read(domain);
     describedXml = stored.xml();
-    List<Relocation.Chain> chains = Relocation.Chain.all(domain, client());
+    List<Relocation.Chain> chains = Relocation.Chain.all(domain, client(), diskMoves.folders);
     copied =
         chains.stream()
             .map(Relocation.Chain::path)
@@ -531,8 +531,8 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private boolean hasMovableDisks(Domain domain) throws IOException {
-    return !diskMoves.folders.byStore().isEmpty()
-        && Relocation.Chain.all(domain, client()).stream()
+    return !diskMoves.folders.stores().isEmpty()
+        && Relocation.Chain.all(domain, client(), diskMoves.folders).stream()
             .anyMatch(chain -> chain.isIn(diskMoves.folders));
   }
 
@@ -690,7 +690,10 @@ final class LibvirtGuest implements DrivenGuest {
         && !departure().handedOver().xml().equals(describedXml)
         && !leftBehind.containsAll(
             Relocation.leftBehind(
-                Relocation.Chain.all(domain, client()), copied, domain, client()))) {
+                Relocation.Chain.all(domain, client(), diskMoves.folders),
+                copied,
+                domain,
+                client()))) {
       throw new IOException("a disk of %s was edited during its copy".formatted(vm));
     }
   }

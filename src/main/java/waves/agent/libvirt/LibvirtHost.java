@@ -255,6 +255,11 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public Optional<String> storeOf(Disk disk) {
+    return disk.hasPath() ? Optional.empty() : diskMoves.folders.storeOf(disk);
+  }
+
+  @Override
   public Map<String, Path> storeFolders() {
     return diskMoves.folders.byStore();
   }

@@ -60,7 +60,8 @@ record Needs(Need.Host source, Domain domain) {
     Optional<Need> novasPool = SameNovaPool.of(definitions.getFirst(), source.offers());
     Set<Disk> movable =
         Relocation.onlyIn(
-            Relocation.Chain.all(domain, source.libvirt()), chain -> chain.isIn(diskFolders));
+            Relocation.Chain.all(domain, source.libvirt(), diskFolders),
+            chain -> chain.isIn(diskFolders));
     // These are the guest's own obstacle, which no destination could remove.
     movable.addAll(Relocation.unopened(domain, source.libvirt(), diskFolders));
     for (Element definition : definitions) {
@@ -73,7 +74,7 @@ record Needs(Need.Host source, Domain domain) {
     novasPool.ifPresent(needs::add);
     if (Offer.isNeededFor(definitions.getFirst())) {
       // Its control plane provides the rest once the move is booked, but for a local config drive.
-      for (Relocation.Chain chain : Relocation.Chain.all(domain, source.libvirt())) {
+      for (Relocation.Chain chain : Relocation.Chain.all(domain, source.libvirt(), diskFolders)) {
         if (Iterables.getFirst(chain.images(), null) instanceof Disk top
             && top.readOnly()
             && diskFolders.isLocal(top.name())) {

@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.RbdImage;
+import waves.agent.qemu.Watchdog;
 import waves.agent.storage.Disk;
 
 /** Finds a domain's Ceph images, each with the user and key that libvirt gives QEMU for it. */
@@ -45,20 +47,44 @@ record RbdDisks(Libvirt libvirt) {
     return Xml.child(source, "auth") instanceof Element own ? own : Xml.child(holder, "auth");
   }
 
+  /**
+   * The key of a pool, whose secret must exist, since arriving guests' definitions will name it.
+   */
+  static String keyOf(String uuid, Path socket) throws IOException {
+    try (Libvirt libvirt = Libvirt.connect(socket, Watchdog.PATIENCE)) {
+      var disks = new RbdDisks(libvirt);
+      return disks.value(disks.lookUp(uuid));
+    } catch (Refused missing) {
+      throw new IOException(
+          "libvirt has no secret %s for a Ceph pool: run `virsh secret-define` and `virsh secret-set-value`"
+              .formatted(uuid),
+          missing);
+    }
+  }
+
   /** Empty if the secret is private or absent. Ceph then looks in the host's keyrings. */
   private String key(@Nullable Element secret) throws IOException {
     if (secret == null) {
       return "";
     }
     try {
-      XdrReader found =
+      return value(
           secret.hasAttribute("uuid")
-              ? libvirt.call(
-                  Procedure.SECRET_LOOK_UP,
-                  new XdrWriter().uuid(UUID.fromString(secret.getAttribute("uuid"))))
+              ? lookUp(secret.getAttribute("uuid"))
               : libvirt.call(
                   Procedure.SECRET_LOOK_UP_BY_USAGE,
-                  new XdrWriter().integer(USAGE_CEPH).string(secret.getAttribute("usage")));
+                  new XdrWriter().integer(USAGE_CEPH).string(secret.getAttribute("usage"))));
+    } catch (Refused absent) {
+      return "";
+    }
+  }
+
+  private XdrReader lookUp(String uuid) throws IOException {
+    return libvirt.call(Procedure.SECRET_LOOK_UP, new XdrWriter().uuid(UUID.fromString(uuid)));
+  }
+
+  private String value(XdrReader found) throws IOException {
+    try {
       XdrWriter which =
           new XdrWriter()
               .hyper(found.hyper())

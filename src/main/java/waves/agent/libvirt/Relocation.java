@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +31,22 @@ record Relocation(Map<Disk, MovedDisk> copies) {
    * One disk of a running guest.
    *
    * @param images from the top down, as its definition names them
-   * @param path of the top one, or empty if the guest does not write a file
+   * @param path of the top one, or its name in one of the agent's pools. It is empty if the guest
+   *     writes neither
    * @param alias the name of its device in QEMU, which a definition that is sent lacks
    */
   record Chain(List<Disk> images, String path, String alias) {
-    static Chain of(Element disk, Libvirt libvirt) throws IOException {
+    static Chain of(Element disk, Libvirt libvirt, Folders folders) throws IOException {
       List<Disk> images = DomainDisks.imagesOf(disk);
       String alias = DomainDisks.alias(disk);
       try {
         Disk top = images.isEmpty() ? null : DomainDisks.outOfItsPool(images.getFirst(), libvirt);
         return new Chain(
-            images, top != null && top.hasPath() && !top.readOnly() ? top.name() : "", alias);
+            images,
+            top == null || top.readOnly()
+                ? ""
+                : top.hasPath() ? top.name() : folders.imageOf(top).orElse(""),
+            alias);
       } catch (Refused poolIsAway) {
         return new Chain(images, "", alias);
       }
@@ -50,10 +56,10 @@ record Relocation(Map<Disk, MovedDisk> copies) {
      * The live disks in order, and then each that the stored definition gives by another name or as
      * read-only. Such a one has its live disk's path and alias.
      */
-    static List<Chain> all(Domain domain, Libvirt libvirt) throws IOException {
+    static List<Chain> all(Domain domain, Libvirt libvirt, Folders folders) throws IOException {
       List<Chain> chains = new ArrayList<>();
       for (Element disk : DomainDisks.elements(Xml.parse(libvirt.xml(domain, 0)))) {
-        chains.add(of(disk, libvirt));
+        chains.add(of(disk, libvirt, folders));
       }
       List<Chain> live = List.copyOf(chains);
       for (Element disk : DomainDisks.elements(nextBoot(domain, libvirt))) {
@@ -62,7 +68,8 @@ record Relocation(Map<Disk, MovedDisk> copies) {
             && live.stream().noneMatch(chain -> chain.images.contains(images.getFirst()))) {
           Disk top = DomainDisks.asFarAsKnown(images.getFirst(), libvirt);
           live.stream()
-              .filter(chain -> isFile(top, chain.path))
+              .filter(chain ->
+                  isFile(top, chain.path) || folders.imageOf(top).equals(Optional.of(chain.path)))
               .forEach(chain -> chains.add(new Chain(images, chain.path, chain.alias)));
         }
       }
@@ -139,7 +146,7 @@ record Relocation(Map<Disk, MovedDisk> copies) {
     if (folders.byStore().isEmpty()) {
       return List.of();
     }
-    Set<Disk> open = onlyIn(Chain.all(domain, libvirt), _ -> true);
+    Set<Disk> open = onlyIn(Chain.all(domain, libvirt, folders), _ -> true);
     return DomainDisks.of(nextBoot(domain, libvirt)).stream()
         .filter(disk -> disk.hasPath() && !disk.readOnly() && folders.isLocal(disk.name()))
         .filter(disk -> !open.contains(disk))
@@ -164,8 +171,7 @@ record Relocation(Map<Disk, MovedDisk> copies) {
               .map(copies::get)
               .orElse(null));
       if (inOrder.getLast() != null) {
-        disk.setAttribute("type", "file");
-        Xml.children(disk, "source|backingStore").forEach(disk::removeChild);
+        DiskSources.clear(disk);
       }
     }
     Element admitted = check.admit(Xml.print(domain));
@@ -176,9 +182,7 @@ record Relocation(Map<Disk, MovedDisk> copies) {
               "the guest's definition does not give %s the format %s"
                   .formatted(copy.from(), copy.format()));
         }
-        Element source = admitted.getOwnerDocument().createElement("source");
-        source.setAttribute("file", copy.to().toString());
-        disk.appendChild(source);
+        DiskSources.set(disk, copy.address());
       }
     }
     return admitted;
@@ -196,7 +200,6 @@ record Relocation(Map<Disk, MovedDisk> copies) {
   }
 
   boolean isCopy(Disk image) {
-    return copies.values().stream()
-        .anyMatch(copy -> image.equals(Disk.file(copy.to().toString(), false)));
+    return copies.values().stream().anyMatch(copy -> image.equals(copy.address().disk()));
   }
 }

@@ -17,6 +17,7 @@ record SameDiskFolder(String store, String path) implements Need {
   static Optional<Need> of(String image, Folders folders) {
     return folders
         .storeOf(image)
+        .filter(folders.byStore()::containsKey)
         .map(store -> new SameDiskFolder(store, String.valueOf(folders.byStore().get(store))));
   }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import waves.agent.ceph.PoolSettings;
 import waves.site.BadInput;
 
 /**
@@ -22,6 +23,7 @@ import waves.site.BadInput;
  * @param same the beginnings of disks' names that the operator says lead to the same volumes here
  *     as on other hosts
  * @param diskFolders by store, with the empty name for the local disks
+ * @param pools the stores that are RBD pools, which have {@link PoolSettings#FORM} for a folder
  * @param only see {@link UndrivenGuests}
  */
 public record HostUri(
@@ -29,6 +31,7 @@ public record HostUri(
     Path option,
     List<String> same,
     Map<String, Path> diskFolders,
+    Map<String, PoolSettings> pools,
     Set<Waiver> waivers,
     String only) {
   private static final String SAME = "&same=";
@@ -37,8 +40,10 @@ public record HostUri(
   private static final Pattern BETWEEN_OPTIONS = Pattern.compile("(?=&(same|disks|store|allow)=)");
   private static final Pattern FOLDER = Pattern.compile("&(?:disks=|store=([^:]+):)(/.*)");
 
+  private static final Pattern POOL = Pattern.compile("&store=([^:/]+):(rbd:.*)");
+
   public HostUri(Path path, Path option, String only) {
-    this(path, option, List.of(), Map.of(), Set.of(), only);
+    this(path, option, List.of(), Map.of(), Map.of(), Set.of(), only);
   }
 
   /** One driver's words for the parts. */
@@ -72,19 +77,32 @@ public record HostUri(
       List<String> options = Splitter.on(BETWEEN_OPTIONS).splitToList(values[0]);
       List<String> same = new ArrayList<>();
       Map<String, Path> folders = new TreeMap<>();
+      Map<String, PoolSettings> pools = new TreeMap<>();
       Set<Waiver> waivers = EnumSet.noneOf(Waiver.class);
       for (String given : options.subList(1, options.size())) {
         Matcher folder = FOLDER.matcher(given);
+        Matcher pool = POOL.matcher(given);
         if (given.equals(SAME)) {
           throw new BadInput(uri + " should have the beginning of a disk's name after " + SAME);
         } else if (given.startsWith(SAME)) {
           same.add(given.substring(SAME.length()));
         } else if (given.startsWith(Waiver.OPTION)) {
           waivers.add(Waiver.parse(given));
+        } else if (pool.matches()) {
+          PoolSettings settings = PoolSettings.parse(pool.group(2));
+          if (pools.values().stream().anyMatch(settings::isSameAs)
+              || folders.containsKey(pool.group(1))
+              || pools.put(pool.group(1), settings) != null) {
+            throw new BadInput(given + " repeats a pool or a store");
+          }
         } else if (!folder.matches()) {
           throw new BadInput(
-              given + " should be &disks=FOLDER or &store=NAME:FOLDER, with an absolute path");
-        } else if (folders.containsValue(Path.of(folder.group(2)).normalize())
+              given
+                  + " should be &disks=FOLDER or &store=NAME:FOLDER, with an absolute path, or"
+                  + " &store=NAME:"
+                  + PoolSettings.FORM);
+        } else if (pools.containsKey(Strings.nullToEmpty(folder.group(1)))
+            || folders.containsValue(Path.of(folder.group(2)).normalize())
             || folders.put(
                     Strings.nullToEmpty(folder.group(1)), Path.of(folder.group(2)).normalize())
                 != null) {
@@ -96,6 +114,7 @@ public record HostUri(
           Path.of(options.getFirst()),
           same,
           folders,
+          pools,
           waivers,
           values.length > 1 ? values[1] : "");
     }

@@ -24,12 +24,17 @@ public final class Polling {
   }
 
   public static boolean holdsWithin(Duration most, Condition condition) throws IOException {
+    return holdsWithin(most, POLL, condition);
+  }
+
+  public static boolean holdsWithin(Duration most, Duration every, Condition condition)
+      throws IOException {
     long endNanos = System.nanoTime() + most.toNanos();
     while (!condition.holds()) {
       if (System.nanoTime() - endNanos > 0) {
         return false;
       }
-      sleep(POLL);
+      sleep(every);
     }
     return true;
   }

@@ -1,0 +1,244 @@
+"""Crossings of writing Linux guests with their disks, and the faults in them. checks/disks says what is judged."""
+from __future__ import annotations
+
+import contextlib
+import itertools
+import json
+import os
+import random
+import signal
+import struct
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from ceph_cluster import POOL
+from ceph_guests import CephHosts
+from disk_guests import BLOCK, BLOCKS_A_DISK, FORMATS, MEMORY_MIB, Guest, Hosts, Relay, block_of, run, until
+from two_hosts import Cluster
+
+DATA_MIB = 32
+# The fault comes up to so many seconds after its step has begun.
+STEPS = {"seeding": 1.5, "copies lent": 0.3, "memory": 1.5, "stop": 0.04, "resume": 0.1}
+VICTIMS = "source agent", "destination agent", "leader", "all schedulers", "qemu-nbd"
+DAEMONS = "source daemon", "destination daemon"
+PATHS = "link", "source agent", "destination agent", "leader"
+
+
+class Soak:
+    """With local files. A subclass has another kind of storage."""
+
+    def __init__(self, stack: contextlib.ExitStack, folder: Path, driver: str, draws: random.Random,
+                 waves: Path) -> None:
+        self.folder, self.draws = folder, draws
+        self.hosts = self.make_hosts(stack, driver)
+        self.guests = [self.hosts.boot(name, DATA_MIB) for name in ("alone", "left", "right")]
+        settings = {"max_downtime_ms": 1000, "stream_gbps": 1, "stores": self.hosts.stores()}
+        self.cluster = cluster = Cluster(stack, folder, folder, 1.0, settings, waves)
+        (cluster.site / "vms.csv").write_text("vm,host,vcpus,memory_gib,affinity_group\n" + "".join(
+            f"{guest.name},a,1,{MEMORY_MIB / 1024},{'' if guest.name == 'alone' else 'pair'}\n"
+            for guest in self.guests))
+        self.links = {host: Relay(address) for host, address in cluster.addresses.items()}
+        self.uplinks: dict[tuple[str, str], Relay] = {}
+        cluster.configure(lambda: self.links["b"].link.carried, self.hosts.hypervisor)
+        for host, link in self.links.items():
+            cluster.commands[host] += ["--advertise", f"*={link.address}"]
+            cluster.files[host] = self.relayed_cluster_file(host)
+        self.before_agents_start()
+        for name in cluster.commands:
+            cluster.start(name)
+        for guest in self.guests:
+            guest.await_writes()
+        cluster.ask("survey", cluster.site, check=False)
+
+    @staticmethod
+    def acts(driver: str) -> list[tuple[str, str]]:
+        """Each fault, as an action and its victim."""
+        victims = VICTIMS + (DAEMONS if driver == "libvirt" else ())
+        return [*itertools.product(("kill", "freeze"), victims), *(("cut", path) for path in PATHS)]
+
+    def make_hosts(self, stack: contextlib.ExitStack, driver: str) -> Hosts:
+        return Hosts(stack, self.folder, driver)
+
+    def before_agents_start(self) -> None:
+        pass
+
+    def subject(self, host: str) -> list[str]:
+        """What a drain must empty, so that the disks move."""
+        return ["--host", host]
+
+    def has_seed(self, host: str, guest: Guest) -> bool:
+        return any((self.folder / host / "disks/.waves").glob(f"*/seed-{guest.name}-*.1"))
+
+    def has_disk(self, host: str, guest: Guest) -> bool:
+        """Whether any disk there has the name that the guest uses."""
+        return any(map(Path.exists, self.hosts.images(host, guest.name)))
+
+    def read_set_aside(self, host: str, guest: Guest) -> list[bytes]:
+        aside = sorted((self.folder / host / "disks/.waves").glob(f"*/aside-{guest.name}-*.[01]"))
+        disks = self.flattened(aside)
+        for image in aside:
+            image.unlink()
+            Path(f"{image}.json").unlink()
+        return disks
+
+    def read_live(self, host: str, guest: Guest) -> list[bytes]:
+        return self.flattened(self.hosts.images(host, guest.name))
+
+    def flattened(self, images: list[Path]) -> list[bytes]:
+        disks = []
+        for kind, image in zip(FORMATS, images, strict=True):
+            run("qemu-img", "convert", "-U", "-f", kind, "-O", "raw", image, flat := self.folder / "flat")
+            disks.append(flat.read_bytes())
+        return disks
+
+    def clear_up(self) -> None:
+        """Follows each crossing."""
+
+    def relayed_cluster_file(self, host: str) -> Path:
+        content = json.loads(self.cluster.file.read_text())
+        for scheduler in content["schedulers"]:
+            self.uplinks[host, scheduler["id"]] = relay = Relay(scheduler["agent"])
+            scheduler["agent"] = relay.address
+        (file := self.folder / f"cluster-{host}.json").write_text(json.dumps(content))
+        return file
+
+    def cross(self, number: int, step: str, action: str, victim: str) -> None:
+        source, destination = "ba" if number % 2 else "ab"
+        leader = json.loads(self.cluster.ask("status", "--json", check=False))["leader"]
+        names = {"source": [source], "destination": [destination], "qemu-nbd": [destination], "leader": [leader],
+                 "link": [], "all": [name for name in self.cluster.commands if name not in "ab"]}[victim.split()[0]]
+        begun = self.watch(step, self.draws.choice(self.guests), destination)
+        fault = threading.Thread(target=self.inject, args=(begun, STEPS[step], action, victim, names), daemon=True)
+        fault.start()
+        self.cluster.ask("drain", *self.subject(source), "--to", f"hall-{destination}", "--name", f"crossing-{number}")
+        for guest in self.guests:
+            until(lambda: not self.has_disk(source, guest), f"{guest.name} to land")
+            self.compare(guest, source, destination)
+        fault.join()
+        self.cluster.ask("drain", "--end", f"crossing-{number}")
+        for guest in self.guests:
+            if len(guest.switchovers()) != number + 1 or len(guest.running) != 1:
+                raise SystemExit(f"{guest.name} has not moved just once: {guest.turns[-6:]}")
+        self.clear_up()
+
+    def watch(self, step: str, guest: Guest, destination: str) -> Callable[[], object]:
+        """Returns a call that waits for the step."""
+        if step == "seeding":
+            return lambda: until(lambda: self.has_seed(destination, guest), step)
+        if step == "copies lent":
+            return lambda: until(lambda: self.has_disk(destination, guest), step)
+        seen, wanted = threading.Event(), {"memory": "inmigrate", "stop": "STOP", "resume": "RESUME"}[step]
+        guest.on_event = lambda event: seen.set() if event == wanted else None
+        return seen.wait
+
+    def inject(self, begun: Callable[[], object], within_s: float, action: str, victim: str, names: list[str]) -> None:
+        begun()
+        time.sleep(self.draws.uniform(0, within_s))
+        length_s = self.draws.uniform(0.5, 4)
+        if action == "cut":
+            relays = [relay for ends, relay in self.uplinks.items() if set(ends) & set(names)] or self.links.values()
+            for relay in relays:
+                relay.link.cut_until = time.monotonic() + length_s
+        pids = [] if action == "cut" else self.pids(victim, names)
+        send(pids, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+        time.sleep(length_s)
+        if action == "freeze":
+            send(pids, signal.SIGCONT)
+        elif action == "kill" and victim in DAEMONS:
+            self.hosts.start_daemon(names[0])
+        # A deputy kills an agent that is frozen in a pause.
+        for name in names:
+            if self.cluster.processes[name].poll() is not None:
+                self.cluster.start(name)
+
+    def pids(self, victim: str, names: list[str]) -> list[int]:
+        if victim in DAEMONS:
+            return [self.hosts.daemon_pid(names[0])]
+        pids = [self.cluster.processes[name].pid for name in names]
+        if victim == "qemu-nbd":
+            children = (line.split() for line in run("ps", "-o", "pid=,comm=", "--ppid", str(pids[0])).splitlines())
+            return [int(child[0]) for child in children if child[1] == victim]
+        return pids
+
+    def compare(self, guest: Guest, source: str, destination: str) -> None:
+        guest.await_writes()
+        synced = guest.await_writes()
+        before, after = blocks_of(self.read_set_aside(source, guest)), blocks_of(self.read_live(destination, guest))
+        last = max(write_in(block, content) for block, content in before.items())
+        latest = {block_of(write): write for write in range(1, last + 1)}
+        owed = latest | {block_of(write): write for write in range(last + 1, synced + 1)}
+        for block, content in before.items():
+            if write_in(block, content) != latest.get(block, 0):
+                raise SystemExit(f"block {block} of {guest.name} is wrong at its source, {source}")
+            # The guest goes on writing meanwhile, so a block may be read half written.
+            found = max(write_in(block, after[block][at:at + 8] * (BLOCK // 8)) for at in (0, BLOCK - 8))
+            if found < owed.get(block, 0) or (after[block] != content and found <= last):
+                raise SystemExit(f"block {block} of {guest.name} is wrong at its destination, {destination}")
+
+
+class CephSoak(Soak):
+    """Each hall has a Ceph cluster, and a crossing empties both the hall and its cluster."""
+    hosts: CephHosts
+
+    def make_hosts(self, stack: contextlib.ExitStack, driver: str) -> Hosts:
+        return CephHosts(stack, self.folder)
+
+    def subject(self, host: str) -> list[str]:
+        return ["--hall", f"hall-{host}"]
+
+    def notes(self, host: str, pattern: str) -> list[Path]:
+        return sorted((self.folder / host / "var/lib/waves-agent/pools").glob(f"*/*/{pattern}"))
+
+    def has_seed(self, host: str, guest: Guest) -> bool:
+        return bool(self.notes(host, f"seed-{guest.name}-*.1.rbd"))
+
+    def has_disk(self, host: str, guest: Guest) -> bool:
+        time.sleep(0.2)
+        return bool(self.hosts.live(host, guest.name))
+
+    def read_set_aside(self, host: str, guest: Guest) -> list[bytes]:
+        """It restores each image as the manual says, and puts it back."""
+        ceph, disks = self.hosts.ceph[host], []
+        ids = {image["name"]: image["id"] for image in ceph.ask("rbd", "trash", "ls", POOL)}
+        for name in self.hosts.names(guest.name):
+            ceph.run("rbd", "trash", "restore", f"{POOL}/{ids[name]}")
+            disks.append(self.hosts.export(host, name))
+            ceph.run("rbd", "trash", "mv", f"{POOL}/{name}")
+        return disks
+
+    def read_live(self, host: str, guest: Guest) -> list[bytes]:
+        return [self.hosts.export(host, name) for name in self.hosts.names(guest.name)]
+
+    def clear_up(self) -> None:
+        """Nothing may be left in either cluster but the parent and the guests' disks."""
+        def is_clear() -> bool:
+            for guest in self.guests:
+                self.cluster.ask("disks", "--delete", guest.name, check=False)
+            clusters = self.hosts.ceph.values()
+            return not any(ceph.ask("rbd", "trash", "ls", POOL) for ceph in clusters) and sum(
+                len(ceph.ask("rbd", "ls", POOL)) - 1 for ceph in clusters) == 2 * len(self.guests)
+        until(is_clear, "the old images to be deleted")
+
+
+def blocks_of(disks: list[bytes]) -> dict[int, bytes]:
+    """By the guest's numbers. Blocks that it does not write count down from -1."""
+    written, others = [], []
+    for data in disks:
+        blocks = [data[at:at + BLOCK] for at in range(0, len(data), BLOCK)]
+        written += blocks[:BLOCKS_A_DISK]
+        others += blocks[BLOCKS_A_DISK:]
+    return dict(enumerate(others + written, -len(others)))
+
+
+def write_in(block: int, content: bytes) -> int:
+    """The number of the write that a block holds, or 0."""
+    write = struct.unpack_from("<Q", content)[0]
+    return write if write < 2**32 and block_of(write) == block and content == content[:8] * (BLOCK // 8) else 0
+
+
+def send(pids: list[int], what: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, what)

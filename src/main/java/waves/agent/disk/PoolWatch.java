@@ -1,0 +1,102 @@
+package waves.agent.disk;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import waves.agent.ceph.RbdPool;
+import waves.agent.disk.ImageStore.Survey;
+
+/**
+ * What listings say of an RBD pool. Each question to Ceph starts a program, and may wait for a
+ * cluster that has stalled, so listings get the last answers.
+ */
+final class PoolWatch {
+  private static final Duration RECENT = Duration.ofSeconds(10);
+
+  /** A host may have hundreds of disks, and their sizes only steer the plan. */
+  private static final Duration SURVEY_KEPT = Duration.ofMinutes(5);
+
+  /**
+   * A listing waits this long for a disk's first survey. Until that has ended, it counts as full.
+   */
+  private static final Duration PATIENCE = Duration.ofMillis(300);
+
+  private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
+  private final RbdPool pool;
+  private final Remembered<String, RbdPool.Space> space;
+  private final Remembered<String, Map<String, String>> trash;
+  private final Remembered<String, Long> dataBytes;
+  private final Remembered<String, String> obstacles;
+  private final Remembered<String, Optional<RbdPool.Info>> headers;
+  private final Remembered<String, List<String>> watchers;
+
+  PoolWatch(RbdPool pool) {
+    this.pool = pool;
+    space = new Remembered<>(_ -> pool.space());
+    trash = new Remembered<>(_ -> pool.trash());
+    dataBytes = new Remembered<>(pool::dataBytes);
+    obstacles = new Remembered<>(this::obstacle);
+    headers = new Remembered<>(pool::info);
+    watchers = new Remembered<>(pool::watchers);
+  }
+
+  RbdPool.Space space() throws IOException {
+    return Workers.await(space.get("", RECENT));
+  }
+
+  Map<String, String> trash() throws IOException {
+    return Workers.await(trash.get("", RECENT));
+  }
+
+  Optional<RbdPool.Info> info(String image) throws IOException {
+    return Workers.await(headers.get(image, RECENT));
+  }
+
+  List<String> watchers(String image) throws IOException {
+    return Workers.await(watchers.get(image, RECENT));
+  }
+
+  /** Of an image that one guest of this host has open. An obstacle is soon looked at again. */
+  Survey survey(String image) {
+    var bytes = dataBytes.get(image, SURVEY_KEPT);
+    String obstacle = obstacles.getOr(image, SURVEY_KEPT, PATIENCE, "");
+    if (!obstacle.isEmpty() || bytes.isCompletedExceptionally()) {
+      var _ = obstacles.get(image, RECENT);
+      var _ = dataBytes.get(image, bytes.isCompletedExceptionally() ? RECENT : SURVEY_KEPT);
+    }
+    return new Survey(dataBytes.getOr(image, SURVEY_KEPT, PATIENCE, Long.MAX_VALUE), obstacle);
+  }
+
+  String obstacleNow(String image) throws IOException {
+    return obstacles.renew(image);
+  }
+
+  private String obstacle(String image) throws IOException {
+    if (image.matches("volume-" + UUID)) {
+      return "it is a Cinder volume, whose address Cinder keeps. Move it with `openstack volume"
+          + " migrate`";
+    } else if (image.matches(UUID + "_disk.*")) {
+      return "it is a Nova instance's RBD disk, and those move only between hosts that share their"
+          + " pool";
+    } else if (pool.info(image).filter(header -> header.snapshots() > 0).isPresent()) {
+      return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
+    }
+    List<String> clients = pool.watchers(image);
+    return clients.size() > 1
+        ? "another client has it open too, and may write it. `rbd status` lists "
+            + String.join(" and ", clients)
+        : "";
+  }
+
+  void imagesChanged() {
+    headers.forgetAll();
+    watchers.forgetAll();
+  }
+
+  void trashChanged() throws IOException {
+    var _ = trash.renew("");
+  }
+}

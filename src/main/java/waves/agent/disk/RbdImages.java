@@ -1,0 +1,426 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import waves.agent.ceph.CephLogin;
+import waves.agent.ceph.PoolSettings;
+import waves.agent.ceph.RbdPool;
+import waves.agent.qemu.Polling;
+import waves.agent.storage.Disk;
+import waves.control.proto.DiskFolder;
+import waves.control.proto.OfferedDisk;
+import waves.site.Json;
+
+/**
+ * The images of an RBD pool. A copy is published by a rename, which replaces no image, and an image
+ * is set aside in Ceph's trash. RBD's lock keeps no second writer out, so an image counts as open
+ * while it has a watcher.
+ *
+ * <p>An image is known as {@code rbd:STORE:POOL/NAME}, and one in the trash has {@code @trash-ID}
+ * after that. Unlike a file, a copy has only one name at a time. So a note says which name it was
+ * published under, and its hidden name leads there for as long as that note stands.
+ */
+final class RbdImages implements ImageStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RbdImages.class);
+  private static final String IN_TRASH = "@trash-";
+  private static final String NOTE = ".rbd";
+  private static final FileTime UNKNOWN = FileTime.fromMillis(0);
+
+  /** Ceph drops the watch of a client that was killed after 30 s. */
+  private static final Duration WATCH_LAPSES = Duration.ofSeconds(40);
+
+  /** A full pool stalls every guest's writes, and Ceph's figures lag, so copies stop well short. */
+  private static final double SPARE_SHARE = 0.05;
+
+  /**
+   * What this host has noted of a copy. The note is written before the copy is made.
+   *
+   * @param place the name that it was last published under, or empty
+   * @param identity the copy's, which tells it from another image of that name
+   */
+  private record Note(String place, long identity) {}
+
+  private final String prefix;
+  private final String seedPrefix;
+  private final Path notes;
+  private final RbdPool pool;
+  private final PoolWatch watch;
+
+  /** Whether this is the view that {@link #forListing} returns. */
+  private final boolean remembers;
+
+  /** {@code notes} is a folder that outlasts a reboot. */
+  RbdImages(String store, String host, RbdPool pool, Path notes) {
+    this(
+        "rbd:%s:%s/".formatted(store, pool.settings().pool()),
+        "waves-" + Folders.key(host) + "-",
+        notes,
+        pool,
+        new PoolWatch(pool),
+        false);
+  }
+
+  private RbdImages(
+      String prefix,
+      String seedPrefix,
+      Path notes,
+      RbdPool pool,
+      PoolWatch watch,
+      boolean remembers) {
+    this.prefix = prefix;
+    this.seedPrefix = seedPrefix;
+    this.notes = notes;
+    this.pool = pool;
+    this.watch = watch;
+    this.remembers = remembers;
+  }
+
+  Path notes() {
+    return notes;
+  }
+
+  @Override
+  public ImageStore forListing() {
+    return new RbdImages(prefix, seedPrefix, notes, pool, watch, true);
+  }
+
+  @Override
+  public Optional<String> imageOf(JsonNode leaf) {
+    return RbdOptions.diskOf(leaf).flatMap(this::imageOf);
+  }
+
+  Optional<String> imageOf(Disk disk) {
+    return pool.settings().imageOf(disk).map(prefix::concat);
+  }
+
+  @Override
+  public boolean holds(String image) {
+    return image.startsWith(prefix);
+  }
+
+  @Override
+  public String nameOf(String image) throws IOException {
+    if (!holds(image)) {
+      throw new IOException(
+          "%s is not in %s: restore this store's pool in the agent's --hypervisor"
+              .formatted(image, prefix));
+    }
+    return image.substring(prefix.length());
+  }
+
+  @Override
+  public boolean isSeed(String image) {
+    return image.startsWith(prefix + seedPrefix);
+  }
+
+  /** Clients renew an image's time of modification at most once a minute. */
+  @Override
+  public boolean hasExactTimes() {
+    return false;
+  }
+
+  @Override
+  public Optional<Status> find(String image) throws IOException {
+    if (image.contains(IN_TRASH)) {
+      Map<String, String> trash = remembers ? watch.trash() : pool.trash();
+      return Optional.of(new Status(identity(trashId(image)), UNKNOWN, UNKNOWN, Long.MAX_VALUE))
+          .filter(_ -> trash.containsKey(trashId(image)));
+    }
+    return info(presentName(image))
+        .map(header -> {
+          FileTime modified = FileTime.from(header.modified());
+          return new Status(identity(header.id()), modified, modified, header.sizeBytes());
+        });
+  }
+
+  private Optional<RbdPool.Info> info(String name) throws IOException {
+    return remembers ? watch.info(name) : pool.info(name);
+  }
+
+  /** The name that an image has in the pool now, if it exists. */
+  private String presentName(String image) throws IOException {
+    if (isSeed(image) && noteOf(image).orElse(null) instanceof Note note && !note.place.isEmpty()) {
+      String published = nameOf(note.place);
+      if (info(published).filter(header -> identity(header.id()) == note.identity).isPresent()) {
+        return published;
+      }
+    }
+    return nameOf(image);
+  }
+
+  private static long identity(String id) {
+    return Hashing.farmHashFingerprint64().hashString(id, UTF_8).asLong();
+  }
+
+  private static String trashId(String image) {
+    return image.substring(image.lastIndexOf(IN_TRASH) + IN_TRASH.length());
+  }
+
+  /** Nothing can open an image in the trash, and Ceph deletes none that is still open. */
+  @Override
+  public boolean isOpen(String image) throws IOException {
+    if (image.contains(IN_TRASH)) {
+      return false;
+    }
+    String name = presentName(image);
+    return !(remembers ? watch.watchers(name) : pool.watchers(name)).isEmpty();
+  }
+
+  @Override
+  public boolean staysOpen(String image) throws IOException {
+    return !Polling.holdsWithin(WATCH_LAPSES, Duration.ofSeconds(1), () -> !isOpen(image));
+  }
+
+  @Override
+  public Optional<Survey> survey(String image) throws IOException {
+    return Optional.of(watch.survey(nameOf(image)));
+  }
+
+  @Override
+  public DiskFolder.Builder space() throws IOException {
+    RbdPool.Space space = watch.space();
+    return DiskFolder.newBuilder()
+        .setSizeBytes(space.sizeBytes())
+        .setFreeBytes(Math.max(0, usableBytes(space)));
+  }
+
+  private static long usableBytes(RbdPool.Space space) {
+    return space.freeBytes() - (long) (SPARE_SHARE * space.sizeBytes());
+  }
+
+  @Override
+  public Room room() {
+    return () -> usableBytes(watch.space()) >= 0;
+  }
+
+  /**
+   * Another writer would change the image unseen by the bitmaps, so this asks the cluster afresh.
+   */
+  @Override
+  public void describe(OfferedDisk.Builder disk) throws IOException {
+    String name = nameOf(disk.getDisk().getPath());
+    String obstacle = watch.obstacleNow(name);
+    if (!obstacle.isEmpty()) {
+      throw new IOException(
+          "its disk %s cannot be copied: %s".formatted(disk.getDisk().getName(), obstacle));
+    }
+    String parent = pool.info(name).map(RbdPool.Info::parent).orElse("");
+    String ownPool = pool.settings().pool() + "/";
+    boolean isBeside = parent.startsWith(ownPool) && parent.indexOf('/', ownPool.length()) < 0;
+    disk.setRbdParent(isBeside ? parent.substring(ownPool.length()) : parent);
+  }
+
+  @Override
+  public String seedImage(String name) {
+    return prefix + seedPrefix + name;
+  }
+
+  /** The parent is never trusted: the copy is then checked by hashes. */
+  @Override
+  public boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+    String name = nameOf(copy.file());
+    note(copy.file(), new Note("", 0));
+    remove(name);
+    String parent = original.getRbdParent();
+    try {
+      if (!parent.isEmpty()) {
+        try {
+          pool.clone(
+              parent.contains("/") ? parent : pool.settings().pool() + "/" + parent,
+              name,
+              copy.sizeBytes());
+          return true;
+        } catch (CephLogin.Failure noSuchParent) {
+          LOG.info(
+              "a clone is copied whole vm={} parent={} cause=\"{}\"",
+              copy.vm(),
+              parent,
+              noSuchParent.getMessage());
+          remove(name);
+        }
+      }
+      pool.create(name, copy.sizeBytes());
+      return false;
+    } finally {
+      watch.imagesChanged();
+    }
+  }
+
+  @Override
+  public boolean isUsable(Seed.Image copy) throws IOException {
+    return pool.info(nameOf(copy.file()))
+        .filter(header -> header.sizeBytes() == copy.sizeBytes())
+        .isPresent();
+  }
+
+  @Override
+  public void rename(Seed.Image copy, Seed.Image to) throws IOException {
+    if (!copy.file().equals(to.file())) {
+      note(to.file(), new Note("", 0));
+      remove(nameOf(to.file()));
+      rename(copy.file(), to.file());
+      Files.deleteIfExists(fileOf(copy.file(), NOTE));
+    }
+  }
+
+  private void rename(String image, String to) throws IOException {
+    try {
+      pool.rename(nameOf(image), nameOf(to));
+    } finally {
+      watch.imagesChanged();
+    }
+  }
+
+  /** Ceph answers a write only once it is stored. */
+  @Override
+  public void sync(Seed.Image copy) {}
+
+  @Override
+  public void dropCache(Seed.Image copy) {}
+
+  /**
+   * A server that was killed has left its lock. The new one might never write, and breaking that
+   * lock would then hold up the guest's first write.
+   */
+  @Override
+  public ImageServer open(Seed.Image copy, String label) throws IOException {
+    String name = presentName(copy.file());
+    if (!pool.watchers(name).isEmpty()) {
+      throw new IOException("another program has %s open".formatted(label));
+    }
+    pool.breakLocks(name);
+    try (var options = new RbdOptions(pool, name)) {
+      return new ImageServer(options.forServer(), ImageServer.Orphan.CLOSES, label);
+    }
+  }
+
+  @Override
+  public Path pulseOf(String image) throws IOException {
+    return fileOf(image, ".pulse");
+  }
+
+  private Path fileOf(String image, String ending) throws IOException {
+    return notes.resolve(nameOf(image).substring(isSeed(image) ? seedPrefix.length() : 0) + ending);
+  }
+
+  private Optional<Note> noteOf(String copy) throws IOException {
+    try {
+      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(fileOf(copy, NOTE)), Note.class));
+    } catch (NoSuchFileException none) {
+      return Optional.empty();
+    }
+  }
+
+  private void note(String copy, Note note) throws IOException {
+    Folders.makeLasting(notes);
+    Folders.save(fileOf(copy, NOTE), note);
+  }
+
+  @Override
+  public String place(String vm, OfferedDisk disk, boolean hadCopies) throws IOException {
+    String name = disk.getPathInFolder().replaceAll("[/@]", "-");
+    if (!disk.getDisk().getFormat().equals("raw")) {
+      throw new IOException(
+          "its disk %s is not a raw image, and only those move to a Ceph pool. Give its store a folder as its moves_to"
+              .formatted(disk.getDisk().getName()));
+    } else if (name.isEmpty() || name.matches("waves-.*-seed-.*")) {
+      throw new IOException("\"%s\" is no name for an image in %s".formatted(name, prefix));
+    }
+    Folders.makeLasting(notes);
+    return prefix + name;
+  }
+
+  @Override
+  public DiskAddress addressOf(String image) throws IOException {
+    PoolSettings settings = pool.settings();
+    return new DiskAddress(settings.diskOf(nameOf(image)), settings.user(), settings.secret());
+  }
+
+  @Override
+  public void publish(Seed.Image copy, String place) throws IOException {
+    note(copy.file(), new Note(place, status(copy.file()).identity()));
+    rename(copy.file(), place);
+  }
+
+  /**
+   * It is asked in the guest's pause, so it goes by the note. Ceph removes no image that is open,
+   * and one that has any name but its hidden one does not end with its seed.
+   */
+  @Override
+  public boolean isPublished(Seed.Image copy, String place) throws IOException {
+    return noteOf(copy.file()).filter(note -> note.place.equals(place)).isPresent();
+  }
+
+  @Override
+  public void withdraw(Seed.Image copy, String place) throws IOException {
+    if (presentName(copy.file()).equals(nameOf(place))) {
+      rename(place, copy.file());
+    }
+    note(copy.file(), new Note("", 0));
+  }
+
+  @Override
+  public void disown(Seed.Image copy) throws IOException {
+    note(copy.file(), new Note("", 0));
+  }
+
+  @Override
+  public String asideImage(String vm, String name, String image) throws IOException {
+    Folders.makeLasting(notes);
+    String id = pool.info(nameOf(image)).orElseThrow(() -> new NoSuchFileException(image)).id();
+    return prefix + name + IN_TRASH + id;
+  }
+
+  /** The image keeps its name in the trash, and has it again once it is restored. */
+  @Override
+  public void setAside(String image, String aside) throws IOException {
+    pool.moveToTrash(nameOf(image));
+  }
+
+  @Override
+  public void finishSettingAside(String image, String aside) throws IOException {
+    watch.imagesChanged();
+    watch.trashChanged();
+  }
+
+  @Override
+  public void delete(String image) throws IOException {
+    if (image.contains(IN_TRASH)) {
+      if (exists(image)) {
+        pool.removeFromTrash(trashId(image));
+      }
+      watch.trashChanged();
+    } else if (isSeed(image)) {
+      remove(nameOf(image));
+      Files.deleteIfExists(fileOf(image, NOTE));
+      watch.imagesChanged();
+    }
+  }
+
+  @Override
+  public void deleteSeedFile(Path file) throws IOException {
+    String name = String.valueOf(file.getFileName());
+    if (name.endsWith(NOTE)) {
+      delete(seedImage(name.substring(0, name.length() - NOTE.length())));
+    }
+    Files.deleteIfExists(file);
+  }
+
+  private void remove(String name) throws IOException {
+    if (pool.info(name).isPresent()) {
+      pool.remove(name);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package waves.agent.libvirt;
+
+import com.google.common.net.HostAndPort;
+import org.w3c.dom.Element;
+import waves.agent.disk.DiskAddress;
+import waves.agent.storage.Disk;
+
+/** Writes where a disk's image is into a domain's definition. */
+final class DiskSources {
+  private DiskSources() {}
+
+  /** Leaves a disk that names no image, and so no login either. */
+  static void clear(Element disk) {
+    disk.setAttribute("type", "file");
+    Xml.children(disk, "source|backingStore|auth").forEach(disk::removeChild);
+  }
+
+  /** Follows {@link #clear}. */
+  static void set(Element disk, DiskAddress address) {
+    Disk image = address.disk();
+    Element source = add(disk, "source");
+    if (image.hasPath()) {
+      source.setAttribute("file", image.name());
+      return;
+    }
+    disk.setAttribute("type", "network");
+    source.setAttribute("protocol", image.protocol());
+    source.setAttribute("name", image.name());
+    for (String server : image.servers()) {
+      HostAndPort parts = HostAndPort.fromString(server);
+      Element host = add(source, "host");
+      host.setAttribute("name", parts.getHost());
+      if (parts.hasPort()) {
+        host.setAttribute("port", String.valueOf(parts.getPort()));
+      }
+    }
+    if (!image.config().isEmpty()) {
+      add(source, "config").setAttribute("file", image.config());
+    }
+    if (!address.user().isEmpty()) {
+      Element auth = add(source, "auth");
+      auth.setAttribute("username", address.user());
+      Element secret = add(auth, "secret");
+      secret.setAttribute("type", "ceph");
+      secret.setAttribute("uuid", address.secret());
+    }
+  }
+
+  private static Element add(Element parent, String name) {
+    return (Element) parent.appendChild(parent.getOwnerDocument().createElementNS(null, name));
+  }
+}
