@@ -37,7 +37,7 @@ A stricter search, and a reading of what was left, found three more.
 | the same, in cached 8500935 | That fix went by the bytes in the log, and a copy of 0.9 s had none there yet. | Any aborted attempt of a lost source leaves it untimed, even one that never began to copy. | the same, with a small guest |
 | 0 for 0.06 s, in night 9300740 | The leader's clock and the destination's both leapt before the resume was reported, so the stop was dated after it. | A stop that is dated after its commit leaves the pause to the hosts' clocks. | `leapsOfTheLeaderAndTheDestination…` |
 
-**What is left.** A shorter leap that no second clock sees still counts. And a true freeze that none sees gives only a flagged bound, as "at least 123 ms"
+**What is left.** A true freeze that none sees gives only a flagged bound, as "at least 123 ms"
 for a pause of 909 in which the source and the majority were frozen. No process can tell that from a leap.
 
 **A throttle of 16.07 s for 18.83.** That run's record is gone, and two runs of `checks/promises --scenario disks --seed 207171` on three crowded cores failed `recovers` before any report was made.
@@ -55,9 +55,16 @@ whose poll waits behind the stop reads its clock only every 100 ms.
 
 **A pause of 2.75 s for 0.04** (drains 9500468) was the simulator's: it did not retract the pause of a stop that was never carried out, as the real agent does.
 
-**A short leap that no second clock sees stays open.** An agent times a pause by the monotonic clock, so only a fault of that clock leaps. To the process that is a freeze, which lengthens
-the pause in truth. Leaving every such gap out was tried above, and turns true figures into bounds.
+## The last two
 
-**Two messages that are about equally late stay open too** (mixed 88100161 at b255322d: 0.18 s for 0.12). A network cut held the destination's confirmation for 62 ms, which both hosts counted.
-The destination's report then took 90 ms to reach the leader. `Pause.length` takes two readings that agree as exact, though both are only upper bounds.
-Dropping that rule would turn true figures into bounds, and how many was not measured.
+Both had been left open for fear of turning true figures into bounds. That cost was then measured, on 351 pauses of `bench/faults --night` from seed 93,000,001 that had both readings and were given as exact.
+
+| fault | option | exact figures lost | outcome |
+| --- | --- | ---: | --- |
+| Two messages are about equally late, so the two upper bounds agree (mixed 88100161 at b255322d: 0.18 s for 0.12). | Agreement no longer counts. The planned final copy or the time of the commit must bear the figure out. | 1 | Chosen, since it deletes a rule. |
+| | It counts if the destination's report had a short round trip. | 0 | It needs that time passed along, for one figure in 351. |
+| The destination's clock leaps by under 1.5 s, and no other clock sees it. | Any hold of over 0.1 s that the leader did not time is a bound. | 2 | Not chosen. Those two are the pauses of a failover, which are the ones that an operator looks for. |
+| | The destination reads its clock every 50 ms while it holds the guest, as the source does. A gap of over 0.1 s is left out unless the leader timed it. | not counted; none in `CostRecordTest` | Chosen. |
+
+The tests are `TrueReportTest.norDoTwoThatAreEquallyLate` and `CostRecordTest.aShortLeapThatNoOtherClockSawDoesNotCount`, which was an expected failure.
+A leap of under 0.1 s that no other clock sees still counts, as does one of under 1.5 s under an agent of an earlier release.

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.audit.GuestHistory;
 import waves.audit.Night;
 import waves.audit.Summary;
@@ -248,7 +247,6 @@ class CostRecordTest {
   }
 
   @Test
-  @KnownBug(value = "report-figure-is-off-after-faults", failsWith = "the logged pause")
   void aShortLeapThatNoOtherClockSawDoesNotCount() {
     Drill drill = justCommitted();
     String destination = owner(drill);

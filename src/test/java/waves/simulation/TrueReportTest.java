@@ -91,6 +91,15 @@ class TrueReportTest {
   }
 
   @Test
+  void norDoTwoThatAreEquallyLate() {
+    Drill drill = new Drill(Drill.hall(1, vm -> vm.withLimits(2, 0)));
+    for (Fault.Step step : List.of(Fault.Step.RECEIVED, Fault.Step.RESUME)) {
+      drill.at(step, move -> drill.fault(Fault.Action.CUT_OUT, move.getDestination(), 0.3));
+    }
+    assertTrueOrUnknown(drill.evacuate().pass(60));
+  }
+
+  @Test
   void aPauseThatOnlyALostSourceKnewIsNotTimed() {
     Drill drill = new Drill(Drill.hall(1));
     drill.at(

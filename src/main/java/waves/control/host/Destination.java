@@ -14,6 +14,9 @@ import waves.control.proto.Step;
  * once the source is known to hold its own.
  */
 final class Destination extends Side {
+  /** It reads its clock this often while it holds a stopped guest, so that a leap shows as a gap. */
+  private static final double READ_CLOCK_S = 0.05;
+
   /** A hypervisor may take this many watches to say what it holds, while the guest stands still. */
   private static final int MOST_UNANSWERED_WATCHES = 6;
 
@@ -35,7 +38,8 @@ final class Destination extends Side {
   private boolean foundRunning;
   private boolean refusedGuest;
   private boolean hostAtFault;
-  private final Gaps whileHeld = new Gaps(1.5 * Timing.QUIET_REPORT_S);
+  private final Gaps whileHeld = new Gaps(2 * READ_CLOCK_S);
+  private double readClockAtS = NEVER;
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
@@ -110,7 +114,22 @@ final class Destination extends Side {
 
   void arrived(double atS) {
     arrivedAtS = atS;
-    whileHeld.read(atS);
+    readClock(atS);
+  }
+
+  private void readClock(double nowS) {
+    whileHeld.read(Math.min(nowS, doneAtS));
+    readClockAtS = nowS + READ_CLOCK_S;
+  }
+
+  @Override
+  double wakeAtS() {
+    boolean timesPause =
+        doneAtS == NEVER
+            && (outcome == Outcome.UNDECIDED || keepsGuest())
+            && step != Step.IN_DOUBT
+            && step != Step.LOST;
+    return timesPause ? Math.min(super.wakeAtS(), readClockAtS) : super.wakeAtS();
   }
 
   @Override
@@ -157,7 +176,10 @@ final class Destination extends Side {
    */
   @Override
   void wake(double nowS) {
-    if (nowS < wakeAtS()
+    if (nowS >= readClockAtS) {
+      readClock(nowS);
+    }
+    if (nowS < super.wakeAtS()
         || !awaits(Task.INSPECT)
         || !keepsGuest()
         || mayHaveRun

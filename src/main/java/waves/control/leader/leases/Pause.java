@@ -112,9 +112,9 @@ public final class Pause {
     double likelyS = Math.max(leastS, Math.min(copyS, plannedCopyS) + part.getHeldForS());
     double untilCommitS = dated() ? soonestS - stoppedAtS : 0;
     double slackS = SLACK_S + SLACK_SHARE * mostS;
+    // That the two readings agree proves nothing, since two messages may be equally late.
     boolean timed =
-        Math.abs(byHostsS - byLeaderS) <= slackS
-            || mostS - Math.max(likelyS, untilCommitS) <= slackS;
+        mostS - Math.max(likelyS, untilCommitS) <= slackS;
     return new Length(timed ? mostS : leastS, timed);
   }
 }
