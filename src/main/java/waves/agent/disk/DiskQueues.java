@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
+import waves.agent.qemu.StorageProbe;
 
 /**
  * The queues of a guest's virtio disks. To add or remove an export or a node, QEMU stops its main
  * loop, and so the guest, until no disk has a request under way. Only these queues show beforehand
- * that some request is stalled.
+ * that some request is stalled. For a disk on any other controller, the agent can only look whether
+ * the storage of its file answers.
  */
 final class DiskQueues {
   /**
@@ -29,9 +31,12 @@ final class DiskQueues {
   }
 
   /**
-   * Returns once each has been seen empty, or to finish a request, or the guest is stopped anyway.
+   * Returns once every file that QEMU has open has answered, and each queue has been seen empty or to finish a request, or once the guest is stopped anyway.
    */
   static void awaitFlow(QemuCommands qmp, Workers.Task pause) throws IOException {
+    while (isRunning(qmp) && !StorageProbe.openFiles(qmp).stream().allMatch(StorageProbe::answers)) {
+      pause.run();
+    }
     try {
       for (JsonNode device : qmp.call("x-query-virtio")) {
         String path = device.path("path").asText();
@@ -55,9 +60,13 @@ final class DiskQueues {
     for (JsonNode now = first;
         now.path("inuse").asInt() > 0
             && now.path("used-idx").equals(first.path("used-idx"))
-            && qmp.call("query-status").path("running").asBoolean(); ) {
+            && isRunning(qmp); ) {
       pause.run();
       now = qmp.call("x-query-virtio-queue-status", queue);
     }
+  }
+
+  private static boolean isRunning(QemuCommands qmp) throws IOException {
+    return qmp.call("query-status").path("running").asBoolean();
   }
 }
