@@ -184,3 +184,10 @@ No fault trial gives `return --drain` yet.
 | a drain's repeat (mixed 88100252) | A paused drain still waited for a host that files had invented, so it was open, and its repeat took no host back, as the manual says. The audit knew only of invented hosts that were out, and took the repeat for a new drain. | Such a host also keeps the drain open if a read before the repeat showed it waiting, and no files or command can have ended that since. The repeat then excuses no move either. | `anInventedHostThatAwaitsItsTurn…` |
 | the window of a move back (mixed 88000737) | The manual says that a `move --back` keeps the windows of the drain that it undoes. The audit judged it by the clock of a later evacuation alone. | A move that may undo a drain's is also judged by the clock of the drain that may have asked for that guest's previous move. Outside that window it still fails, as does any other move. | `aMoveBackKeepsTheWindow…` |
 | a command that is committed after its client gave up (disks 88000289) | An `evacuate` with the old halls was committed a second after a swap, and swapped them back. The simulator knew that, but recorded it as unanswered, so the audit could judge nothing. | It is recorded as acknowledged. That is stricter: the audit demands its effect, which it only allowed before. | `theEvidenceCoversACommand…` |
+
+## Replaced after 01ca5cef
+
+| check | what was wrong | now |
+| --- | --- | --- |
+| the faults of a trial's preparation (mixed 89120098) | A fault's time is rounded to 10 ms, so the last could begin just after the trial had found the cluster calm, and have its first request refused. | The preparation lasts until its last fault has begun, and then waits for calm as before. No fault is dropped, and other seeds take the same course. The audit is unchanged. |
+| `DrainReachTest.aRackThatTheEvacuationEmptiedStaysSafe…` | It opened closed hosts by a `drain --to` of one host, which no longer does. | It opens them by `cordon --undo --hall`, with the same assertions. `CommandsAloneTest` holds the drain to opening none. |

@@ -463,3 +463,14 @@ None had two copies or a lost guest. None is traced, so each may be the product'
 | drains 89110056 | In evacuation 2, rb-001 was called safe, and 43 s later vm-00004 was sent to b-0002 with no later command. |
 | drains 89110029 | By 72 s app-0001 had been sent to both hall-c and hall-b. |
 | mixed 89120098 | The trial could not begin, since its first request was refused. |
+
+## Those trials, traced
+
+| trials | whose fault | cause |
+| --- | --- | --- |
+| mixed 88200139; drains 89110056, 89110029 | the product's | [A boot or old files decided where a group went](group-follows-a-booted-member-into-a-safe-rack.md). Fixed. The two later attempts of 88200139, which broke `durable`, were not traced apart. |
+| mixed 54, 88000230, 88100328 | the product's | [A member that could not follow its group was not called blocked](group-with-a-member-in-a-further-hall-stays-split.md). Fixed. The third has the same finding, and was not run again. |
+| mixed 88100161 | the product's | [Two equally late messages lengthened a reported pause](report-figure-is-off-after-faults.md#the-last-two). Fixed. |
+| mixed 89120098 | the trial's | The leader's clock jumped in the instant in which the evacuation was asked for, and it rightly refused. [Replaced](../changed-checkers.md#replaced-after-01ca5cef). |
+| mixed 88100357 | the audit's | The first reading holds. The guest's host fell silent at 21.5 s, the guest was booted in hall c at 33.3 s, the next evacuation began at 40.0 s, and the host was declared off at 44.8 s. The cluster cannot date that boot, so its `return` takes the guest to the hall in which it knew it. To accept that would widen an excuse, so the check stands and such a trial still fails. |
+| mixed 88200049, 88000710 | as above | Both fail again at f27cda07 with the same words. Neither check was changed, since each change would accept more. |

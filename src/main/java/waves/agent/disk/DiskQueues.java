@@ -31,10 +31,12 @@ final class DiskQueues {
   }
 
   /**
-   * Returns once every file that QEMU has open has answered, and each queue has been seen empty or to finish a request, or once the guest is stopped anyway.
+   * Returns once every file that QEMU has open has answered, and each queue has been seen empty or
+   * to finish a request, or once the guest is stopped anyway.
    */
   static void awaitFlow(QemuCommands qmp, Workers.Task pause) throws IOException {
-    while (isRunning(qmp) && !StorageProbe.openFiles(qmp).stream().allMatch(StorageProbe::answers)) {
+    while (isRunning(qmp)
+        && !StorageProbe.openFiles(qmp).stream().allMatch(StorageProbe::answers)) {
       pause.run();
     }
     try {

@@ -14,7 +14,9 @@ import waves.control.proto.Step;
  * once the source is known to hold its own.
  */
 final class Destination extends Side {
-  /** It reads its clock this often while it holds a stopped guest, so that a leap shows as a gap. */
+  /**
+   * It reads its clock this often while it holds a stopped guest, so that a leap shows as a gap.
+   */
   private static final double READ_CLOCK_S = 0.05;
 
   /** A hypervisor may take this many watches to say what it holds, while the guest stands still. */

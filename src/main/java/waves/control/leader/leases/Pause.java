@@ -113,8 +113,7 @@ public final class Pause {
     double untilCommitS = dated() ? soonestS - stoppedAtS : 0;
     double slackS = SLACK_S + SLACK_SHARE * mostS;
     // That the two readings agree proves nothing, since two messages may be equally late.
-    boolean timed =
-        mostS - Math.max(likelyS, untilCommitS) <= slackS;
+    boolean timed = mostS - Math.max(likelyS, untilCommitS) <= slackS;
     return new Length(timed ? mostS : leastS, timed);
   }
 }
