@@ -2,11 +2,11 @@ package waves.control;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import waves.control.proto.Entry;
 import waves.control.proto.ToAgent;
 
@@ -69,8 +69,8 @@ public interface SchedulerEffects {
   default void callControlPlane(ControlPlane.Call call, Consumer<ControlPlane.Standing> then) {}
 
   /** What takes the events of a {@link waves.control.leader.leases.LeaseTrace}, if anything. */
-  default Optional<BiConsumer<String, List<Object>>> leaseTrace() {
-    return Optional.empty();
+  default @Nullable BiConsumer<String, List<Object>> leaseTrace() {
+    return null;
   }
 
   /** The core has met a bug of its own, such as a broken invariant, and goes on as best it can. */

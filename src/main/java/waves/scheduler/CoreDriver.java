@@ -407,10 +407,10 @@ final class CoreDriver implements Backend, AutoCloseable {
      * a second, so turn it on only to measure. See journal/where-the-time-goes.md.
      */
     @Override
-    public Optional<BiConsumer<String, List<Object>>> leaseTrace() {
+    public @Nullable BiConsumer<String, List<Object>> leaseTrace() {
       return "1".equals(System.getenv("WAVES_TRACE_LEASES"))
-          ? Optional.of((event, fields) -> EventLog.info(event, fields.toArray()))
-          : Optional.empty();
+          ? (event, fields) -> EventLog.info(event, fields.toArray())
+          : null;
     }
 
     @Override

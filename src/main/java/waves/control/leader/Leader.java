@@ -193,7 +193,7 @@ public final class Leader {
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
     steers = new Chore(effects::epochMs);
     reads = new Chore(effects::epochMs);
-    trace = effects.leaseTrace().map(events -> new LeaseTrace(leases, events));
+    trace = Optional.ofNullable(effects.leaseTrace()).map(events -> new LeaseTrace(leases, events));
     tickAtS = nowS;
     nextRoundAtS = nowS;
     nextSteerAtS = nowS;
