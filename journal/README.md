@@ -17,6 +17,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 | How do disks move? | [on the hosts](disks-on-hosts.md), [seeding](seeding.md), [the same volume](same-volume.md), [belongings](belongings.md) |
 | How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [bookings](bookings.md), [Nova](nova-driver.md), [its late orders](nova-late-orders.md) |
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md), [importing](importing.md) |
+| Where does the time go? | [the table](where-the-time-goes.md), [the whole hall](whole-hall.md) |
 | How far does it scale? | [a region](region.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
 | How is the code laid out? | [packages](packages.md) |
 | How is it checked? | [the simulator](simulator.md), [the lab](lab.md), [the audit](audit.md), [its excuses](excuses.md), [the outside check](outside-check.md) |

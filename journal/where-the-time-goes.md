@@ -1,6 +1,115 @@
 # Where the time goes
 
+The main job is to empty a hall. This entry measures where its time goes, beside the least time that the hardware allows.
+
 ## The question for a larger machine
 
-The last run of the whole reference hall was several releases ago, and no run has recorded the phases of each host, or
+The last run of the whole reference hall was several releases ago, and no run had recorded the phases of each host, or
 what the links waited for. Its 990 agents need about 50 GiB and 32 cores that run nothing else. One such machine answers this.
+
+## How it is measured
+
+```sh
+bench/lab-night DIR/sites/kestrel OUT --hosts all --span 60 --shrink 10 --schedulers 5 --scale 128
+bench/time-table OUT/lab
+bench/full-link
+```
+
+**The limit** is the time that the links' budgets need to carry each VM's memory once. The links bind in both halls: the
+processors, the disks and the hosts' ports all have capacity left. Neither hall compresses.
+
+| | the reference hall | 16 real guests |
+| --- | --- | --- |
+| real | 5 schedulers and 990 agents, with TLS, the Raft log, and real time for every lease and pause | 3 schedulers, 8 agents, 32 QEMUs and every byte, compared afterwards |
+| scaled | each VM has a tenth of its memory, so the real evacuation takes five hours. One real byte stands for 128 | nothing |
+| emulated | guests are stand-ins, and four relays are the 40 Gbps links | the guests' processors, and loopback is the link |
+| the limit | 24.1 TB at 4 x 28 Gbps | 16 GiB at 5.6 Gbps |
+
+Each ran on one virtual machine with 32 EPYC cores and 64 GiB. The hypervisors and the links record their own times and bytes.
+With `WAVES_TRACE_LEASES=1` the leader logs each change of a lease, and the kernel's counters give the processors' and the disks' time.
+
+## The first table
+
+One run each, at 7056fe7e.
+
+| | the reference hall | 16 real guests |
+| --- | ---: | ---: |
+| **The evacuation** | | |
+| VMs moved; source hosts | 9,000; 600 | 16; 4 |
+| time, s | 1,874.1 | 26.2 |
+| the limit, s | 1,723.0 | 24.5 |
+| time over the limit | 1.088 | 1.068 |
+| attempts aborted | 29 | 0 |
+| fullest second, % of its budget | 99.8 | 99.5 |
+| **Seconds until half, 90% and the last of the hosts reached a phase** | | |
+| its first VM is admitted | 88.9, 271.7, 632.7 | 0.0, 0.4, 0.4 |
+| its last VM is admitted | 1,769.1, 1,854.5, 1,868.5 | 17.2, 19.6, 19.6 |
+| its last VM begins pre-copy | 1,769.3, 1,854.5, 1,868.5 | 19.0, 21.5, 21.5 |
+| its last VM has ended pre-copy | 1,772.9, 1,860.8, 1,874.1 | 25.5, 26.2, 26.2 |
+| its last VM runs at its destination | 1,772.9, 1,860.9, 1,874.1 | 25.5, 26.2, 26.2 |
+| its last copy is dropped | 1,772.9, 1,861.1, 1,874.2 | 25.6, 26.2, 26.2 |
+| the long tail, from 90% to the last | 13.3 | 0.0 |
+| single VMs run at their destinations | 939.3, 1,669.2, 1,874.1 | 14.3, 26.2, 26.2 |
+| **Single migrations: median, slowest 1%** | | |
+| from admission to the first lease, s | 0.08, 3.69 | 1.90, 4.44 |
+| from the first lease until it runs, s | 3.21, 16.74 | 4.76, 6.84 |
+| pause, ms | 37, 140 | 28, 50 |
+| **The source hosts' time until 90% had finished, %** | | |
+| switching a guest over | 0.1 | 0.7 |
+| sending | 2.1 | 70.7 |
+| waiting for a rate, with a migration prepared | 1.5 | 21.0 |
+| waiting for a migration to be prepared | 0.0 | 1.7 |
+| waiting for its turn on the links | 89.9 | 3.0 |
+| finished | 6.5 | 2.8 |
+| **The machine's time until then** | | |
+| cores | 32 | 32 |
+| cores computing; idle; taken by the machine's host | 10.0; 18.6; 3.5 | 5.5; 26.3; 0.1 |
+| cores of schedulers; agents; hypervisors; emulated links | 1.6; 7.3; 0.6; 0.8 | 0.5; 3.0; 2.3; 0.0 |
+| % of the time that a thread waited for a core; for a disk | 8.6; 0.6 | 1.0; 0.0 |
+| % of the time that the busiest disk worked | 10.1 | 0.8 |
+| **The links' time, % of the limit** | | |
+| memory, once | 100.0 | 100.0 |
+| pages sent again, and aborted copies | 3.7 | 1.2 |
+| frames, TLS and packets, less what compression saved | 0.3 | 0.4 |
+| before the first lease | 0.1 | 1.7 |
+| left to tenants, or no leader | 0.0 | 0.0 |
+| kept back for bytes in flight | 1.6 | 0.8 |
+| no migration could take it | 0.0 | 0.1 |
+| waiting to change hands | 1.0 | 0.1 |
+| leased and unused: the first 5 s | 0.0 | 0.6 |
+| leased and unused: within 0.1 s of a stop | 1.0 | 0.7 |
+| leased and unused: otherwise | 0.9 | 0.4 |
+| the tail: too few VMs were left | 0.3 | 0.9 |
+| the lanes' margin, ms: median, widest | 5, 50 | 6, 9 |
+| **The last hosts, and the last VM of each** | | |
+| host 1 from the end | waited 1,860.8 s with the links 96% full; sent 13.0 GiB in 13.3 s; attempts: 2 | waited 21.5 s with the links 95% full; sent 1.0 GiB in 4.7 s; attempts: 1 |
+| host 2 from the end | waited 1,865.6 s with the links 96% full; sent 1.6 GiB in 5.0 s; attempts: 2 | waited 21.0 s with the links 95% full; sent 1.0 GiB in 5.2 s; attempts: 1 |
+| host 3 from the end | waited 1,866.5 s with the links 96% full; sent 1.7 GiB in 3.4 s; attempts: 1 | waited 18.7 s with the links 95% full; sent 1.0 GiB in 6.8 s; attempts: 1 |
+| % of the budget carried in the long tail | 59.4 | 0.1 |
+
+The machine's host took 3.5 cores on average from the reference hall, and up to 8.7 in some minutes. The audit found eight of its nine
+promises held. **It found `one-host` broken by one pause of 372 ms**, against a limit of 300, in a minute in which 7.8 cores were taken.
+
+On a second machine of the same size, real guests did worse, and much worse at the limits:
+
+| % of the limit | `bench/full-link`, three runs | 24 guests of 2 GiB at 28 Gbps, two runs | 16 guests beside 64 busy loops |
+| --- | ---: | ---: | ---: |
+| time over the limit | 1.110, 1.104, 1.100 | 1.647, 1.247 | 1.546 |
+| pages sent again, and aborted copies | 1.2 | 0.4, 0.3 | 13.7 |
+| before the first lease | 2.3 to 2.9 | 4.1 | 5.2 |
+| kept back for bytes in flight | 1.0 to 1.2 | 16.0, 5.2 | 15.0 |
+| no migration could take it | 0.1 | 9.1, 0.5 | 0.6 |
+| leased and unused: the first 5 s | 0.9 to 1.4 | 21.4, 6.6 | 3.4 |
+| leased and unused: within 0.1 s of a stop | 1.3 to 1.4 | 5.3, 4.2 | 3.4 |
+| leased and unused: otherwise | 0.3 to 0.5 | 7.2, 1.9 | 10.4 |
+| the tail | 1.5 to 2.0 | 0.4, 1.1 | 1.5 |
+
+## What it shows
+
+- **Hosts wait, and for the links.** In the reference hall a source host sends for 2% of the time and waits for its turn for 90%.
+  The links were 96% full meanwhile, so the waiting is the hardware's. Only fewer bytes would gain much: compression and references do that.
+- **The last hosts were last because others went first.** None was slow. Two of the last three VMs had also been aborted once. The tail costs 0.3%.
+- **Coordination costs the reference hall 4.5%**: margins 1.6, rates that change hands 2.0, and leases that stalled agents forgo 0.9.
+  Handovers cost a fixed time for each migration, so with the VMs' full memory their share would be a tenth of this.
+- **A short evacuation pays for its start and its tail**, 2.6 to 4.9% together, and about 1% more for handovers.
+- **Where the CPU is short, the margin doubles the loss.** Streams that cannot fill their leases widen it to 50 ms, which costs 13% of the link.
