@@ -59,6 +59,7 @@ final class DurableCheck {
     } else if (read.standing() == Standing.UNREQUESTED
         && night.behind(read.host())
         && !guest.wasDead(read.sentS(), read.atS())
+        && !night.mayBeGivenUp(guest, read.host(), read.sentS(), read.atS())
         && wanted.least(read.sentS(), read.atS()) > 0) {
       findings.lack("at %.3f s status had lost the acknowledged request for %s", atS, read.vm());
     }

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.DoublePredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ public final class GuestHistory {
     /** Whether its tenant ended it. */
     boolean deleted;
 
-    /** Whether it began paused, and its owner has not resumed it. */
+    /** Whether it is paused or shut off, so that only its owner may let it execute. */
     boolean paused;
 
     Run(Event.Running start, int life) {
@@ -101,6 +103,9 @@ public final class GuestHistory {
   private double sendingSinceS = Double.NEGATIVE_INFINITY;
   private int life;
 
+  /** From each of these times on, whether it was shut off. */
+  private final NavigableMap<Double, Boolean> shutOffAt = new TreeMap<>();
+
   /** In the order of cause. */
   final List<Run> runs = new ArrayList<>();
 
@@ -159,6 +164,21 @@ public final class GuestHistory {
         .filter(t -> beganS.test(t.fromS()))
         .mapToDouble(t -> t.throttle() * (t.toS() - t.fromS()))
         .sum();
+  }
+
+  /** Whether it was defined with no process at some time in this span. */
+  boolean wasShutOff(double fromS, double toS) {
+    Map.Entry<Double, Boolean> before = shutOffAt.floorEntry(fromS);
+    return (before != null && before.getValue())
+        || shutOffAt.subMap(fromS, true, toS, true).containsValue(true);
+  }
+
+  /** When its owner had started it by then, after it was shut off. */
+  Stream<Double> startsBy(double atS) {
+    return shutOffAt.headMap(atS, true).keySet().stream()
+        .filter(turnS ->
+            shutOffAt.lowerEntry(turnS) instanceof Map.Entry<Double, Boolean> before
+                && before.getValue());
   }
 
   /** Whether its tenant shut it down or deleted it, for good. */
@@ -267,7 +287,9 @@ public final class GuestHistory {
     if (!runs.isEmpty()) {
       Run last = runs.getLast();
       events.add(last.start);
-      if (last.start.paused() && !last.paused) {
+      if (last.paused && wasShutOff(Double.MAX_VALUE, Double.MAX_VALUE)) {
+        events.add(new Event.ShutOff(last.start.atS(), vm.name(), host()));
+      } else if (last.start.paused() && !last.paused) {
         events.add(new Event.Resumed(last.start.atS(), vm.name(), host()));
       }
       if (last.crashed) {
@@ -296,6 +318,9 @@ public final class GuestHistory {
     switch (event) {
       case Event.Running running -> {
         life += running.run() <= 0 && died() ? 1 : 0;
+        if (!running.paused() && !shutOffAt.isEmpty()) {
+          shutOffAt.put(event.atS(), false);
+        }
         runs.add(new Run(running, life));
         copies.put(running.host(), runs.getLast());
         arrive(running.host(), running.atS(), false);
@@ -304,6 +329,13 @@ public final class GuestHistory {
         if (copies.get(resumed.host()) instanceof Run run && run.end == null) {
           run.paused = false;
         }
+        shutOffAt.put(event.atS(), false);
+      }
+      case Event.ShutOff off -> {
+        if (copies.get(off.host()) instanceof Run run && run.end == null) {
+          run.paused = true;
+        }
+        shutOffAt.put(event.atS(), true);
       }
       case Event.Stopped stopped -> end(stopped.host(), event);
       case Event.Destroyed destroyed -> {

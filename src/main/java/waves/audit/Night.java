@@ -265,10 +265,24 @@ public final class Night {
     return held.contains(untilS) ? Faults.lengthS(held) : 0;
   }
 
+  /**
+   * Whether the guest was shut off on a host that the operator had declared off, and whose agent
+   * the cluster need not have heard since. A running guest would have died with that host.
+   */
+  boolean mayBeGivenUp(GuestHistory guest, String host, double fromS, double toS) {
+    return guest.wasShutOff(fromS, toS)
+        && requests.stream()
+            .filter(
+                request -> request.action() == Action.HOST_OFF && request.names().contains(host))
+            .filter(request -> request.outcome() != Event.Outcome.REFUSED && request.sentS() <= toS)
+            .anyMatch(request -> fromS <= faults.heardByS(host, request.atS(), REACTION_S));
+  }
+
   private void file(Event event) {
     switch (event) {
       case Event.Running e -> about(e.vm(), e);
       case Event.Resumed e -> about(e.vm(), e);
+      case Event.ShutOff e -> about(e.vm(), e);
       case Event.Stopped e -> about(e.vm(), e);
       case Event.Destroyed e -> about(e.vm(), e);
       case Event.Crashed e -> about(e.vm(), e);

@@ -84,7 +84,12 @@ final class OneHostCheck {
     } else if (!counted && stop.atS() > after.atS()) {
       breach(Breach.TWO_COPIES, "%s ran on %s before it stopped on %s", vm, to, from);
     } else if (earlier.paused && !after.paused()) {
-      lack(Breach.WRONG_STATE, "%s ran on %s, though its owner had paused it on %s", vm, to, from);
+      lack(
+          Breach.WRONG_STATE,
+          "%s ran on %s, though its owner had paused it or shut it off on %s",
+          vm,
+          to,
+          from);
     } else if (!earlier.paused && after.paused()) {
       breach(Breach.WRONG_STATE, "%s ran on %s, and was left paused on %s", vm, from, to);
     }

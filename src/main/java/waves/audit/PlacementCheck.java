@@ -65,9 +65,10 @@ final class PlacementCheck {
             .map(Places.Place::guest)
             .distinct()
             .filter(other -> !other.equals(guest))
+            .filter(other -> mustTakeMemory(night, other, to.name(), fromS, start.atS()))
             .mapToDouble(other -> other.vm().memoryBytes())
             .sum();
-    if (takenBytes + guest.vm().memoryBytes() > to.memoryBytes()) {
+    if (!start.shutOff() && takenBytes + guest.vm().memoryBytes() > to.memoryBytes()) {
       findings.lack(
           "at %.3f s %s was sent to %s, which had only %.2f GiB free",
           night.since(start.atS()),
@@ -88,6 +89,15 @@ final class PlacementCheck {
                 to.name(),
                 kept.guest().vm().name(),
                 kept.stay().host));
+  }
+
+  /** A shut-off VM takes no memory, until the cluster must have heard of its start on the host. */
+  private static boolean mustTakeMemory(
+      Night night, GuestHistory guest, String host, double fromS, double toS) {
+    return !guest.wasShutOff(fromS, toS)
+        && guest
+            .startsBy(fromS)
+            .allMatch(atS -> night.faults.heardByS(host, atS, Night.REACTION_S) <= fromS);
   }
 
   /** Whether the two hosts are too near for this VM and another of its spread group. */

@@ -16,6 +16,7 @@ import waves.scheduler.api.ApiClient;
 import waves.simulation.ScriptPlayer;
 import waves.simulation.ScriptedCommand;
 import waves.site.BadInput;
+import waves.site.Power;
 import waves.site.Vm;
 import waves.world.World;
 
@@ -64,6 +65,12 @@ final class ScriptedHall implements ScriptPlayer.Effects {
   public void delete(String vm, String host) {
     cluster.consoles().tellAll("shutdown", vm);
     cluster.switched(vm, "");
+  }
+
+  @Override
+  public void turn(String vm, String host, Power power) {
+    cluster.consoles().tellAll("turn", vm, power.name());
+    cluster.switched(vm, power == Power.ON ? host : "");
   }
 
   @Override

@@ -1,12 +1,17 @@
 package waves.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestDisk;
@@ -36,6 +41,13 @@ final class HostDescriptions {
       view.ledger().fleet().site().hosts().forEach(host -> names.add(host.name()));
     }
     view.ledger().agents().forEach(agent -> names.add(agent.getHost()));
+    // A definition of a name that another host has too may be a leftover.
+    Multiset<String> copies = HashMultiset.create();
+    names.stream()
+        .map(view::listing)
+        .filter(Objects::nonNull)
+        .flatMap(HostDescriptions::guests)
+        .forEach(guest -> copies.add(guest.getVm()));
     List<FoundHost> hosts = new ArrayList<>();
     List<String> unheard = new ArrayList<>();
     for (String name : names) {
@@ -52,8 +64,12 @@ final class HostDescriptions {
                 host.getPortBytesPerS(),
                 diskBytes(listing),
                 Dedicated.of(listing.getDedicatedMap()).toString(),
-                listing.getGuestsList().stream()
+                guests(listing)
                     .filter(guest -> guest.getState() != GuestState.INCOMING)
+                    .filter(guest ->
+                        !guest.getShutOff()
+                            || copies.count(guest.getVm()) == 1
+                            || view.ledger().fleet().residents(name).contains(guest.getVm()))
                     .map(HostDescriptions::found)
                     .toList()));
       } else if (!view.ledger().agent(name).getOff()) {
@@ -63,6 +79,13 @@ final class HostDescriptions {
     return new FoundHosts(hosts, unheard);
   }
 
+  /** With every shut-off one, whether or not the leader takes it for its VM. */
+  private static Stream<Guest> guests(Listing listing) {
+    return Stream.concat(
+        listing.getGuestsList().stream().filter(guest -> !guest.getShutOff()),
+        listing.getShutOffGuestsList().stream());
+  }
+
   private static FoundGuest found(Guest guest) {
     return new FoundGuest(
         guest.getVm(),
@@ -70,11 +93,12 @@ final class HostDescriptions {
         guest.getMemoryBytes(),
         guest.getVcpus(),
         localBytes(guest),
-        Dedicated.of(guest.getDedicatedMap()).toString());
+        Dedicated.of(guest.getDedicatedMap()).toString(),
+        Inventories.power(guest.getShutOff(), guest.getSaved()));
   }
 
   private static long diskBytes(Listing listing) {
-    return listing.getGuestsList().stream().mapToLong(HostDescriptions::localBytes).sum()
+    return guests(listing).mapToLong(HostDescriptions::localBytes).sum()
         + listing.getDiskFoldersList().stream()
             .filter(folder -> folder.getStore().isEmpty())
             .mapToLong(DiskFolder::getFreeBytes)

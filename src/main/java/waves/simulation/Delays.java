@@ -2,6 +2,9 @@ package waves.simulation;
 
 /** What the simulator charges for each step, in seconds. */
 final class Delays {
+  /** libvirt stores a barred definition in 0.2 to 0.9 s, on busy cores. */
+  static final double BAR_S = 0.5;
+
   /** A message between two nodes, one way. Up to as much again is added at random. */
   static final double MESSAGE_S = 0.0004;
 

@@ -19,6 +19,7 @@ public final class DiskCopyFlow {
   private @Nullable MemoryCopy copy;
 
   private double atS;
+  private boolean shutOff;
 
   public DiskCopyFlow(World world, Transfer transfer) {
     load = world.disk(transfer.getVm());
@@ -34,6 +35,7 @@ public final class DiskCopyFlow {
   public double advance(double fromS, double untilS, double bytesPerS) {
     if (copy == null && bytesPerS > 0) {
       copy = new MemoryCopy(Steps.constant(load.writes()), bytes, fromS);
+      setShutOff(shutOff);
     }
     if (copy == null || untilS <= atS) {
       return 0;
@@ -43,6 +45,14 @@ public final class DiskCopyFlow {
     copy.advance(untilS, bytesPerS);
     atS = untilS;
     return copy.sentBytes - beforeBytes;
+  }
+
+  /** A guest that is shut off writes nothing. */
+  public void setShutOff(boolean off) {
+    shutOff = off;
+    if (copy != null) {
+      copy.throttle(off ? 1 : 0);
+    }
   }
 
   public double remainingBytes() {

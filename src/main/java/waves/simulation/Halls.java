@@ -2,6 +2,8 @@ package waves.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
 import waves.control.proto.Progress;
 import waves.control.proto.Transfer;
+import waves.site.Power;
 import waves.world.Fault;
 import waves.world.VirtualSwitches;
 
@@ -65,6 +68,7 @@ final class Halls {
   BiConsumer<Entry, Ledger> entryWatcher = (_, _) -> {};
 
   private final Map<Long, DiskCopyFlow> diskCopies = new HashMap<>();
+  private final ListMultimap<String, DiskCopyFlow> diskCopiesByVm = ArrayListMultimap.create();
   private BiConsumer<Fault.Step, Attempt> watcher = (_, _) -> {};
 
   Halls(Scene scene, Setup setup, Writer scheduleCsv) {
@@ -87,7 +91,25 @@ final class Halls {
 
   DiskCopyFlow diskCopy(Transfer transfer) {
     return diskCopies.computeIfAbsent(
-        transfer.getId(), _ -> new DiskCopyFlow(scene.world, transfer));
+        transfer.getId(),
+        _ -> {
+          var copy = new DiskCopyFlow(scene.world, transfer);
+          copy.setShutOff(host(transfer.getSource()).hypervisor.isShutOff(transfer.getVm()));
+          diskCopiesByVm.put(transfer.getVm(), copy);
+          return copy;
+        });
+  }
+
+  /** An owner has started the VM on this host, or shut it off. Its traffic and writes follow. */
+  void turned(String vm, String host, Power power) {
+    refreshStreams();
+    diskCopiesByVm.get(vm).forEach(copy -> copy.setShutOff(power != Power.ON));
+    refreshStreams();
+    if (power == Power.ON) {
+      links.runs(vm, host);
+    } else {
+      links.ends(vm);
+    }
   }
 
   SimulatedHost host(String name) {

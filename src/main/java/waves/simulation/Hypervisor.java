@@ -21,6 +21,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Transfer;
 import waves.site.Addresses;
 import waves.site.Host;
+import waves.site.Power;
 import waves.site.Vm;
 import waves.world.VirtualSwitches;
 
@@ -28,16 +29,20 @@ import waves.world.VirtualSwitches;
 final class Hypervisor {
   /**
    * A guest's state: how often it has been resumed, what stands for its memory's checksum, and
-   * whether its owner has paused it. A move's stop and resume leave that as it is.
+   * whether its owner has paused it or shut it off. A move's stop and resume leave that as it is.
    */
-  record State(long run, long checksum, boolean paused) {}
+  record State(long run, long checksum, boolean paused, Power power) {
+    boolean isShutOff() {
+      return power != Power.ON;
+    }
+  }
 
   private static final class Copy {
     final long memoryBytes;
     final double vcpus;
     final long mac;
     GuestState condition = GuestState.INCOMING;
-    State state = new State(0, 0, false);
+    State state = new State(0, 0, false, Power.ON);
     boolean ranHere;
     boolean refusedToResume;
 
@@ -87,8 +92,11 @@ final class Hypervisor {
     halls.images.booted(vm.name(), host.name());
     var copy = new Copy(vm.name(), vm.memoryBytes(), vm.vcpus());
     copies.put(vm.name(), copy);
-    copy.state = new State(0, 0, scene.has(PAUSED, vm.name()));
+    copy.state = new State(0, 0, !vm.isShutOff() && scene.has(PAUSED, vm.name()), vm.power());
     run(vm.name(), copy);
+    if (vm.isShutOff()) {
+      scene.record(new Event.ShutOff(scene.nowS(), vm.name(), host.name()));
+    }
     onUnasked.run();
   }
 
@@ -101,7 +109,9 @@ final class Hypervisor {
   /** The guests that run now. */
   Set<String> running() {
     return new LinkedHashSet<>(
-        Maps.filterValues(copies, copy -> copy.condition == GuestState.RUNNING).keySet());
+        Maps.filterValues(
+                copies, copy -> copy.condition == GuestState.RUNNING && !copy.state.isShutOff())
+            .keySet());
   }
 
   List<Guest> guests() {
@@ -114,6 +124,7 @@ final class Hypervisor {
                       .setState(
                           isPaused(entry.getKey()) ? GuestState.PAUSED : entry.getValue().condition)
                       .setPausedByOwner(isPaused(entry.getKey()))
+                      .mergeFrom(asShutOff(entry.getKey()))
                       .setMemoryBytes(entry.getValue().memoryBytes)
                       .setVcpus(entry.getValue().vcpus)
                       .addAddresses(entry.getValue().mac)
@@ -125,6 +136,50 @@ final class Hypervisor {
               .toList();
     }
     return listing;
+  }
+
+  /** What a listing says of a guest that is shut off here, and of no other. */
+  private Guest asShutOff(String vm) {
+    if (!isShutOff(vm)) {
+      return Guest.getDefaultInstance();
+    }
+    Copy copy = requireNonNull(copies.get(vm));
+    boolean saved = copy.state.power() == Power.SAVED;
+    return Guest.newBuilder()
+        .setShutOff(true)
+        .setSaved(saved)
+        .setStateBytes(saved ? copy.memoryBytes : 0)
+        .build();
+  }
+
+  /** The guests that are defined here in their owners' hands, and have no process. */
+  List<String> shutOff() {
+    return copies.keySet().stream().filter(this::isShutOff).sorted().toList();
+  }
+
+  boolean isShutOff(String vm) {
+    return copies.get(vm) instanceof Copy copy
+        && copy.condition == GuestState.RUNNING
+        && copy.state.isShutOff();
+  }
+
+  /**
+   * Starts the guest or shuts it off. Returns false if it is so already, or a move has barred it.
+   */
+  boolean turnAsOwner(String vm, Power power) {
+    if (!(copies.get(vm) instanceof Copy copy)
+        || copy.condition != GuestState.RUNNING
+        || copy.state.isShutOff() == (power != Power.ON)) {
+      return false;
+    }
+    copy.state = new State(copy.state.run(), copy.state.checksum(), false, power);
+    changed(
+        power == Power.ON
+            ? new Event.Resumed(scene.nowS(), vm, host.name())
+            : new Event.ShutOff(scene.nowS(), vm, host.name()));
+    halls.turned(vm, host.name(), power);
+    onUnasked.run();
+    return true;
   }
 
   /** Whether its guests are as it last listed them. */
@@ -150,7 +205,7 @@ final class Hypervisor {
       return false;
     }
     Copy copy = requireNonNull(copies.get(vm));
-    copy.state = new State(copy.state.run(), copy.state.checksum(), false);
+    copy.state = new State(copy.state.run(), copy.state.checksum(), false, Power.ON);
     changed(new Event.Resumed(scene.nowS(), vm, host.name()));
     return true;
   }
@@ -197,7 +252,9 @@ final class Hypervisor {
       return null;
     }
     copy.condition = GuestState.PAUSED;
-    copy.state = new State(copy.state.run(), scene.random.nextLong(), copy.state.paused());
+    copy.state =
+        new State(
+            copy.state.run(), scene.random.nextLong(), copy.state.paused(), copy.state.power());
     changed(
         new Event.Stopped(scene.nowS(), vm, host.name(), copy.state.run(), copy.state.checksum()));
     halls.schedule.pause(vm);
@@ -223,7 +280,9 @@ final class Hypervisor {
   boolean resume(String vm) {
     Copy copy = copies.get(vm);
     if (copy != null && copy.condition == GuestState.PAUSED) {
-      copy.state = new State(copy.state.run() + 1, copy.state.checksum(), copy.state.paused());
+      copy.state =
+          new State(
+              copy.state.run() + 1, copy.state.checksum(), copy.state.paused(), copy.state.power());
       halls.schedule.end(vm, !copy.ranHere);
       if (copy.disks != null) {
         halls.images.runs(copy.disks, host.name());
@@ -232,7 +291,9 @@ final class Hypervisor {
         halls.switched.add(vm);
       }
       run(vm, copy);
-      halls.links.runs(vm, host.name());
+      if (!copy.state.isShutOff()) {
+        halls.links.runs(vm, host.name());
+      }
     }
     return condition(vm) == GuestState.RUNNING;
   }
@@ -243,10 +304,11 @@ final class Hypervisor {
     var copy = new Copy(vm, memoryBytes, attempt.getVcpus());
     copy.attempt = attempt.getId();
     copy.disks = attempt.hasDisks() ? attempt.getDisks() : null;
+    copy.state = new State(0, 0, false, attempt.getShutOff() ? Power.SHUT_OFF : Power.ON);
     if (copies.putIfAbsent(vm, copy) != null) {
       return false;
     }
-    changed(new Event.Receiving(scene.nowS(), vm, host.name()));
+    changed(new Event.Receiving(scene.nowS(), vm, host.name(), attempt.getShutOff()));
     return true;
   }
 
@@ -283,15 +345,19 @@ final class Hypervisor {
     }
   }
 
-  /** Every copy dies. */
+  /** Every process dies. A definition stays, barred or not. */
   void losePower() {
-    for (String vm : List.copyOf(copies.keySet())) {
+    for (String vm :
+        List.copyOf(Maps.filterValues(copies, copy -> !copy.state.isShutOff()).keySet())) {
       copies.remove(vm);
       changed(new Event.Crashed(scene.nowS(), vm, host.name()));
     }
   }
 
   void crash(Attempt attempt) {
+    if (copies.get(attempt.getVm()) instanceof Copy defined && defined.state.isShutOff()) {
+      return;
+    }
     Copy copy = copies.remove(attempt.getVm());
     if (copy != null) {
       changed(new Event.Crashed(scene.nowS(), attempt.getVm(), host.name()));
@@ -312,7 +378,7 @@ final class Hypervisor {
             host.name(),
             copy.state.run(),
             copy.state.checksum(),
-            copy.state.paused()));
+            copy.state.paused() || copy.state.isShutOff()));
   }
 
   private void changed(Event event) {

@@ -9,6 +9,7 @@ import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
+import waves.site.Power;
 import waves.site.Vm;
 
 /** Carries out a script in the simulated halls. */
@@ -29,6 +30,11 @@ record ScriptEffects(Simulation simulation) implements ScriptPlayer.Effects {
   public void delete(String vm, String host) {
     simulation.halls.host(host).shutDown(vm);
     simulation.halls.links.ends(vm);
+  }
+
+  @Override
+  public void turn(String vm, String host, Power power) {
+    simulation.halls.host(host).turnAsOwner(vm, power);
   }
 
   @Override

@@ -13,6 +13,7 @@ import waves.audit.evidence.Event;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Command;
 import waves.control.proto.SteerDrain;
+import waves.site.Power;
 import waves.site.Vm;
 import waves.world.World;
 
@@ -26,6 +27,9 @@ public final class ScriptPlayer {
     void create(Vm vm);
 
     void delete(String vm, String host);
+
+    /** Starts the VM on that host, or shuts it off, as its owner does. */
+    void turn(String vm, String host, Power power);
 
     /** Gives the command, and then tells why it was refused, or "" if it was not. */
     void ask(Command.Builder command, Consumer<String> answered);

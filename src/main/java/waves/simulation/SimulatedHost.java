@@ -33,6 +33,7 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.site.Host;
 import waves.site.OnDisk;
+import waves.site.Power;
 import waves.world.Fault;
 import waves.world.GuestMemory;
 
@@ -117,7 +118,11 @@ final class SimulatedHost implements HostEffects, Node.Program {
         Glances.EVERY.toMillis() / 1e3,
         agent ->
             agent.glanced(
-                hypervisor.guests().stream().map(Guest::getVm).collect(toSet()), node.nowS()));
+                hypervisor.guests().stream()
+                    .filter(guest -> !guest.getShutOff())
+                    .map(Guest::getVm)
+                    .collect(toSet()),
+                node.nowS()));
   }
 
   @Override
@@ -211,6 +216,23 @@ final class SimulatedHost implements HostEffects, Node.Program {
     return resumed;
   }
 
+  /** Returns whether the guest was here, in its owner's hands, and in the other state. */
+  boolean turnAsOwner(String vm, Power power) {
+    if (!hypervisor.turnAsOwner(vm, power)) {
+      return false;
+    }
+    if (streamOf(vm) instanceof Stream stream) {
+      closeStream(stream.attempt);
+      failByOwner(stream.attempt);
+    }
+    return true;
+  }
+
+  private void failByOwner(Attempt attempt) {
+    tell(agent -> agent.ownerActed(attempt.getId(), node.nowS()));
+    fail(attempt, attempt.getShutOff() ? "its owner started it" : "the guest was shut off");
+  }
+
   private void breakStreamsOf(String vm, String why) {
     for (Stream stream : List.copyOf(outgoing)) {
       if (stream.attempt.getVm().equals(vm)) {
@@ -260,7 +282,13 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void list() {
     query(agent -> {
       virtualSwitch.deliverDrawn(agent);
-      agent.listed(hypervisor.list(), halls.images.facts(listed), node.nowS());
+      agent.listed(
+          hypervisor.list(),
+          halls.images.facts(listed).toBuilder()
+              .addAllShutOff(hypervisor.shutOff())
+              .setTakesShutOff(true)
+              .build(),
+          node.nowS());
     });
   }
 
@@ -270,7 +298,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     node.after(
         windowS,
         () -> {
-          if (hypervisor.condition(vm) == GuestState.RUNNING) {
+          if (hypervisor.condition(vm) == GuestState.RUNNING && !hypervisor.isShutOff(vm)) {
             Stream stream = streamOf(vm);
             double throttle = stream == null ? 0 : stream.throttle();
             double memoryBytes =
@@ -293,7 +321,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     tell(
         Delays.COMPRESSION_SAMPLE_S,
         agent -> {
-          if (hypervisor.condition(vm) == GuestState.RUNNING) {
+          if (hypervisor.condition(vm) == GuestState.RUNNING && !hypervisor.isShutOff(vm)) {
             GuestMemory memory = scene.world.memory(vm, scene.nightS());
             double error = scene.random.nextGaussian(0, COMPRESSION_SAMPLE_ERROR);
             double packed = sampled(memory.packed(), error);
@@ -356,6 +384,9 @@ final class SimulatedHost implements HostEffects, Node.Program {
         transfers.failed(attempt.getDisks(), why);
         fail(attempt, why);
       } else if (hypervisor.condition(attempt.getVm()) == GuestState.RUNNING
+          && hypervisor.isShutOff(attempt.getVm()) != attempt.getShutOff()) {
+        failByOwner(attempt);
+      } else if (hypervisor.condition(attempt.getVm()) == GuestState.RUNNING
           && streamOf(attempt.getVm()) == null) {
         hypervisor.beginSending(attempt);
         stream.start();
@@ -385,18 +416,20 @@ final class SimulatedHost implements HostEffects, Node.Program {
   @Override
   public void stop(Attempt attempt) {
     Stream stream = outgoing(attempt);
-    command(() -> {
-      if (stream != null && stream.stop()) {
-        turned(attempt);
-        halls.reached(Fault.Step.STOPPED, attempt);
-        if (scene.has(MISMATCHED, attempt.getVm())) {
-          requireNonNull(halls.hosts.get(attempt.getDestination())).failToLoad(attempt);
-        }
-      } else {
-        tell(agent -> agent.neverStopped(attempt.getId(), node.nowS()));
-        fail(attempt, "the hypervisor refused to stop the guest");
-      }
-    });
+    node.after(
+        attempt.getShutOff() ? Delays.BAR_S : Delays.COMMAND_S,
+        () -> {
+          if (stream != null && stream.stop()) {
+            turned(attempt);
+            halls.reached(Fault.Step.STOPPED, attempt);
+            if (scene.has(MISMATCHED, attempt.getVm())) {
+              requireNonNull(halls.hosts.get(attempt.getDestination())).failToLoad(attempt);
+            }
+          } else {
+            tell(agent -> agent.neverStopped(attempt.getId(), node.nowS()));
+            fail(attempt, "the hypervisor refused to stop the guest");
+          }
+        });
   }
 
   @Override

@@ -14,6 +14,7 @@ import waves.control.proto.Progress;
 import waves.world.Fault;
 import waves.world.GuestMemory;
 import waves.world.Steps;
+import waves.world.World;
 
 /** One attempt's stream: its lanes, the copy that flows through them, and the confirmation. */
 final class Stream {
@@ -228,8 +229,11 @@ final class Stream {
       pass();
       String vm = attempt.getVm();
       copy =
-          new MemoryCopy(scene.world.guest(vm), (double) attempt.getMemoryBytes(), scene.nightS());
-      idle = source.hypervisor.isPaused(vm);
+          new MemoryCopy(
+              attempt.getShutOff() ? World.IDLE : scene.world.guest(vm),
+              (double) attempt.getMemoryBytes(),
+              scene.nightS());
+      idle = attempt.getShutOff() || source.hypervisor.isPaused(vm);
       phase = Phase.COPYING;
       scene.record(new Event.Sending(scene.nowS(), vm, attempt.getSource()));
       halls.schedule.start(vm, attempt.getDestination());

@@ -160,7 +160,7 @@ public record Host(
    * What is left of the host beside these VMs. It keeps a trifle, so that shares of it are sound.
    */
   public Host beside(List<Vm> vms, Limits limits) {
-    long bytes = Math.max(1, memoryBytes - vms.stream().mapToLong(Vm::memoryBytes).sum());
+    long bytes = Math.max(1, memoryBytes - vms.stream().mapToLong(Vm::roomBytes).sum());
     double left =
         Math.max(1e-6, cores - vms.stream().mapToDouble(Vm::vcpus).sum() / limits.vcpusPerCore());
     Dedicated free = dedicated;

@@ -175,7 +175,7 @@ public record Site(
             .filter(host -> host.hall().equals(evacuation.from()))
             .map(Host::name)
             .collect(Collectors.toSet());
-    return vms.stream().filter(vm -> leaving.contains(vm.host())).toList();
+    return vms.stream().filter(vm -> leaving.contains(vm.host())).map(Vm::asItMoves).toList();
   }
 
   /** How long after its acknowledgement the last window opens, or a day if that is less. */

@@ -64,7 +64,8 @@ public final class SiteReader {
               "disk_write_mb_s",
               "on_disk",
               "packed_rest",
-              "dedicated"));
+              "dedicated",
+              "state"));
   static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
@@ -304,7 +305,8 @@ public final class SiteReader {
         new VmDisks(
             row.text("store"),
             Math.round(row.number("disk_gib", 0) * GIB),
-            row.optional("disk_write_mb_s", MB)));
+            row.optional("disk_write_mb_s", MB)),
+        row.parsed("state", Power::parse, Power.ON));
   }
 
   private static List<String> words(Row row, String column) {

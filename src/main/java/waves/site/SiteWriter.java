@@ -75,6 +75,7 @@ public final class SiteWriter {
         vm.disks().writeBytesPerS() instanceof Double rate ? rate / MB : "",
         Objects.requireNonNullElse(vm.compression().onDisk(), ""),
         Objects.requireNonNullElse(vm.compression().packedRest(), ""),
-        vm.rules().dedicated().toString());
+        vm.rules().dedicated().toString(),
+        vm.isShutOff() ? vm.power().word : "");
   }
 }

@@ -1,7 +1,9 @@
 package waves.site;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Strings;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param hotBytes the operator's guess
  * @param coldMoveReason why it cannot be moved while it runs, if the operator knows that it cannot
  * @param uuid what tells it from any other VM that ever has its name, in lower case, or empty
+ * @param power whether it is shut off. Its size is that of its next start, except {@link
+ *     #asItMoves}
  */
 public record Vm(
     String name,
@@ -32,7 +36,10 @@ public record Vm(
     CompressionPolicy compression,
     VmRules rules,
     String uuid,
-    VmDisks disks) {
+    VmDisks disks,
+    Power power) {
+  /** What plans allow for a shut-off VM's definition, NVRAM and TPM state, at the least. */
+  private static final long LEAST_STATE_BYTES = 1 << 20;
 
   /** One with no rules of its own, that may be compressed and is not known to need a cold move. */
   public Vm(
@@ -65,11 +72,14 @@ public record Vm(
         CompressionPolicy.UNSTATED,
         VmRules.NONE,
         "",
-        VmDisks.UNSTATED);
+        VmDisks.UNSTATED,
+        Power.ON);
   }
 
   public Vm {
     coldMoveReason = Strings.emptyToNull(coldMoveReason);
+    // A site in JSON may leave it out.
+    power = Objects.requireNonNullElse(power, Power.ON);
   }
 
   public Vm on(String otherHost) {
@@ -134,7 +144,8 @@ public record Vm(
         compression,
         rules,
         uuid,
-        disks);
+        disks,
+        power);
   }
 
   public Vm withRules(VmRules own) {
@@ -189,7 +200,8 @@ public record Vm(
         compression,
         rules,
         uuid,
-        disks);
+        disks,
+        power);
   }
 
   private Vm with(
@@ -215,7 +227,65 @@ public record Vm(
         stated,
         own,
         ownUuid,
-        ownDisks);
+        ownDisks,
+        power);
+  }
+
+  public Vm withPower(Power next) {
+    return next == power ? this : withPower(next, vcpus);
+  }
+
+  private Vm withPower(Power next, double cores) {
+    return new Vm(
+        name,
+        host,
+        memoryBytes,
+        cores,
+        app,
+        affinityGroup,
+        spreadGroup,
+        maxDowntimeS,
+        maxThrottle,
+        dirtyBytesPerS,
+        hotBytes,
+        ips,
+        coldMoveReason,
+        compression,
+        rules,
+        uuid,
+        disks,
+        next);
+  }
+
+  /** Whether it has no process, with or without saved memory. */
+  @JsonIgnore
+  public boolean isShutOff() {
+    return power != Power.ON;
+  }
+
+  /** The memory that it takes on its host. */
+  public long roomBytes() {
+    return isShutOff() ? 0 : memoryBytes;
+  }
+
+  /** The VM as plans and moves see it, where only its row says how much memory it has saved. */
+  public Vm asItMoves() {
+    return asItMoves(power == Power.SAVED ? memoryBytes : 0);
+  }
+
+  /**
+   * The VM as plans and moves see it. One that is shut off needs no cores or dedicated parts and
+   * writes nothing, and the memory that its move sends is only its stored state.
+   */
+  public Vm asItMoves(long stateBytes) {
+    return !isShutOff()
+        ? this
+        : withPower(power, 0)
+            .withMemory(Math.max(LEAST_STATE_BYTES, stateBytes))
+            .withGuesses(0.0, 0L)
+            .withColdMoveReason(null)
+            .withRules(rules.withDedicated(Dedicated.NONE))
+            .withDisks(disks.withWrites(0));
   }
 
   /**

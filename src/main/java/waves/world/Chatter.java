@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import waves.site.Flow;
 import waves.site.LinkPath;
 import waves.site.Site;
+import waves.site.Vm;
 
 /** The true traffic between the halls, kept current as VMs move. Half of it flows each way. */
 public final class Chatter {
@@ -38,6 +39,7 @@ public final class Chatter {
     site.hosts().forEach(host -> hallByHost.put(host.name(), host.hall()));
     site.vms().forEach(vm -> hallByVm.put(vm.name(), site.evacuation().to()));
     site.vms().forEach(vm -> runs(vm.name(), vm.host()));
+    site.vms().stream().filter(Vm::isShutOff).forEach(vm -> ends(vm.name()));
   }
 
   /**

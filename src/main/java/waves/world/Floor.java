@@ -40,7 +40,7 @@ final class Floor {
 
   private static Map<String, Double> freeBytes(Site site) {
     Map<String, Double> used = new HashMap<>();
-    site.vms().forEach(vm -> used.merge(vm.host(), (double) vm.memoryBytes(), Double::sum));
+    site.vms().forEach(vm -> used.merge(vm.host(), (double) vm.roomBytes(), Double::sum));
     Map<String, Double> free = new HashMap<>();
     for (Host host : site.hosts()) {
       free.merge(

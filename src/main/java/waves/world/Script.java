@@ -34,14 +34,32 @@ public record Script(List<Churn> churn, List<Line> commands) {
   private static final Table COMMANDS = new Table(List.of("at_s", "command"), List.of());
   private static final double MOST = 1e9;
 
-  /** A tenant creates a VM on that host, or with no host deletes one. */
-  public record Churn(double atS, String vm, String host, long memoryBytes, double vcpus) {
+  /** What a tenant does to a VM. */
+  public enum Act {
+    CREATE,
+    DELETE,
+    /** Starts it where it is shut off. */
+    START,
+    /** Shuts it off, and leaves it defined. */
+    STOP
+  }
+
+  /** One act of a tenant. Only one that creates a VM has a host and a size. */
+  public record Churn(double atS, Act act, String vm, String host, long memoryBytes, double vcpus) {
+    public Churn(double atS, String vm, String host, long memoryBytes, double vcpus) {
+      this(atS, Act.CREATE, vm, host, memoryBytes, vcpus);
+    }
+
+    public Churn(double atS, Act act, String vm) {
+      this(atS, act, vm, "", 0, 0);
+    }
+
     public static Churn delete(double atS, String vm) {
-      return new Churn(atS, vm, "", 0, 0);
+      return new Churn(atS, Act.DELETE, vm);
     }
 
     public boolean creates() {
-      return !host.isEmpty();
+      return act == Act.CREATE;
     }
   }
 
@@ -71,6 +89,7 @@ public record Script(List<Churn> churn, List<Line> commands) {
             .map(one ->
                 new Churn(
                     one.atS / factor,
+                    one.act,
                     one.vm,
                     one.host,
                     Math.ceilDiv(one.memoryBytes, factor),
@@ -101,6 +120,10 @@ public record Script(List<Churn> churn, List<Line> commands) {
           switch (row.text("action")) {
             case "delete" ->
                 rows.put(row.place(), Churn.delete(atS(row, problems), row.text("vm")));
+            case "start" ->
+                rows.put(row.place(), new Churn(atS(row, problems), Act.START, row.text("vm")));
+            case "stop" ->
+                rows.put(row.place(), new Churn(atS(row, problems), Act.STOP, row.text("vm")));
             case "create" -> {
               if (hosts.contains(row.text("host"))) {
                 rows.put(row.place(), created(row, problems));
@@ -110,7 +133,10 @@ public record Script(List<Churn> churn, List<Line> commands) {
             }
             default ->
                 problems.unknown(
-                    row.place(), "action", row.text("action"), List.of("create", "delete"));
+                    row.place(),
+                    "action",
+                    row.text("action"),
+                    List.of("create", "delete", "start", "stop"));
           }
         });
     Set<String> vms = new HashSet<>(site.vms().stream().map(Vm::name).toList());
@@ -156,7 +182,7 @@ public record Script(List<Churn> churn, List<Line> commands) {
           one ->
               one.creates()
                   ? List.of(one.atS, "create", one.vm, one.host, one.memoryBytes / GIB, one.vcpus)
-                  : List.of(one.atS, "delete", one.vm, "", "", ""));
+                  : List.of(one.atS, Fault.word(one.act), one.vm, "", "", ""));
     }
     if (!commands.isEmpty()) {
       COMMANDS.write(lab.resolve("commands.csv"), commands, line -> List.of(line.atS, line.text));

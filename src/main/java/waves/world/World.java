@@ -36,7 +36,9 @@ public record World(
     Map<String, Steps<GuestMemory>> memories,
     Script script,
     Map<String, DiskLoad> disks) {
-  private static final Steps<GuestLoad> IDLE = Steps.constant(new GuestLoad(0, 0));
+  /** The load of a guest that writes nothing. */
+  public static final Steps<GuestLoad> IDLE = Steps.constant(new GuestLoad(0, 0));
+
   private static final Steps<GuestMemory> INCOMPRESSIBLE =
       Steps.constant(GuestMemory.INCOMPRESSIBLE);
 

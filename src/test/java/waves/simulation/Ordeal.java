@@ -68,7 +68,9 @@ final class Ordeal {
      */
     MIXED,
     /** A night with paused guests, some of which their owners resume. Half of them move disks. */
-    PAUSED
+    PAUSED,
+    /** A night with shut-off guests, which owners start and stop. Half of them move disks. */
+    COLD
   }
 
   /** How a trial went. */
@@ -132,7 +134,10 @@ final class Ordeal {
       simulation.halls.controlPlane.mishapShare = random.nextInt(3) * 0.1;
     }
     if (kind == Kind.CACHED
-        || ((kind == Kind.DISKS || hasSeveralDisks(kind, seed)) && random.nextInt(4) > 0)) {
+        || ((kind == Kind.DISKS
+                || (kind == Kind.COLD && seed % 2 == 0)
+                || hasSeveralDisks(kind, seed))
+            && random.nextInt(4) > 0)) {
       prepare(random.nextDouble(TROUBLE_S), seed, gapS);
     }
   }
@@ -173,6 +178,9 @@ final class Ordeal {
     }
     if (kind == Kind.PAUSED) {
       traits.addAll(seed % 2 == 0 ? Set.of(Trait.PAUSED, Trait.DISKS) : Set.of(Trait.PAUSED));
+    }
+    if (kind == Kind.COLD) {
+      traits.addAll(seed % 2 == 0 ? Set.of(Trait.SHUT_OFF, Trait.DISKS) : Set.of(Trait.SHUT_OFF));
     }
     if (kind == Kind.CACHED) {
       traits.addAll(seed % 3 == 0 ? Set.of(Trait.CACHED, Trait.DISKS) : Set.of(Trait.CACHED));

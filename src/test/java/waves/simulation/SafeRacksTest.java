@@ -37,6 +37,7 @@ import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
 import waves.site.Host;
+import waves.site.Power;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
@@ -238,7 +239,7 @@ class SafeRacksTest {
     Hypervisor host = drill.simulation.halls.host("a2").hypervisor;
     host.receive(Attempt.newBuilder().setVm(vm).setVcpus(1).build(), 1L << 30);
     if (state == GuestState.PAUSED) {
-      host.fill(vm, new Hypervisor.State(0, 0, false));
+      host.fill(vm, new Hypervisor.State(0, 0, false, Power.ON));
     }
     String reason = why.replace("HOST", drill.runs("vm0").getLast());
     assertThat(status(drill.pass(30)).hosts().strays())
@@ -258,7 +259,7 @@ class SafeRacksTest {
     host.delete("vm0");
     assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(1);
     host.receive(Attempt.newBuilder().setVm("vm0").setVcpus(1).build(), 1L << 30);
-    host.fill("vm0", new Hypervisor.State(0, 0, false));
+    host.fill("vm0", new Hypervisor.State(0, 0, false, Power.ON));
     assertThat(status(drill.pass(30)).vms().gone()).isZero();
     assertThat(status(drill).hosts().strays()).isEmpty();
   }

@@ -113,7 +113,8 @@ final class SiteFiles {
         vm.compression(),
         vm.rules(),
         vm.uuid(),
-        vm.disks());
+        vm.disks(),
+        vm.power());
   }
 
   /** Files with other target halls. If the cluster takes them, all later files say the same. */

@@ -23,6 +23,7 @@ import java.util.Map;
   @Type(Event.Run.class),
   @Type(Event.Running.class),
   @Type(Event.Resumed.class),
+  @Type(Event.ShutOff.class),
   @Type(Event.Stopped.class),
   @Type(Event.Destroyed.class),
   @Type(Event.Crashed.class),
@@ -104,7 +105,13 @@ public sealed interface Event {
     }
   }
 
-  /** The owner of a paused guest has resumed it. */
+  /**
+   * The guest stays defined on this host, with no process and no memory, until it is {@link
+   * Resumed}. It moves as a paused guest does: a stop bars its start, and a run lifts the bar.
+   */
+  record ShutOff(double atS, String vm, String host) implements Event {}
+
+  /** The owner of a paused or shut-off guest has resumed or started it. */
   record Resumed(double atS, String vm, String host) implements Event {}
 
   /** A hypervisor has stopped a guest, which ends that run with memory of this checksum. */
@@ -127,8 +134,21 @@ public sealed interface Event {
   /** A guest's throttle on this host from now on, from 0 to 1. */
   record Throttled(double atS, String vm, String host, double throttle) implements Event {}
 
-  /** A destination hypervisor made a place for an incoming guest. */
-  record Receiving(double atS, String vm, String host) implements Event {}
+  /**
+   * A destination hypervisor made a place for an incoming guest.
+   *
+   * @param shutOff the place is only a definition, and takes no memory
+   */
+  record Receiving(
+      double atS,
+      String vm,
+      String host,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shutOff)
+      implements Event {
+    public Receiving(double atS, String vm, String host) {
+      this(atS, vm, host, false);
+    }
+  }
 
   /** A source hypervisor gave out the first memory of an attempt. */
   record Sending(double atS, String vm, String host) implements Event {}

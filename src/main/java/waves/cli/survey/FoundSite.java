@@ -110,6 +110,7 @@ final class FoundSite {
             null,
             List.of())
         .withUuid(guest.uuid())
+        .withPower(guest.power())
         .withRules(VmRules.NONE.withDedicated(Dedicated.parse(guest.dedicated()).taken(hugePages)))
         .withDisks(VmDisks.UNSTATED.withBytes(guest.localDiskBytes()));
   }

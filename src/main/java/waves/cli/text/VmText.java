@@ -57,7 +57,14 @@ public final class VmText {
     if (copy != null) {
       out.printf("  copy      %s%n", copy(copy));
     }
-    out.printf("  size      %.1f GiB, %.0f vCPUs%n", vm.memoryBytes() / GIB, vm.vcpus());
+    out.println(
+        switch (vm.power()) {
+          case ON ->
+              "  size      %.1f GiB, %.0f vCPUs".formatted(vm.memoryBytes() / GIB, vm.vcpus());
+          case SHUT_OFF -> "  power     shut off";
+          case SAVED ->
+              "  power     saved, with %.1f GiB of memory".formatted(vm.memoryBytes() / GIB);
+        });
     if (!vm.group().isEmpty()) {
       out.printf("  group     %s%n", vm.group());
     }

@@ -677,9 +677,11 @@ public final class HostAgent {
         side.counted = true;
         member.census().attemptFinished(nowS);
         // The destination of a reverted move may have run its program before it fell silent.
-        if (side instanceof Destination destination
-            ? destination.keepsGuest()
-            : side.outcome == Outcome.REVERTED && side.copy == GuestState.RUNNING) {
+        boolean hasGuest =
+            side instanceof Destination destination
+                ? destination.keepsGuest()
+                : side.outcome == Outcome.REVERTED && side.copy == GuestState.RUNNING;
+        if (hasGuest && !side.attempt.getShutOff()) {
           programs.owe(side.attempt.getVm());
         } else if (side.outcome == Outcome.LANDED) {
           programs.forget(side.attempt.getVm());

@@ -127,7 +127,7 @@ public final class Admissions {
     long memoryBytes = 0;
     double vcpus = 0;
     for (Vm vm : vms) {
-      memoryBytes += vm.memoryBytes();
+      memoryBytes += vm.roomBytes();
       vcpus += vm.vcpus();
     }
     return memoryBytes <= host.memoryBytes() && vcpus <= host.cores() * limits.vcpusPerCore();

@@ -84,7 +84,7 @@ public final class Backlogs {
         .flatMap(group -> fleet.index().spreadMembers.get(group).stream())
         .forEach(mate -> hosts.add(fleet.get(mate).host().name()));
     Controls controls = ledger.controls();
-    long largestBytes = movers.stream().mapToLong(vm -> vm.vm().memoryBytes()).max().orElse(0);
+    long largestBytes = movers.stream().mapToLong(vm -> vm.vm().roomBytes()).max().orElse(0);
     for (String hall : halls) {
       List<Map.Entry<Host, Long>> open =
           fleet.files().hostsOf(hall).stream()

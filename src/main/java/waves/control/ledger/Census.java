@@ -26,9 +26,6 @@ public final class Census {
   private static final int MOST_FAILURE_CHARS = 600;
   private static final double MOST_SIZE_RATIO = 1.01;
 
-  /** So many of a host's shut-off VMs are logged, to be named once it is off. */
-  private static final int MOST_SHUT_OFF = 1000;
-
   private Census() {}
 
   /** The record that would bring the ledger into line, or null if none is needed or safe. */
@@ -47,14 +44,7 @@ public final class Census {
     if (occupied != ledger.agent(host).getOccupiedOutsider()) {
       record.setOccupiedOutsider(occupied);
     }
-    List<String> shutOff =
-        shutOff(ledger, host, listing).stream()
-            .filter(vm -> vm.length() <= SiteCheck.MOST_NAME_CHARS)
-            .limit(MOST_SHUT_OFF)
-            .toList();
-    if (!shutOff.equals(ledger.agent(host).getShutOffList())) {
-      record.getShutOffBuilder().addAllVms(shutOff);
-    }
+    new Definitions(ledger).compare(host, listing, record);
     StorageCensus.compareForwards(ledger, host, listing, record);
     if (outsider) {
       StorageCensus.compareStrays(ledger, host, listing, record);
@@ -91,6 +81,7 @@ public final class Census {
     StorageCensus.compareGuests(ledger, host, listing, record);
     StorageCensus.compareStrays(ledger, host, listing, record);
     DiskCensus.compare(ledger, host, listing, record);
+    Powers.compare(ledger, host, listing, record);
     Namesakes.compare(ledger.fleet(), host, listing, record);
     long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
     if (excessBytes != ledger.excessBytes().getOrDefault(host, 0L)) {
@@ -105,7 +96,7 @@ public final class Census {
   }
 
   /**
-   * The record of the running guests whose disks have changed, by a listing that moves have
+   * The record of the guests whose disks or power have changed, by a listing that moves have
    * overtaken, or null. A busy host has no other, and their moves would fail until it is logged.
    */
   public static @Nullable Reconcile changedDisks(Ledger ledger, String host, Listing listing) {
@@ -122,23 +113,10 @@ public final class Census {
             .setFinished(-1);
     DiskCensus.compareGuests(ledger, host, listing, record);
     StorageCensus.compareGuests(ledger, host, listing, record);
-    return record.getImagesCount() + record.getDisksCount() > 0 ? record.build() : null;
-  }
-
-  /**
-   * The host's shut-off VMs, by its listing or else by the log. A definition whose VM runs on
-   * another host is only a leftover.
-   */
-  public static List<String> shutOff(Ledger ledger, String host, @Nullable Listing listing) {
-    return (listing != null && listing.getAnswered()
-            ? listing.getShutOffList()
-            : ledger.agent(host).getShutOffList())
-        .stream()
-            .filter(vm ->
-                !(ledger.fleet().find(vm) instanceof VmState known
-                    && known.present()
-                    && !known.host().name().equals(host)))
-            .toList();
+    Powers.compare(ledger, host, listing, record);
+    return record.getImagesCount() + record.getDisksCount() + record.getPowersCount() > 0
+        ? record.build()
+        : null;
   }
 
   private static boolean runsAgain(VmState vm, Listing listing) {
@@ -157,7 +135,7 @@ public final class Census {
     long bytes = 0;
     for (Guest guest : listing.getGuestsList()) {
       VmState known = ledger.fleet().find(guest.getVm());
-      if (guest.getState() == GuestState.ABSENT) {
+      if (guest.getState() == GuestState.ABSENT || guest.getShutOff()) {
         continue;
       } else if (coming.contains(guest.getVm())
           || ledger.fleet().residents(host).contains(guest.getVm())) {
@@ -197,8 +175,8 @@ public final class Census {
   }
 
   /**
-   * The abort of the moves whose guests their source no longer has, or null. A copy that has not
-   * begun would not notice, and would hide its VM from every listing.
+   * The abort of the moves whose guests their source no longer has, and of those of a definition
+   * whose guest runs on this host, or null. Such a move would hide its VM from every listing.
    */
   public static @Nullable Abort orphans(Ledger ledger, String host, Listing listing) {
     Abort.Builder abort = Abort.newBuilder().setReason(host + " no longer has the guest");
@@ -208,6 +186,18 @@ public final class Census {
           && listing.getGuestsList().stream()
               .noneMatch(guest -> guest.getVm().equals(attempt.getVm()))) {
         abort.addAttemptsBuilder().setAttempt(attempt.getId()).setThrottleSoFar(true);
+      }
+    }
+    for (Guest guest : listing.getGuestsList()) {
+      if (guest.getState() == GuestState.RUNNING && !guest.getShutOff()) {
+        for (Attempt attempt : ledger.attempts().ofVm(guest.getVm())) {
+          if (attempt.getShutOff()
+              && MoveRecords.undecided(attempt)
+              && !attempt.getSource().equals(host)) {
+            abort.setReason("a guest of its name runs on " + host);
+            abort.addAttemptsBuilder().setAttempt(attempt.getId()).setThrottleSoFar(true);
+          }
+        }
       }
     }
     return abort.getAttemptsCount() > 0 && isCurrent(ledger, host, listing) ? abort.build() : null;
@@ -273,7 +263,12 @@ public final class Census {
             && ledger.era().getNumber() != 0
             && known.observed().getPresence() != ObservedVm.Presence.GONE;
     return (runs || back || movedUnlogged)
-        && (known == null || !known.present() || (runs && known.observed().getFoundStopped()))
+        && (known == null || !known.present() || (runs && yieldsTo(known, guest)))
         && isAtRest(ledger, guest.getVm(), host);
+  }
+
+  /** What the ledger has of a VM that does not run may be only what a running one left behind. */
+  private static boolean yieldsTo(VmState known, Guest guest) {
+    return !guest.getShutOff() && (known.observed().getFoundStopped() || known.shutOff());
   }
 }

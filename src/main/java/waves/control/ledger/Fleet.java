@@ -157,8 +157,13 @@ public final class Fleet {
   }
 
   /** The VMs that their rows say cannot move live. */
-  public List<VmState> declaredCold() {
-    return get(index.declaredCold);
+  public Set<String> declaredCold() {
+    return Collections.unmodifiableSet(index.declaredCold);
+  }
+
+  /** The VMs that are defined on their hosts, and have no process. */
+  public Set<String> shutOff() {
+    return Collections.unmodifiableSet(index.shutOff);
   }
 
   /** Whether the present evacuation is a way back. */

@@ -69,7 +69,7 @@ final class FullHalls {
   }
 
   private boolean hasRoomInHall(VmState vm) {
-    var need = new Need(vm.host().hall(), vm.vm().memoryBytes(), vm.vm().vcpus());
+    var need = new Need(vm.host().hall(), vm.vm().roomBytes(), vm.vm().vcpus());
     List<Host> hosts =
         hostsByNeed.computeIfAbsent(need, this::hostsFor).stream()
             .filter(host ->

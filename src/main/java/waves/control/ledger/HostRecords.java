@@ -109,7 +109,9 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
   private void succeed(String host, AgentState.Builder next, String reason) {
     AgentState before = ledger.agent(host);
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
-    next.addAllForwards(before.getForwardsList()).addAllLeft(before.getLeftList());
+    next.addAllForwards(before.getForwardsList())
+        .addAllLeft(before.getLeftList())
+        .addAllLeftovers(before.getLeftoversList());
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
     ledger.transfers().awaiting(host).stream()
         .filter(transfer -> transfer.getSource().equals(host))
@@ -136,8 +138,7 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
           ledger.agent(agent.getHost()).toBuilder().setStrays(record.getStrays()).build());
     }
     if (own && record.hasShutOff()) {
-      ledger.putAgent(
-          ShutOffVms.relisted(ledger.agent(agent.getHost()), record.getShutOff().getVmsList()));
+      ledger.putAgent(ShutOffVms.relisted(ledger.agent(agent.getHost()), record.getShutOff()));
     }
     if (own && record.hasForwards()) {
       ledger.putAgent(
@@ -149,6 +150,9 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     Host host = fleet.findHost(record.getHost());
     if (host == null) {
       return;
+    }
+    if (own) {
+      new Powers(ledger, moves, presences).apply(host.name(), record.getPowersList());
     }
     for (String vm : record.getSeenList()) {
       if (fleet.residents(host.name()).contains(vm)) {
@@ -184,7 +188,10 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     }
     for (Guest guest : record.getFoundList()) {
       // Several hosts' records may have been made against the same count.
-      if (Census.hasRoom(fleet, guest, 0) && Census.isStray(ledger, guest, host.name())) {
+      if (Census.hasRoom(fleet, guest, 0)
+          && Census.isStray(ledger, guest, host.name())
+          && !(guest.getShutOff()
+              && new ShutOffVms(ledger).leftOn(host.name()).test(guest.getVm()))) {
         presences.found(guest, host);
         takeIn(List.of(guest.getVm()));
       }

@@ -192,6 +192,9 @@ public final class Ledger {
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
     }
     told.ofPreparation(wasPreparing);
+    if (entry.hasCommand()) {
+      new ShutOffVms(this).releaseLeft(moves, presences);
+    }
     boolean started = fleet.setBeforeStart(epochMs < settings.getStartEpochMs());
     boolean mayChangeRoom =
         (reply != null && reply.getResult() == Reply.Result.ACCEPTED)

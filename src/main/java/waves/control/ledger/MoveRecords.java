@@ -72,15 +72,16 @@ record MoveRecords(
             .setVm(tracked.name())
             .setMemoryBytes(tracked.vm().memoryBytes())
             .setBootBytes(move.getBootBytes())
+            .setShutOff(tracked.shutOff())
             .setHasLocalState(move.getHasLocalState())
-            .setVcpus(tracked.vm().vcpus())
+            .setVcpus(tracked.listed().vcpus())
             .setSource(tracked.host().name())
             .setSourceIncarnation(ledger.agent(tracked.host().name()).getIncarnation())
             .setDestination(destination.name())
             .setDestinationIncarnation(ledger.agent(destination.name()).getIncarnation())
             .setBooking(booking == null ? 0 : booking.getId())
             .setStaged(staged);
-    if (ledger.agent(attempt.getSource()).getChecksGuests()) {
+    if (ledger.agent(attempt.getSource()).getChecksGuests() && !tracked.shutOff()) {
       attempt.getCheckBuilder().addAllAddresses(tracked.vm().ips());
       fleet.observe(
           tracked.name(),
@@ -211,6 +212,11 @@ record MoveRecords(
         vm.name(),
         row -> {
           row.setHost(attempt.getDestination()).clearPresence().clearAwaitedUntilEpochMs();
+          if (attempt.getShutOff()) {
+            row.getShutOffBuilder().clearUnproved();
+          } else {
+            row.clearShutOff();
+          }
           Journey.Builder journey =
               row.setSeen(true).clearPresumed().clearFoundStopped().getJourneyBuilder();
           if (attempt.getDrainsOnly()) {
@@ -421,7 +427,8 @@ record MoveRecords(
 
   /** A copy has the size that its guest had when it began, whatever later files say. */
   private boolean hasRoom(Attempt attempt, VmState vm, Host destination) {
-    long beyondRow = Math.max(0, attempt.getMemoryBytes() - vm.vm().memoryBytes());
+    long beyondRow =
+        attempt.getShutOff() ? 0 : Math.max(0, attempt.getMemoryBytes() - vm.vm().memoryBytes());
     return Admissions.hasRoom(
         ledger, vm, destination.withMemory(destination.memoryBytes() - beyondRow));
   }
@@ -452,7 +459,7 @@ record MoveRecords(
               .observe(
                   attempt.getVm(),
                   row ->
-                      row.setProgramOwed(agent.getHasResumeProgram())
+                      row.setProgramOwed(agent.getHasResumeProgram() && !attempt.getShutOff())
                           .clearProgramFailure()
                           .clearUnproved()
                           .clearProcessHash()

@@ -33,6 +33,12 @@ public final class Namesakes {
             || row.maxThrottle() > site.maxThrottle());
   }
 
+  /** Whether the guest's UUID shows that it is not this VM. */
+  static boolean isOther(VmState vm, Guest guest) {
+    return vm.vm().isOtherThan(guest.getUuid())
+        || (vm.observed().getUuidHash() != 0 && isNews(vm, guest));
+  }
+
   private static boolean isNews(VmState vm, Guest guest) {
     return !guest.getUuid().isEmpty()
         && !vm.vm().isOtherThan(guest.getUuid())

@@ -43,12 +43,34 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
         .forEach(vm -> fleet.observe(vm, ObservedVm.Builder::clearUnwatched));
   }
 
+  /** Whether a VM that has stopped did so out of its agent's sight, or soon after a switchover. */
+  boolean mayHaveCrashed(VmState vm) {
+    long switchedMs = vm.switchedEpochMs();
+    return vm.unwatched() || (switchedMs != 0 && epochMs - switchedMs < REBOOT_MS);
+  }
+
+  /** A shut-off VM is no longer one to move. It is not rebooting, so nothing waits for it. */
+  void release(VmState vm, String reason) {
+    Dropouts.note(ledger, vm, epochMs);
+    ledger
+        .fleet()
+        .observe(
+            vm.name(), row -> row.setPresence(Presence.GONE).setMayRestart(true).clearUnwatched());
+    told.ofVm(Kind.GONE, vm.name(), reason);
+    ledger.fleet().groups().review(vm.group(), epochMs);
+    ledger.reviseForChurn();
+  }
+
   /** Its host does not list it. */
   void vanished(VmState vm) {
+    String host = vm.host().name();
+    boolean defined = ledger.agent(host).getShutOffList().contains(vm.name());
+    if (vm.shutOff() && (vm.seen() || defined)) {
+      release(vm, defined ? "it stays shut off on " + host : host + " no longer defines it");
+      return;
+    }
     Newcomers.noteStop(ledger.fleet(), vm);
-    long switchedMs = vm.switchedEpochMs();
-    boolean justMoved = switchedMs != 0 && epochMs - switchedMs < REBOOT_MS;
-    boolean lost = justMoved || vm.unwatched();
+    boolean lost = mayHaveCrashed(vm);
     if (vm.unwatched()) {
       noteDeath(vm);
     }
@@ -173,6 +195,15 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
                 .setFoundStopped(stopped)
                 .getJourneyBuilder()
                 .setHome(home));
+    boolean unproved = before == null || !before.host().name().equals(host.name());
+    fleet.observe(
+        guest.getVm(),
+        row -> {
+          Powers.note(row, guest);
+          if (guest.getShutOff() && unproved) {
+            row.getShutOffBuilder().setUnproved(true);
+          }
+        });
     noteDisks(guest);
     restore(guest.getVm(), before);
   }

@@ -4,33 +4,75 @@ import static waves.site.Problems.quote;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Leave;
 import waves.control.proto.LeftVm;
 import waves.control.proto.Listing;
+import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Request;
 import waves.site.Host;
 
 /**
- * Shut-off VMs are not migrated, so each keeps its host from being empty until the operator leaves
- * it there on purpose. That decision is logged with the host. It ends when the VM is started or
+ * The shut-off VMs that the operator leaves on their hosts, by {@code waves leave} or by a
+ * request's {@code --leave-shut-off}. Such a VM is not moved, and the ledger counts it as gone. A
+ * decision of {@code waves leave} is logged with the host. It ends when the VM is started or
  * removed, or when the drain for which it was made gives the host back.
  */
 public record ShutOffVms(Ledger ledger) {
-  /** The host's shut-off VMs that no `waves leave` covers, by its listing or else by the log. */
+  /** The host's shut-off VMs that stay, though no `waves leave` covers them. */
   public List<String> notLeft(String host, @Nullable Listing listing) {
+    Set<String> left = leftByName(host);
+    return new Definitions(ledger)
+        .staying(host, listing).stream().filter(vm -> !left.contains(vm)).toList();
+  }
+
+  private Set<String> leftByName(String host) {
     Set<String> left = new HashSet<>();
     for (LeftVm one : ledger.agent(host).getLeftList()) {
       if (one.getDrain() == 0 || drainsOf(host).contains(one.getDrain())) {
         left.add(one.getVm());
       }
     }
-    return Census.shutOff(ledger, host, listing).stream().filter(vm -> !left.contains(vm)).toList();
+    return left;
+  }
+
+  /** Tells which VMs are to stay on the host if they are shut off there. */
+  Predicate<String> leftOn(String name) {
+    return ledger.fleet().findHost(name) instanceof Host host && rackLeavesAll(host)
+        ? _ -> true
+        : leftByName(name)::contains;
+  }
+
+  /** Calls off the moves of the VMs that an entry has left. One that is committed goes on. */
+  void releaseLeft(MoveRecords moves, Presences presences) {
+    Fleet fleet = ledger.fleet();
+    Map<String, Predicate<String>> left = new HashMap<>();
+    boolean released = false;
+    for (VmState vm : fleet.get(fleet.shutOff())) {
+      String host = vm.host().name();
+      if (left.computeIfAbsent(host, this::leftOn).test(vm.name())
+          && !ledger.attempts().mayRevert(vm.name())) {
+        String reason = "it is left shut off on " + host;
+        ledger.attempts().ofVm(vm.name()).stream()
+            .filter(MoveRecords::undecided)
+            .toList()
+            .forEach(attempt -> moves.abort(attempt, reason));
+        presences.release(fleet.get(vm.name()), reason);
+        released = true;
+      }
+    }
+    if (released) {
+      ledger.revise();
+    }
   }
 
   /**
@@ -66,6 +108,7 @@ public record ShutOffVms(Ledger ledger) {
       ledger.putAgent(agent.toBuilder().clearLeft().addAllLeft(left).build());
       count += vms.size();
     }
+    ledger.revise();
     return Reply.newBuilder()
         .setVms(count)
         .setMessage(count == 0 ? "no VM is listed as shut off there" : "");
@@ -101,7 +144,7 @@ public record ShutOffVms(Ledger ledger) {
   }
 
   private List<String> named(Leave command, String host) {
-    return Census.shutOff(ledger, host, null).stream()
+    return ledger.agent(host).getShutOffList().stream()
         .filter(vm -> command.getHostsList().contains(host) || command.getVmsList().contains(vm))
         .toList();
   }
@@ -123,11 +166,13 @@ public record ShutOffVms(Ledger ledger) {
   }
 
   /** The host's record with a new list of its shut-off VMs, and no decision about any other. */
-  static AgentState relisted(AgentState agent, List<String> shutOff) {
-    Set<String> still = Set.copyOf(shutOff);
+  static AgentState relisted(AgentState agent, Reconcile.ShutOff shutOff) {
+    Set<String> still = Set.copyOf(shutOff.getVmsList());
     return agent.toBuilder()
         .clearShutOff()
-        .addAllShutOff(shutOff)
+        .addAllShutOff(shutOff.getVmsList())
+        .clearLeftovers()
+        .addAllLeftovers(shutOff.getLeftoversList())
         .clearLeft()
         .addAllLeft(Iterables.filter(agent.getLeftList(), one -> still.contains(one.getVm())))
         .build();

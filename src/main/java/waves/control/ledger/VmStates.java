@@ -291,7 +291,7 @@ final class VmStates {
   private static Vm inForce(
       Vm listed, Host host, ObservedVm observed, RequestedVm request, Source source) {
     Vm vm = host.name().equals(listed.host()) ? listed : listed.on(host.name());
-    vm = DiskRules.inForce(vm, observed.getDisksList());
+    vm = Powers.inForce(DiskRules.inForce(vm, observed.getDisksList()), observed);
     if (request.hasMaxDowntimeS() || request.hasMaxThrottle()) {
       vm =
           vm.withLimits(

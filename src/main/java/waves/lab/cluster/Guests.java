@@ -105,7 +105,7 @@ public final class Guests implements AutoCloseable {
 
   private void take(Event event, BiConsumer<String, String> onSwitchover) {
     switch (event) {
-      case Event.Receiving(_, String vm, String host) ->
+      case Event.Receiving(_, String vm, String host, _) ->
           copies.put(vm, new Copy(vm, hostByVm.getOrDefault(vm, host), host));
       case Event.Sending(_, String vm, _) -> copyOf(vm).ifPresent(copy -> sending.put(vm, copy));
       case Event.Running(_, String vm, String host, _, _, _) -> {

@@ -340,11 +340,11 @@ public final class Advice {
                   cordoned.isEmpty() ? "" : "or ",
                   String.join(" or ", halls),
                   needs.isEmpty() ? "" : ", with " + needs + ",",
-                  Math.ceil(homeless.stream().mapToDouble(Vm::memoryBytes).sum() / Units.GIB),
+                  Math.ceil(homeless.stream().mapToDouble(Vm::roomBytes).sum() / Units.GIB),
                   Math.ceil(homeless.stream().mapToDouble(Vm::vcpus).sum()),
                   localDisks(homeless),
                   Math.ceil(
-                      homeless.stream().mapToDouble(Vm::memoryBytes).max().orElseThrow()
+                      homeless.stream().mapToDouble(Vm::roomBytes).max().orElseThrow()
                           / Units.GIB)));
     }
   }

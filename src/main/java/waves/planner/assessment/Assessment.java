@@ -298,7 +298,7 @@ public record Assessment(
                 tenths(unit.startS()),
                 tenths(unit.endS()),
                 ranged.pausesS().get(vm.name())));
-        memoryBytes += vm.memoryBytes();
+        memoryBytes += vm.roomBytes();
       }
     }
     return new WaveView(

@@ -87,7 +87,7 @@ public record Backlog(
     }
     List<Vm> vms = new ArrayList<>(site.vms());
     vms.replaceAll(vm ->
-        bytesPerS.get(vm.name()) instanceof Double rate
+        !vm.isShutOff() && bytesPerS.get(vm.name()) instanceof Double rate
             ? vm.withDisks(vm.disks().withWrites(rate))
             : vm);
     return withSite(site.withVms(vms));
@@ -263,7 +263,8 @@ public record Backlog(
   }
 
   /** The same where it begins later. */
-  public static Backlog of(Site site, long acknowledgedEpochMs, long epochMs) {
+  public static Backlog of(Site listed, long acknowledgedEpochMs, long epochMs) {
+    Site site = listed.withVms(listed.vms().stream().map(Vm::asItMoves).toList());
     Map<String, Goal> goals = new LinkedHashMap<>();
     site.vms().stream()
         .filter(leaving(site))

@@ -36,7 +36,8 @@ public record Exclusives(
     return vm.withRules(
         rules
             .withClaims(claims.getOrDefault(vm.name(), List.of()))
-            .withDedicated(completed(rules.dedicated(), taken, vm.name())));
+            .withDedicated(
+                vm.isShutOff() ? Dedicated.NONE : completed(rules.dedicated(), taken, vm.name())));
   }
 
   private static Dedicated completed(Dedicated stated, Map<String, String> found, String name) {

@@ -125,6 +125,14 @@ final class DirtyRateEstimator {
     writes = guess != null ? guess : new Writes(0, memoryBytes);
   }
 
+  /** That of a VM with no process, which writes nothing and is never sampled. */
+  static DirtyRateEstimator ofShutOff(Vm vm, EmptyPages emptyPages) {
+    var estimator = new DirtyRateEstimator(vm, emptyPages);
+    estimator.measured = true;
+    estimator.sampledAtS = Double.POSITIVE_INFINITY;
+    return estimator;
+  }
+
   Member member(Vm now, Host from, @Nullable Host to) {
     return new Member(now, writes, Compression.of(now, compression), from, to);
   }

@@ -16,6 +16,9 @@ final class EmptyPages {
 
   /** Takes in a finished round one. */
   void found(Vm vm, double emptyBytes) {
+    if (vm.isShutOff()) {
+      return;
+    }
     Double before = emptyBytesByVm.put(vm.name(), emptyBytes);
     seenBytes += before == null ? (double) vm.memoryBytes() : 0;
     seenEmptyBytes += emptyBytes - (before == null ? 0 : before);
@@ -33,6 +36,9 @@ final class EmptyPages {
    * @param emptyBytes what it has found empty so far
    */
   double unsentBytes(Vm vm, double unvisitedBytes, double emptyBytes) {
+    if (vm.isShutOff()) {
+      return unvisitedBytes;
+    }
     Double own = seenEmptyBytes > 0 ? emptyBytesByVm.get(vm.name()) : null;
     return own == null
         ? filledShare() * unvisitedBytes

@@ -53,6 +53,10 @@ final class Sampler {
 
   private final ClusterView cluster;
   private final Map<String, DirtyRateEstimator> estimators = new HashMap<>();
+
+  /** Apart from the others, so that a guest which is started again keeps what was measured. */
+  private final Map<String, DirtyRateEstimator> shutOff = new HashMap<>();
+
   private final List<DirtyRateEstimator> everyone = new ArrayList<>();
   private final Map<String, Double> diskBytesPerS = new HashMap<>();
   private Iterator<String> unsorted = Collections.emptyIterator();
@@ -83,6 +87,9 @@ final class Sampler {
   }
 
   DirtyRateEstimator of(Vm vm) {
+    if (vm.isShutOff()) {
+      return shutOff.computeIfAbsent(vm.name(), _ -> DirtyRateEstimator.ofShutOff(vm, emptyPages));
+    }
     return estimators.computeIfAbsent(
         vm.name(),
         _ -> {
@@ -302,8 +309,9 @@ final class Sampler {
   }
 
   private boolean isWatched(Vm vm) {
-    return cluster.goal(vm.name()) != null
-        || cluster.host(vm.host()).hall().equals(cluster.inventory().evacuation().from());
+    return !vm.isShutOff()
+        && (cluster.goal(vm.name()) != null
+            || cluster.host(vm.host()).hall().equals(cluster.inventory().evacuation().from()));
   }
 
   /** The guests that have had their first samples by now, for another thread to gather. */

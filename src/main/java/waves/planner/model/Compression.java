@@ -42,7 +42,7 @@ public record Compression(double packed, double coreBytesPerS, @Nullable OnDisk 
   /** What may be counted on: the measurement, else the operator's figure, else nothing. */
   public static Compression of(Vm vm, @Nullable Compression measured) {
     Compression known = known(vm, measured);
-    return vm.compression().allowed() && known.pays() ? known : RAW;
+    return vm.compression().allowed() && !vm.isShutOff() && known.pays() ? known : RAW;
   }
 
   public static Compression known(Vm vm, @Nullable Compression measured) {

@@ -18,21 +18,21 @@ public record Rates(Map<String, Writes> measured, double doubt, PastMoves pastMo
 
   /** What may block a VM: a guest of which nothing is known counts as idle. */
   public Writes known(Vm vm) {
-    Writes writes = measured.get(vm.name());
+    Writes writes = vm.isShutOff() ? Writes.IDLE : measured.get(vm.name());
     return writes != null ? writes : Writes.guess(vm).orElse(Writes.IDLE);
   }
 
   /** What round one sends. */
   public double filledBytes(Vm vm) {
-    return (1 - pastMoves.emptyShare()) * (double) vm.memoryBytes();
+    return (vm.isShutOff() ? 1 : 1 - pastMoves.emptyShare()) * (double) vm.memoryBytes();
   }
 
   public boolean isGuess(Vm vm) {
-    return vm.dirtyBytesPerS() != null && !measured.containsKey(vm.name());
+    return !vm.isShutOff() && vm.dirtyBytesPerS() != null && !measured.containsKey(vm.name());
   }
 
   public Writes expected(Vm vm, double topBytesPerS) {
-    Writes writes = measured.get(vm.name());
+    Writes writes = vm.isShutOff() ? Writes.IDLE : measured.get(vm.name());
     if (writes != null) {
       return writes;
     }

@@ -108,7 +108,7 @@ public final class HostCapacity {
   }
 
   boolean hasRoom(Vm vm) {
-    return vm.memoryBytes() <= freeBytes
+    return vm.roomBytes() <= freeBytes
         && vm.vcpus() <= freeVcpus + VCPU_ROUNDING
         && diskLack(vm, 0) == 0
         && dedicatedLack(vm, null, null) == 0;
@@ -132,7 +132,7 @@ public final class HostCapacity {
 
   boolean fitsInPlaceOf(Vm vm, Vm leaving) {
     return isOpenTo(vm)
-        && vm.memoryBytes() <= freeBytes + leaving.memoryBytes()
+        && vm.roomBytes() <= freeBytes + leaving.roomBytes()
         && vm.vcpus() <= freeVcpus + leaving.vcpus() + VCPU_ROUNDING
         && diskLack(vm, leaving.disks().localBytes()) == 0
         && dedicatedLack(vm, leaving, null) == 0
@@ -193,7 +193,7 @@ public final class HostCapacity {
   double fillWith(Vm vm) {
     double free =
         Math.min(
-            (double) (freeBytes - vm.memoryBytes()) / host.memoryBytes(),
+            (double) (freeBytes - vm.roomBytes()) / host.memoryBytes(),
             (freeVcpus - vm.vcpus()) / vcpus);
     double diskBytes = (double) vm.disks().localBytes();
     return 1
@@ -207,17 +207,17 @@ public final class HostCapacity {
    * its memory counts 1, as does lacking all its vCPUs. A constraint in the way outweighs both.
    */
   double lack(Vm vm, @Nullable Vm leaving, @Nullable Vm coming) {
-    double bytes = vm.memoryBytes() - freeBytes;
+    double bytes = vm.roomBytes() - freeBytes;
     double cpus = vm.vcpus() - freeVcpus - VCPU_ROUNDING;
     long freedDiskBytes = 0;
     if (leaving != null) {
       freedDiskBytes += leaving.disks().localBytes();
-      bytes -= leaving.memoryBytes();
+      bytes -= leaving.roomBytes();
       cpus -= leaving.vcpus();
     }
     if (coming != null) {
       freedDiskBytes -= coming.disks().localBytes();
-      bytes += coming.memoryBytes();
+      bytes += coming.roomBytes();
       cpus += coming.vcpus();
     }
     return Math.max(0, bytes) / vm.memoryBytes()
@@ -239,7 +239,7 @@ public final class HostCapacity {
   }
 
   private void count(Vm vm, int sign) {
-    freeBytes -= sign * vm.memoryBytes();
+    freeBytes -= sign * vm.roomBytes();
     freeVcpus -= sign * vm.vcpus();
     freeDiskBytes -= (double) (sign * vm.disks().localBytes());
     freeDedicated = freeDedicated.less(vm.rules().dedicated(), sign);

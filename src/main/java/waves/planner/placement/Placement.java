@@ -351,7 +351,7 @@ public final class Placement {
     long bytes = 0;
     double vcpus = 0;
     for (PlannedMove move : waiting(job)) {
-      bytes += move.vm.memoryBytes();
+      bytes += move.vm.roomBytes();
       vcpus += move.vm.vcpus();
     }
     if (bytes > spareBytes || vcpus > spareVcpus + 1e-6) {
@@ -413,7 +413,10 @@ public final class Placement {
                 || !move.vm.rules().claims().isEmpty()
                 || 2L * spread.getOrDefault(move.vm.spreadGroup(), 0)
                     > (move.vm.rules().spreadByRack() ? racks : options);
-        double size = Math.max(move.vm.memoryBytes() / bytes, move.vm.vcpus() / vcpus);
+        double size =
+            Math.max(
+                move.vm.roomBytes() / Math.max(1, bytes),
+                move.vm.vcpus() / Math.max(Double.MIN_NORMAL, vcpus));
         boolean bound = neededBytesPerS.containsKey(move.vm.name());
         items.add(new Item(job, move, options, bound, choosy, size));
       }

@@ -58,7 +58,7 @@ final class PlacementSearch {
           .filter(move -> !book.isPinned(move.vm))
           .forEach(move -> seekers.add(new Seeker(job, move, hosts(book, job, move))));
     }
-    seekers.sort(Comparator.comparingLong(seeker -> -seeker.move.vm.memoryBytes()));
+    seekers.sort(Comparator.comparingLong(seeker -> -seeker.move.vm.roomBytes()));
     boolean placed = addsUp(seekers) && place(seekers);
     halls.forEach((job, hall) -> job.hall = hall);
     return placed;
@@ -90,7 +90,7 @@ final class PlacementSearch {
   private static boolean addsUp(List<Seeker> seekers) {
     List<HostCapacity> hosts =
         seekers.stream().flatMap(seeker -> seeker.hosts.stream()).distinct().toList();
-    return seekers.stream().mapToLong(seeker -> seeker.move.vm.memoryBytes()).sum()
+    return seekers.stream().mapToLong(seeker -> seeker.move.vm.roomBytes()).sum()
         <= hosts.stream().mapToLong(HostCapacity::freeBytes).sum();
   }
 

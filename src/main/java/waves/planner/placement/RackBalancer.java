@@ -45,7 +45,7 @@ final class RackBalancer {
     double share;
 
     boolean holds(Vm vm) {
-      return vm.memoryBytes() <= Math.min(freeBytes, roomiestBytes)
+      return vm.roomBytes() <= Math.min(freeBytes, roomiestBytes)
           && vm.vcpus() <= freeVcpus
           && (vm.spreadGroup().isEmpty()
               || spreadGroups.getOrDefault(vm.spreadGroup(), 0)
@@ -124,7 +124,7 @@ final class RackBalancer {
     for (List<PlannedMove> moves : byEnd) {
       for (PlannedMove move : moves) {
         night.add(move.bytes, 1);
-        openMemoryBytes += move.vm.memoryBytes();
+        openMemoryBytes += move.vm.roomBytes();
       }
     }
     double levelBytes = level();
@@ -211,13 +211,13 @@ final class RackBalancer {
 
   private void choose(Claim claim) {
     PlannedMove move = claim.move;
-    openMemoryBytes -= move.vm.memoryBytes();
+    openMemoryBytes -= move.vm.roomBytes();
     night.openBytes -= move.bytes;
     claim.stretches.forEach(stretch -> stretch.openBytes -= move.bytes);
     Rack best = leastLoaded(claim);
     if (best != null) {
       chosen.put(move, best);
-      best.freeBytes -= move.vm.memoryBytes();
+      best.freeBytes -= move.vm.roomBytes();
       best.freeVcpus -= move.vm.vcpus();
       best.spreadGroups.merge(move.vm.spreadGroup(), 1, Integer::sum);
       night.carried.merge(best, move.bytes, Double::sum);

@@ -54,7 +54,7 @@ public final class RoomBounds {
         // No count is made of these resources, so the heuristic's finding stands.
         || !vm.rules().dedicated().isEmpty()
         || vm.disks().localBytes() > 0
-        || exceeds(vm, alike, labeled, Vm::memoryBytes, HostCapacity::freeBytes)
+        || exceeds(vm, alike, labeled, Vm::roomBytes, HostCapacity::freeBytes)
         || exceeds(vm, alike, labeled, Vm::vcpus, HostCapacity::freeVcpus)
         || cannotSpread(vm, alike, hosts);
   }

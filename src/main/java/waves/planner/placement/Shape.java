@@ -18,7 +18,7 @@ record Shape(
     List<String> emptiedHosts) {
   static Shape of(Vm vm, Destinations book) {
     return new Shape(
-        vm.memoryBytes(),
+        vm.roomBytes(),
         vm.vcpus(),
         book.leastCores(vm),
         vm.disks().localBytes(),

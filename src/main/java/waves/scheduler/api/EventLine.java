@@ -56,6 +56,8 @@ public record EventLine(
     HOST_BACK,
     PREPARATION,
     LEFT_SHUT_OFF,
+    SHUT_OFF,
+    STARTED,
     /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
     RESET,
     CAUGHT_UP,

@@ -1,6 +1,8 @@
 package waves.scheduler.api;
 
 import java.util.List;
+import java.util.Objects;
+import waves.site.Power;
 
 /**
  * The hosts and guests as the agents report them now, whatever the files say.
@@ -35,5 +37,10 @@ public record FoundHosts(List<FoundHost> hosts, List<String> unheard) {
       long memoryBytes,
       double vcpus,
       long localDiskBytes,
-      String dedicated) {}
+      String dedicated,
+      Power power) {
+    public FoundGuest {
+      power = Objects.requireNonNullElse(power, Power.ON);
+    }
+  }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.scheduler.api.DiskStatus.IndexStatus;
 import waves.scheduler.api.DiskStatus.SeedStatus;
+import waves.site.Power;
 
 /**
  * One VM: where it is, what it waits for, and what its moves have cost.
@@ -30,6 +31,7 @@ import waves.scheduler.api.DiskStatus.SeedStatus;
  * @param coldMove set if it has yet to leave, or is due somewhere, and cannot move live
  * @param wave its wave in the present plan, while it waits
  * @param index of its disks, if its move could send references
+ * @param power whether it is shut off. It then has no vCPUs, and its memory is what it has saved
  */
 public record VmStatus(
     String vm,
@@ -65,9 +67,11 @@ public record VmStatus(
     @Nullable ColdMove coldMove,
     @Nullable Integer wave,
     @Nullable SeedStatus disks,
-    @Nullable IndexStatus index) {
+    @Nullable IndexStatus index,
+    Power power) {
   public VmStatus {
     via = requireNonNullElse(via, List.of());
+    power = requireNonNullElse(power, Power.ON);
   }
 
   /**

@@ -374,10 +374,10 @@ public record WhatIf(
       Map<String, Long> grown = new HashMap<>();
       before.stream()
           .filter(VmState::present)
-          .forEach(vm -> grown.merge(vm.host().name(), -vm.vm().memoryBytes(), Long::sum));
+          .forEach(vm -> grown.merge(vm.host().name(), -vm.vm().roomBytes(), Long::sum));
       ledger.fleet().all().stream()
           .filter(VmState::present)
-          .forEach(vm -> grown.merge(vm.host().name(), vm.vm().memoryBytes(), Long::sum));
+          .forEach(vm -> grown.merge(vm.host().name(), vm.vm().roomBytes(), Long::sum));
       return site.withHosts(
           site.hosts().stream()
               .map(host ->

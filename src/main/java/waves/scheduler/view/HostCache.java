@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Census;
+import waves.control.ledger.Definitions;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
@@ -164,7 +165,7 @@ final class HostCache {
         listing,
         strays,
         found.size(),
-        Census.shutOff(ledger, name, listing));
+        new Definitions(ledger).staying(name, listing));
   }
 
   /** The guests that the leader is about to log as VMs of this host. */

@@ -203,9 +203,9 @@ final class StatusNotices {
     }
     if (racks.shutOffCount() > 0) {
       String text =
-          "They are not moved, and cannot be started once their racks are off. A rack is safe only"
-              + " once you have moved them, or left them there with `waves leave VM` or `evacuate"
-              + " --leave-shut-off`.";
+          "They stay where they are, and cannot be started once their racks are off. `waves racks`"
+              + " says why. A rack is safe only once they are gone, or you have left them there"
+              + " with `waves leave VM` or `evacuate --leave-shut-off`.";
       notices.add(
           new Notice(
               Tone.PLAIN,

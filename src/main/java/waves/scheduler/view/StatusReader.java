@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Census;
+import waves.control.ledger.Definitions;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.FinishedTimes;
 import waves.control.ledger.Fleet;
@@ -107,7 +107,7 @@ public final class StatusReader {
             leaderFacts.unlisted(),
             Maps.toMap(
                 Iterables.transform(ledger.outsiders(), AgentState::getHost),
-                host -> Census.shutOff(ledger, host, null)),
+                host -> new Definitions(ledger).staying(host, null)),
             stocked ? ledger.fleet().programsFailed() : List.of(),
             stocked ? FailedChecks.inWords(ledger) : Map.of(),
             stocked ? ledger.fleet().unchecked() : List.of(),

@@ -28,6 +28,7 @@ import waves.planner.work.Goal;
 import waves.planner.work.Obstacle;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.VmStatus.State;
+import waves.site.Power;
 import waves.site.Shell;
 import waves.site.Times;
 
@@ -220,6 +221,16 @@ record VmRows(
               state == State.CANCELLED ? retry(vm) : reason.fix(),
               reason.routine());
     }
+    if (vm.present() && vm.shutOff()) {
+      String off =
+          vm.observed().getShutOff().getMayHaveCrashed()
+              ? "It is shut off, and may have crashed: it stopped soon after a switchover, or while"
+                  + " its agent was away."
+              : vm.vm().power() == Power.SAVED
+                  ? "It is saved, and does not run."
+                  : "It is shut off.";
+      reason = new Reason(reason.text() + " " + off, reason.fix(), reason.routine());
+    }
     if (vm.present() && silent.sighting(vm) instanceof String other) {
       reason =
           new Reason(
@@ -289,7 +300,8 @@ record VmRows(
         live ? coldMove(vm) : null,
         wave > 0 ? wave : null,
         live ? seeds.row(vm, logged) : SeedRows.moved(vm, logged),
-        seeds.index(vm));
+        seeds.index(vm),
+        vm.vm().power());
   }
 
   /** Advice to try again must ask the VM's own drain, since a {@code move} is the evacuation's. */
@@ -464,7 +476,10 @@ record VmRows(
           new Reason(
               controls.off().contains(host)
                   ? "It no longer runs: its host, %s, was declared off.".formatted(host)
-                  : "It no longer runs: it was shut down or deleted, or died with its host.");
+                  : vm.shutOff()
+                      ? "It was shut off, and has since been deleted or is to stay on %s. `waves racks` names those that stay."
+                          .formatted(host)
+                      : "It no longer runs: it was shut down or deleted, or died with its host.");
       case UNKNOWN ->
           new Reason(
               "The inventory puts it on %s, whose agent has never seen it. If it runs there, let the agent reach it. If it runs nowhere, say so."
@@ -541,6 +556,9 @@ record VmRows(
 
   /** An earlier leader may have stopped a guest, and only its source can tell this one. */
   private static String whetherItRuns(OpenAttempt flight) {
+    if (flight.attempt().getShutOff()) {
+      return "Its owner can still start it, unless its source has begun the switchover.";
+    }
     return flight.source() == Step.ASSIGNED
         ? "Its source has not said whether the guest runs."
         : "The guest runs on.";
@@ -592,7 +610,24 @@ record VmRows(
     return new Reason(what + " " + left, Shell.command("waves resolve", vm.name()));
   }
 
+  /** The switchover of a shut-off VM, in which its owner cannot start it. */
+  private Reason barred(OpenAttempt flight) {
+    String needed = flight.committed() ? flight.copy().destination() : flight.copy().source();
+    String barred = "It cannot be started until %s has ended its switchover.".formatted(needed);
+    if (silent.contains(needed)) {
+      return new Reason(
+          barred + " That agent does not answer. Start it.",
+          flight.committed() ? hostOff(needed) : null);
+    }
+    String cause = flight.hindrance().words();
+    return new Reason(
+        cause.isEmpty() ? barred : "%s %s. The agent keeps trying.".formatted(barred, cause));
+  }
+
   private Reason stopped(OpenAttempt flight) {
+    if (flight.attempt().getShutOff()) {
+      return barred(flight);
+    }
     VmStatus.Copy copy = flight.copy();
     String since =
         copy.stoppedForS() > 0 ? "Stopped for " + Times.words(copy.stoppedForS()) : "Stopped";

@@ -64,7 +64,8 @@ public final class Generator {
     World scripted = Scripts.added(recipe, whole, generator.dice.fork());
     World withDisks = GuestDisks.added(recipe, scripted, generator.dice.fork());
     World cached = PageCaches.added(recipe, withDisks, generator.dice.fork());
-    return PausedVms.added(recipe, cached, generator.dice.fork());
+    World paused = PausedVms.added(recipe, cached, generator.dice.fork());
+    return ShutOffVms.added(recipe, paused, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */

@@ -56,6 +56,11 @@ public enum Trait {
   CACHED,
   /** A fifth of the VMs are paused. The owners of half of them resume them during the night. */
   PAUSED,
+  /**
+   * A fifth of the VMs are shut off, some with saved memory. During the night, owners start a third
+   * of those, and shut off a tenth of the others.
+   */
+  SHUT_OFF,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */

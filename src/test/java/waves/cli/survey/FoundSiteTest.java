@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.scheduler.api.FoundHosts;
+import waves.site.Power;
 import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.SiteWriter;
@@ -17,7 +18,7 @@ import waves.site.Vm;
 class FoundSiteTest {
   @Test
   void aWrittenSiteLeavesCompressionOff(@TempDir Path folder) throws IOException {
-    var guest = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "");
+    var guest = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "", Power.ON);
     var host =
         new FoundHosts.FoundHost("h", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(guest));
     SiteWriter.write(
@@ -28,7 +29,8 @@ class FoundSiteTest {
 
   @Test
   void eachHostStatesWhatAnyGuestHasToItself(@TempDir Path folder) throws IOException {
-    var guest = new FoundHosts.FoundGuest("db", "", 1L << 30, 2, 0, "cpus=2 huge2048k_mib=1024");
+    var guest =
+        new FoundHosts.FoundGuest("db", "", 1L << 30, 2, 0, "cpus=2 huge2048k_mib=1024", Power.ON);
     var own =
         new FoundHosts.FoundHost(
             "a",
@@ -53,7 +55,7 @@ class FoundSiteTest {
 
   @Test
   void aPausedGuestWhoseVcpusAreNotListedIsTakenToHaveOne() {
-    var paused = new FoundHosts.FoundGuest("paused", "", 1L << 30, 0, 0, "");
+    var paused = new FoundHosts.FoundGuest("paused", "", 1L << 30, 0, 0, "", Power.ON);
     var host =
         new FoundHosts.FoundHost("h", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(paused));
     List<String> notes = new ArrayList<>();
@@ -65,7 +67,7 @@ class FoundSiteTest {
 
   @Test
   void ordinaryMemoryIsCountedWhereSomeHostHasHugePages() {
-    var guest = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "mib=1024");
+    var guest = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "mib=1024", Power.ON);
     var plain =
         new FoundHosts.FoundHost("a", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(guest));
     var paged =

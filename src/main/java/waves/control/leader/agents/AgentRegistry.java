@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Gaps;
 import waves.control.PausedGuests;
@@ -22,6 +23,7 @@ import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Belonging;
 import waves.control.ledger.Census;
+import waves.control.ledger.Definitions;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Abort;
@@ -62,6 +64,7 @@ public final class AgentRegistry {
   public final Gaps gaps = new Gaps(2);
 
   public final FlowSummaries flows = new FlowSummaries();
+  private final Definers definers;
   private final Ledger ledger;
   private final Outbox outbox;
   private final SchedulerEffects effects;
@@ -111,6 +114,7 @@ public final class AgentRegistry {
     this.toGrant = toGrant;
     dependents = new DiskDependents(ledger);
     sightings = new Sightings(ledger);
+    definers = new Definers(ledger.agents());
     crossed = new CrossedHalls(ledger);
     impediments = new ImpedimentTracker(ledger, this::reachable);
   }
@@ -310,7 +314,9 @@ public final class AgentRegistry {
                   && Census.isCurrent(ledger, other.getKey(), other.getValue()))
           .flatMap(other -> other.getValue().getGuestsList().stream())
           .filter(guest ->
-              guest.getVm().equals(question.getVm()) && guest.getState() == GuestState.RUNNING)
+              guest.getVm().equals(question.getVm())
+                  && guest.getState() == GuestState.RUNNING
+                  && !guest.getShutOff())
           .forEach(guest -> answer.setRunsElsewhereAs(guest.getUuid()));
       effects.send(host, ToAgent.newBuilder().setBelongs(answer).build());
     }
@@ -327,19 +333,22 @@ public final class AgentRegistry {
     return true;
   }
 
-  public void listed(String host, Listing sent) {
-    Listing listing = PausedGuests.asInService(sent, vm -> isElsewhere(vm, host));
+  public void listed(String host, Listing listing) {
     Session session = session(host);
     Listing known = session.listing;
     if (listing.getIncarnation() == session.incarnation
         && session.connected
         && (known == null || listing.getSeq() > known.getSeq())) {
-      session.listing = listing;
+      session.sent = listing;
+      Set<String> rivals = definers.listed(host, listing);
+      Listing read = asInService(host, listing);
+      session.listing = read;
+      rivals.stream().map(this::session).forEach(this::check);
       session.unchecked |= known == null || !known.getAnswered();
       streamFormats.add(listing.getStreamFormat());
       unheard.remove(host);
-      flows.listed(host, listing);
-      dependents.listed(host, listing);
+      flows.listed(host, read);
+      dependents.listed(host, read);
       changed(host);
       (session.relist == 0 && known != null ? toCheck : toSweep).add(session);
     }
@@ -352,6 +361,12 @@ public final class AgentRegistry {
   /** Acts on an accepted command or a join, which may call for guests to be looked at again. */
   public void applied(Entry entry, double nowS) {
     impediments.applied(entry, nowS);
+    if (entry.hasCommand()) {
+      // It may have left shut-off VMs on their hosts, or ended that.
+      sessions.values().stream()
+          .filter(one -> one.sent.getShutOffGuestsCount() > 0)
+          .forEach(toSweep::add);
+    }
     if (entry.getCommand().hasSurvey()) {
       relistAll();
     } else if (entry.getCommand().getEvacuate().hasInventory()) {
@@ -471,6 +486,30 @@ public final class AgentRegistry {
     }
   }
 
+  /** The listing with each paused or shut-off guest that is the VM itself as {@code RUNNING}. */
+  private Listing asInService(String host, Listing sent) {
+    return new Definitions(ledger)
+        .asInService(
+            host, PausedGuests.asInService(sent, vm -> isElsewhere(vm, host)), definers::of);
+  }
+
+  /** Which definitions are VMs depends on the ledger and on other hosts, so it is decided anew. */
+  private void readAgain(Session session) {
+    if (session.listing != null && session.sent.getShutOffGuestsCount() > 0) {
+      Listing read = asInService(session.host, session.sent);
+      if (!read.equals(session.listing)) {
+        session.listing = read;
+        dependents.listed(session.host, read);
+        changed(session.host);
+      }
+    }
+  }
+
+  /** Why a shut-off VM that is no row of the ledger stays on the host. */
+  public String whyItStays(String host, String vm) {
+    return new Definitions(ledger).whyItStays(host, vm, definers::of);
+  }
+
   private boolean isElsewhere(String vm, String host) {
     return ledger.hasInventory()
         && ledger.fleet().find(vm) instanceof VmState known
@@ -479,12 +518,13 @@ public final class AgentRegistry {
   }
 
   private void reconcile(Session session) {
+    readAgain(session);
     Listing listing = session.listing;
     if (listing == null || session.reconciling) {
       return;
     }
     Set<String> residents = ledger.fleet().residents(session.host);
-    if (listing.getGuestsList().stream()
+    if (Stream.concat(listing.getGuestsList().stream(), listing.getShutOffGuestsList().stream())
         .allMatch(guest ->
             residents.contains(guest.getVm())
                 || ledger.attempts().ofVm(guest.getVm()).stream()

@@ -37,6 +37,7 @@ public record IndexFacts(Site site, DiskRules rules, Map<String, Index> byVm) {
    */
   public static boolean wantsIndex(VmState vm, Site site, DiskRules rules) {
     return vm.observed().getDisksCount() > 0
+        && !vm.shutOff()
         && site.mayCompress(vm.vm())
         && vm.host().migrationCores() > 0
         && rules.goal(vm) instanceof Goal goal

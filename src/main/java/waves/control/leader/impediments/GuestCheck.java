@@ -20,7 +20,12 @@ final class GuestCheck {
 
   /** Null if nothing is seen to be in the way. */
   static @Nullable Obstacle obstacle(Vm listed, Guest guest, boolean mayNotHaveRow) {
-    if (!guest.getObstacle().isEmpty() || !PausedGuests.isInService(guest)) {
+    if (guest.getShutOff() && !guest.getObstacle().isEmpty()) {
+      return new Obstacle(
+          "it is shut off, and cannot be moved: %s; remove the cause and try again, move it by hand, or leave it with `%s`"
+              .formatted(guest.getObstacle(), Shell.command("waves leave", listed.name())),
+          Shell.command("waves move", listed.name()));
+    } else if (!guest.getObstacle().isEmpty() || !PausedGuests.isInService(guest)) {
       return new Obstacle(
           "it cannot move live: " + cause(guest), Shell.command("waves move", listed.name()));
     } else if (listed.isOtherThan(guest.getUuid())) {
@@ -34,7 +39,7 @@ final class GuestCheck {
           "an earlier VM of its name had another UUID, so its row's group and limits may be that one's; correct the row, give it the uuid %s, and survey"
               .formatted(guest.getUuid()),
           null);
-    } else if (Census.isLarger(guest, listed)) {
+    } else if (!guest.getShutOff() && Census.isLarger(guest, listed)) {
       // Room is held for the inventory's size, and memory is never overcommitted.
       return new Obstacle(
           "it has %.3f GiB of memory, and the inventory says %.3f; correct its memory_gib"

@@ -55,6 +55,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   private final Ledger ledger;
   private final CloudLimits cloud;
   private final Rivals rivals;
+  private final ShutOffRefusals shutOff = new ShutOffRefusals();
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
   private final Map<String, Obstacle> listed = new HashMap<>();
@@ -92,6 +93,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
       Map<String, Impediments.Refusal> refusals = new HashMap<>(cloud.refusals);
       misfits.refusals().forEach((vm, own) -> refusals.merge(vm, own, Impediments.Refusal::and));
       bookings.addTo(byVm, refusals);
+      shutOff.addTo(refusals);
       byVm.replaceAll(this::keepingItsWay);
       snapshot = new Impediments(byVm, byHost, refusals, rivals.known());
     }
@@ -148,6 +150,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
 
   public boolean mayGoTo(String vm, String host) {
     return !misfits.bars(vm, host)
+        && !shutOff.bars(vm, host)
         && !rivals.bars(vm, host)
         && !bookings.bars(vm, host)
         && !hosts.isClosed(host)
@@ -180,6 +183,9 @@ public final class ImpedimentTracker implements FailingHosts.Records {
 
   /** Takes a host's listing. What it says of a guest in a move may be that move's doing. */
   public void listed(String host, Listing listing) {
+    if (listing.getAnswered() && shutOff.listed(host, listing.getTakesShutOff())) {
+      changed();
+    }
     if (!Census.isCurrent(ledger, host, listing)) {
       return;
     }
@@ -198,7 +204,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     String vm = tracked.name();
     Obstacle obstacle =
         GuestCheck.obstacle(
-            tracked.vm(),
+            tracked.listed(),
             guest,
             Namesakes.mayNotHaveRow(tracked, guest, ledger.fleet().site().limits()));
     // A hypervisor that hangs keeps its aborted attempt from ever being cleared away.
@@ -221,7 +227,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   public void decided(Flight flight, Collection<Flight> others, double nowS) {
     String vm = flight.vm.name();
     String to = flight.destination().name();
-    if (flight.attempt.getOutcome() != Outcome.ABORTED) {
+    if (flight.attempt.getOutcome() != Outcome.ABORTED || flight.reports.source().getOwnerActed()) {
       return;
     }
     if (destinationFailure(flight, nowS) instanceof String reason) {
@@ -345,15 +351,18 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   /** Takes in a new inventory's word, and forgets the VMs and hosts that are no longer there. */
   public void followLedger() {
     Fleet fleet = ledger.fleet();
-    if (!fleet.files().equals(declaredIn)) {
+    if (!fleet.files().equals(declaredIn) || !declared.keySet().equals(fleet.declaredCold())) {
       declaredIn = fleet.files();
       declared.clear();
       fleet
-          .declaredCold()
+          .get(fleet.declaredCold())
           .forEach(vm -> declared.put(vm.name(), Impediments.declared(vm.listed())));
       changed();
     }
     if (cloud.follow()) {
+      changed();
+    }
+    if (shutOff.follow(fleet.shutOff())) {
       changed();
     }
     Predicate<String> gone =

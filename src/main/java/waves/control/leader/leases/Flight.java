@@ -133,7 +133,12 @@ public final class Flight implements Move {
 
   /** How long its switchover may take: its downtime limit, unless the guest is idle anyway. */
   public double limitS() {
-    return Math.max(vm.maxDowntimeS(), reports.idle() ? PausedGuests.SWITCHOVER_LIMIT_S : 0);
+    return Math.max(vm.maxDowntimeS(), isIdle() ? PausedGuests.SWITCHOVER_LIMIT_S : 0);
+  }
+
+  /** Whether its guest is paused, asleep or shut off, and so loses no time by its stop. */
+  public boolean isIdle() {
+    return attempt.getShutOff() || reports.idle();
   }
 
   public boolean undecided() {
@@ -280,7 +285,7 @@ public final class Flight implements Move {
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)
         .setStopped(
-            !reports.idle()
+            !isIdle()
                 && (reports.stopped()
                     || reports.stoppedUnheard()
                     || (switchover.isOrdered() && reports.sourceStep() == Step.COPYING)))

@@ -59,7 +59,12 @@ public final class Session {
   public boolean noFlows;
 
   public long incarnation;
+
+  /** Its latest listing, with the guests that are in service as {@code RUNNING}. */
   public @Nullable Listing listing;
+
+  /** The same as its agent sent it. */
+  public Listing sent = Listing.getDefaultInstance();
 
   /** The number of the last request for a new listing. They rise, also from term to term. */
   public long asked;

@@ -78,7 +78,8 @@ public final class Flights {
       LogSpeed speed,
       Set<Session> toGrant,
       SchedulerEffects effects) {
-    gate = new StopGate(undecided, speed);
+    gate =
+        new StopGate(Collections2.filter(undecided, flight -> !flight.attempt.getShutOff()), speed);
     rightOfWay =
         new RightOfWay(
             Collections2.filter(leases.flights(), Flight::undecided),
@@ -299,7 +300,7 @@ public final class Flights {
     }
     if (part.getStep() == Step.DONE && !part.getUnsure() && !flight.sourceSettling) {
       flight.sourceSettling = true;
-      boolean resumed = part.getOutcome() != Outcome.LANDED && !flight.reports.idle();
+      boolean resumed = part.getOutcome() != Outcome.LANDED && !flight.isIdle();
       double pauseS =
           part.hasAdoptedPauseS()
               ? part.getAdoptedPauseS()
@@ -475,7 +476,9 @@ public final class Flights {
       return;
     }
     double resumedAtS = nowS - part.getDoneForS();
-    if (resumed && flight.switchover.committingSinceS() < Flight.NEVER) {
+    if (resumed
+        && !flight.attempt.getShutOff()
+        && flight.switchover.committingSinceS() < Flight.NEVER) {
       gate.landed(flight, flight.switchover.committingSinceS(), resumedAtS, nowS);
     }
     if (rightOfWay.isHeldBy(flight)) {
@@ -483,7 +486,7 @@ public final class Flights {
     }
     flight.destinationSettling = true;
     Cost.Builder cost = Cost.newBuilder().setAttempt(flight.attempt());
-    boolean hadDowntime = resumed && !flight.reports.idle();
+    boolean hadDowntime = resumed && !flight.isIdle();
     if (hadDowntime && part.getFoundRunning()) {
       cost.setPauseUnknown(true);
     } else if (hadDowntime) {

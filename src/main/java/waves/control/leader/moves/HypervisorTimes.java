@@ -13,8 +13,11 @@ public final class HypervisorTimes {
   private final Queue<Double> startsS = EvictingQueue.create(REMEMBERED_STARTS);
   private double sweepS;
 
-  /** Takes in a move that has just been reported on. */
+  /** Takes in a move that has just been reported on. That of a shut-off VM starts no process. */
   public void note(Flight flight, Stage before, double nowS) {
+    if (flight.attempt.getShutOff()) {
+      return;
+    }
     if (before == Stage.PREPARING && flight.stage() == Stage.STANDBY) {
       startsS.add(nowS - flight.seenAtS);
     }

@@ -207,8 +207,14 @@ public final class Switchovers {
     double answerDueAtS = Session.LONG_AGO;
     boolean allHeard = true;
     boolean ready = true;
-    for (Flight flight : unit) {
+    // Shut-off members are barred ahead of the rest, and the pause begins only with those.
+    List<Flight> running = running(unit);
+    List<Flight> timed = running.stream().anyMatch(Flight::isSwitching) ? running : shutOff(unit);
+    for (Flight flight : timed) {
       beganAtS = Math.min(beganAtS, flight.switchover.sinceS());
+      orderedS = Math.min(orderedS, flight.switchover.giveUpS());
+    }
+    for (Flight flight : unit) {
       ready &=
           flight.reports.sourceStep() == Step.READY
               && flight.receiver.connected
@@ -216,7 +222,6 @@ public final class Switchovers {
       if (flight.lastCall.awaitsDestination() && !flight.lastCall.isOrdered()) {
         answerDueAtS = Math.max(answerDueAtS, flight.lastCall.beganAtS() + ROLL_CALL_S);
       }
-      orderedS = Math.min(orderedS, flight.switchover.giveUpS());
       allHeard &= flight.reports.sourceHeard();
     }
     if (whole && ready) {
@@ -224,8 +229,8 @@ public final class Switchovers {
       return Flight.NEVER;
     }
     // An abort of a large group takes as long as its commit, so its order's time is never cut.
-    boolean asOrdered = RightOfWay.isLarge(unit) && orderedS < Flight.NEVER;
-    double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(unit, nowS)));
+    boolean asOrdered = RightOfWay.isLarge(timed) && orderedS < Flight.NEVER;
+    double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(timed, nowS)));
     dueAtS = Math.max(dueAtS, answerDueAtS);
     if (!allHeard) {
       dueAtS = Math.max(dueAtS, rollCallEndsAtS);
@@ -237,15 +242,58 @@ public final class Switchovers {
     return Flight.NEVER;
   }
 
+  private static List<Flight> running(List<Flight> unit) {
+    return unit.stream().filter(flight -> !flight.attempt.getShutOff()).toList();
+  }
+
+  private static List<Flight> shutOff(List<Flight> unit) {
+    return unit.stream().filter(flight -> flight.attempt.getShutOff()).toList();
+  }
+
+  /**
+   * Barring a shut-off VM can take longer than a running guest may pause. So a unit's shut-off
+   * members are barred first, once the others are fit to stop, and those stop when all are ready.
+   */
   private double orderUnit(List<Flight> unit, boolean whole, double nowS) {
-    double limitS = limitS(unit);
-    double travelS =
-        unit.stream().mapToDouble(flight -> flight.distances().travelS()).max().orElseThrow();
-    double giveUpS = giveUpS(unit, nowS);
-    double longestS = Math.min(gate.copyS(limitS, nowS), withMarginS(unit, giveUpS - travelS));
-    if (!whole || longestS <= 0 || !isFitToStop(unit, longestS, nowS)) {
+    if (!whole) {
       return Flight.NEVER;
     }
+    List<Flight> running = running(unit);
+    List<Flight> toBar =
+        shutOff(unit).stream().filter(flight -> flight.stage() != Stage.READY).toList();
+    if (!isFitToStop(toBar, nowS) || !isFitToStop(running, nowS)) {
+      return Flight.NEVER;
+    } else if (toBar.isEmpty()) {
+      return running.isEmpty() ? Flight.NEVER : stop(running, nowS);
+    } else if (!isWindowOpen(unit, nowS) || !canaries.allow(unit)) {
+      defer(toBar, false, nowS);
+      defer(running, false, nowS);
+      return nowS + WINDOW_POLL_S;
+    }
+    // Nobody waits for a VM that does not run, so it takes no turn at the gate.
+    double allowedS = giveUpS(toBar, nowS);
+    order(toBar, allowedS, nowS);
+    return nowS + allowedS;
+  }
+
+  private static double travelS(List<Flight> unit) {
+    return unit.stream().mapToDouble(flight -> flight.distances().travelS()).max().orElseThrow();
+  }
+
+  private boolean isFitToStop(List<Flight> unit, double nowS) {
+    if (unit.isEmpty()) {
+      return true;
+    }
+    double leftS = giveUpS(unit, nowS) - travelS(unit);
+    double longestS = Math.min(gate.copyS(limitS(unit), nowS), withMarginS(unit, leftS));
+    return longestS > 0 && isFitToStop(unit, longestS, nowS);
+  }
+
+  /** Stops running guests that are fit for it, if it is their turn. */
+  private double stop(List<Flight> unit, double nowS) {
+    double limitS = limitS(unit);
+    double travelS = travelS(unit);
+    double giveUpS = giveUpS(unit, nowS);
     double stopAtS = unit.getFirst().stopDueAtS(nowS);
     if (nowS < stopAtS) {
       return stopAtS;
@@ -269,14 +317,19 @@ public final class Switchovers {
             RightOfWay.isLarge(unit)
                 ? limitS
                 : StopGate.withSlackS(limitS, copyS + travelS, needsLonger(unit)));
+    order(unit, allowedS, nowS);
+    rightOfWay.stopping(unit, nowS);
+    return nowS + allowedS;
+  }
+
+  private void order(List<Flight> unit, double allowedS, double nowS) {
+    double limitS = limitS(unit);
     for (Flight flight : unit) {
       flight.switchover.order(finalCopyS(flight), allowedS, nowS);
       // A large group has no time to spare.
       flight.lastCall.order(!RightOfWay.isLarge(unit) && LastCall.suits(flight, limitS));
       toGrant.add(flight.sender);
     }
-    rightOfWay.stopping(unit, nowS);
-    return nowS + allowedS;
   }
 
   /**
@@ -374,7 +427,10 @@ public final class Switchovers {
     Commit.Builder commit = Commit.newBuilder();
     unit.forEach(flight -> commit.addAttempts(flight.cost()));
     double finalCopyS =
-        unit.stream().mapToDouble(flight -> flight.switchover.finalCopyS()).max().orElseThrow();
+        running(unit).stream()
+            .mapToDouble(flight -> flight.switchover.finalCopyS())
+            .max()
+            .orElse(0);
     if (!Double.isNaN(finalCopyS)) {
       commit.setFinalCopyS(finalCopyS);
     }

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.log.Outbox;
-import waves.control.ledger.Census;
+import waves.control.ledger.Definitions;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.FurtherHalls;
 import waves.control.ledger.Inbound;
@@ -157,7 +157,8 @@ public final class Announcer {
       if (ledger.agent(name).getOff()) {
         off.add(name);
       }
-      Census.shutOff(ledger, name, registry.currentListing(name))
+      new Definitions(ledger)
+          .staying(name, registry.currentListing(name))
           .forEach(vm -> shutOff.add(vm + " on " + name));
     }
     List<String> caveats = new ArrayList<>();

@@ -213,13 +213,14 @@ public final class Witnesses {
     return vms.isEmpty()
         ? Finding.CLEAR
         : Finding.occupied(
-            "%s holds shut-off VMs: %s%s. Start them so that they move, move them by hand, or leave them there with `%s`"
+            "%s holds shut-off VMs: %s%s. They stay because %s. To leave them there, run `%s`"
                 .formatted(
                     host,
                     String.join(", ", Iterables.limit(vms, MOST_NAMED)),
                     vms.size() > MOST_NAMED
                         ? " and %,d more".formatted(vms.size() - MOST_NAMED)
                         : "",
+                    registry.whyItStays(host, vms.getFirst()),
                     Shell.option("waves leave --host", host)));
   }
 

@@ -26,6 +26,7 @@ import waves.site.HostDisks;
 import waves.site.Limits;
 import waves.site.Link;
 import waves.site.Moment;
+import waves.site.Power;
 import waves.site.Site;
 import waves.site.Store;
 import waves.site.Vm;
@@ -141,6 +142,8 @@ public final class Inventories {
             .setSpreadByRack(vm.rules().spreadByRack())
             .setSoftSpreadGroup(vm.rules().softSpreadGroup())
             .setUuid(vm.uuid())
+            .setShutOff(vm.isShutOff())
+            .setSaved(vm.power() == Power.SAVED)
             .setStore(vm.store())
             .setDiskBytes(vm.disks().bytes());
     Optional.ofNullable(vm.disks().writeBytesPerS()).ifPresent(out::setDiskWriteBytesPerS);
@@ -282,7 +285,12 @@ public final class Inventories {
         new VmDisks(
             in.getStore(),
             in.getDiskBytes(),
-            in.hasDiskWriteBytesPerS() ? in.getDiskWriteBytesPerS() : null));
+            in.hasDiskWriteBytesPerS() ? in.getDiskWriteBytesPerS() : null),
+        power(in.getShutOff(), in.getSaved()));
+  }
+
+  public static Power power(boolean shutOff, boolean saved) {
+    return !shutOff ? Power.ON : saved ? Power.SAVED : Power.SHUT_OFF;
   }
 
   private static @Nullable Moment decode(MomentSpec in) {

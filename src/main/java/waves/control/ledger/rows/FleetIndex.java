@@ -19,12 +19,13 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.ObservedVm.Check;
+import waves.site.Power;
 import waves.site.Subnets;
 import waves.site.Vm;
 
 /** The ways to look VMs up other than by name. Each change of a VM costs a few steps here. */
 public final class FleetIndex {
-  /** By host and name, the declared rows of the VMs that are present. */
+  /** By host and name, the VMs that are present, each with the size that it takes there. */
   public final Map<String, Map<String, Vm>> residents = new HashMap<>();
 
   /** By host, their memory. */
@@ -66,6 +67,9 @@ public final class FleetIndex {
   /** Those that their rows say cannot move live. */
   public final Set<String> declaredCold = new TreeSet<>();
 
+  /** Those that are defined on their hosts, and have no process. */
+  public final Set<String> shutOff = new TreeSet<>();
+
   /** How many a return has asked for. */
   public int returning;
 
@@ -102,7 +106,8 @@ public final class FleetIndex {
     list(askedBack, name, next != null && next.unmet() && next.askedHall().equals(fromHall));
     list(undoing, name, next != null && next.hasMove());
     list(withDisks, name, next != null && next.vm().disks().mayMove());
-    list(declaredCold, name, next != null && next.listed().coldMoveReason() != null);
+    list(declaredCold, name, next != null && next.vm().coldMoveReason() != null);
+    list(shutOff, name, next != null && next.present() && next.shutOff());
     list(offRow, name, next != null && isOffRow(next));
   }
 
@@ -141,10 +146,11 @@ public final class FleetIndex {
     String name = vm.name();
     String host = vm.host().name();
     if (vm.present()) {
+      Vm row = vm.shutOff() ? vm.vm() : vm.listed().withPower(Power.ON);
       residents
           .computeIfAbsent(host, _ -> new TreeMap<>())
-          .compute(name, (_, _) -> in ? vm.listed() : null);
-      usedBytes.merge(host, (in ? 1 : -1) * vm.listed().memoryBytes(), Long::sum);
+          .compute(name, (_, _) -> in ? row : null);
+      usedBytes.merge(host, (in ? 1 : -1) * row.roomBytes(), Long::sum);
     } else {
       list(absent.get(host), name, in);
     }

@@ -100,6 +100,11 @@ public record VmState(
     return observed.getPresence() == Presence.PRESENT;
   }
 
+  /** Whether it has no process, and is only defined on its host. */
+  public boolean shutOff() {
+    return vm.isShutOff();
+  }
+
   /** Whether its host does not list it and none ever did, so that it may yet run there. */
   public boolean missing() {
     return observed.getPresence() == Presence.UNKNOWN;

@@ -1,0 +1,254 @@
+package waves.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.Summary;
+import waves.audit.evidence.Event;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.EventRecord;
+import waves.control.proto.Leave;
+import waves.control.proto.Listing;
+import waves.scheduler.api.VmStatus;
+import waves.site.Power;
+import waves.site.Site;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/** Moves of VMs that are shut off. Here vm0 is, on a0 in rack r0. */
+class ColdMovesTest {
+  @ParameterizedTest
+  @EnumSource(names = {"SHUT_OFF", "SAVED"})
+  void aVmArrivesAsItWasAndIsNeverStarted(Power power) {
+    var drill = new Drill(Drill.hall(1, vm -> vm.withPower(power))).evacuate().pass(30);
+
+    assertThat(status(drill))
+        .returns(VmStatus.State.MOVED, VmStatus::state)
+        .returns(power, VmStatus::power);
+    assertThat(drill.events(Event.Running.class)).hasSize(2).allMatch(Event.Running::paused);
+    assertThat(status(drill).sentBytes() > 1e8).isEqualTo(power == Power.SAVED);
+    assertThat(safeRacks(drill)).contains("r0");
+    assertThat(drill.finish().longestPauseMs()).isZero();
+  }
+
+  @Test
+  void aVmThatNoFilesListIsFoundAndMoved() {
+    var drill = new Drill(Drill.hall(2)).evacuate().pass(30);
+    host(drill, "a0")
+        .hypervisor
+        .boot(Drill.hall(3).site().vms().getLast().withPower(Power.SHUT_OFF));
+
+    assertThat(drill.pass(30).ledger().fleet().get("vm2").host().hall()).isEqualTo(target(drill));
+    assertThat(drill.ledger().fleet().get("vm2").shutOff()).isTrue();
+  }
+
+  @Test
+  void itNeedsNoMemoryAtItsDestination() {
+    World world = Drill.hall(1, vm -> vm.withPower(Power.SAVED));
+    Site site = world.site();
+    Site small =
+        site.withHosts(
+            site.hosts().stream()
+                .map(host ->
+                    host.hall().equals(site.evacuation().from()) ? host : host.withMemory(1 << 20))
+                .toList());
+
+    assertThat(new Drill(world.withSite(small)).evacuate().finish().moved()).isEqualTo(1);
+  }
+
+  @Test
+  void aStartDuringItsCopyMakesTheMoveLive() {
+    var drill =
+        new Drill(Drill.hall(1, vm -> vm.withPower(Power.SAVED)))
+            .evacuate()
+            .untilSeen(Event.Sending.class);
+
+    assertThat(host(drill, "a0").turnAsOwner("vm0", Power.ON)).isTrue();
+
+    assertThat(drill.finish().moved()).isEqualTo(1);
+    assertThat(drill.events(Event.Running.class).getLast().paused()).isFalse();
+    assertThat(kinds(drill))
+        .contains(EventRecord.Kind.STARTED)
+        .doesNotContain(EventRecord.Kind.BLOCKED);
+  }
+
+  @Test
+  void aShutdownDuringItsCopyMakesTheMoveCold() {
+    var drill = new Drill(Drill.hall(1)).evacuate().untilSeen(Event.Sending.class);
+
+    assertThat(host(drill, "a0").turnAsOwner("vm0", Power.SHUT_OFF)).isTrue();
+
+    assertThat(drill.finish().moved()).isEqualTo(1);
+    assertThat(drill.events(Event.Running.class).getLast().paused()).isTrue();
+    assertThat(kinds(drill))
+        .contains(EventRecord.Kind.SHUT_OFF)
+        .doesNotContain(EventRecord.Kind.GONE);
+  }
+
+  @Test
+  void aGroupCommitsWithItsShutOffMemberWhoseBarIsNoPartOfThePause() {
+    var drill = new Drill(Drill.hall(3, vm -> firstOff(Drill.inGroup(vm))));
+
+    Summary summary = drill.evacuate().finish();
+
+    assertThat(summary)
+        .returns(3, Summary::moved)
+        .returns(0, Summary::aborts)
+        .returns(0, Summary::stagedGroups);
+    assertThat(summary.longestPauseMs()).isLessThan(1000 * Delays.BAR_S);
+  }
+
+  @Test
+  void aVmThatIsLeftStaysAndHoldsUpNeitherItsGroupNorItsRack() {
+    World world = Drill.hall(2, vm -> firstOff(Drill.inGroup(vm)));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.pass(5).ask(Command.newBuilder().setLeave(Leave.newBuilder().addVms("vm0")));
+
+    assertThat(safeRacks(drill.evacuate().pass(30))).contains("r0", "r1");
+    assertThat(host(drill, "a0").hypervisor.shutOff()).containsExactly("vm0");
+    assertThat(drill.lookAtRacks().status().racks().shutOff()).containsExactly("vm0 on a0");
+
+    drill.ask(Command.newBuilder().setLeave(Leave.newBuilder().addVms("vm0").setUndo(true)));
+    assertThat(host(drill.pass(30), "a0").hypervisor.shutOff()).isEmpty();
+  }
+
+  @Test
+  void requestsThatLeaveShutOffVmsDoNotMoveThem() {
+    World world = Drill.hall(2, ColdMovesTest::firstOff);
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    drill.simulation.begin(
+        Command.newBuilder().setEvacuate(Evacuate.newBuilder().setLeaveShutOff(true)));
+
+    assertThat(safeRacks(drill.pass(30))).contains("r0", "r1");
+    assertThat(drill.events(Event.Receiving.class))
+        .extracting(Event.Receiving::vm)
+        .containsExactly("vm1");
+  }
+
+  @Test
+  void aDrainMovesItAndItsReturnBringsItBack() {
+    World world = Drill.hall(2, ColdMovesTest::firstOff);
+    var drill = new Drill(world);
+    drill.survey(world.site());
+
+    drill.simulation.begin(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0")));
+    assertThat(host(drill.pass(20), "a0").hypervisor.shutOff()).isEmpty();
+
+    var end = Command.newBuilder();
+    end.getSteerDrainBuilder().setName("a0").setEnd(true);
+    drill.ask(end);
+    var back = Command.newBuilder();
+    back.getMoveBuilder().addVms("vm0").setBack(true);
+    drill.ask(back);
+    assertThat(host(drill.pass(20), "a0").hypervisor.shutOff()).containsExactly("vm0");
+  }
+
+  @Test
+  void aLeftoverNeverPassesForItsVmEvenOnceThatIsDeleted() {
+    World world = Drill.hall(2);
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    host(drill.pass(5), "a2")
+        .hypervisor
+        .boot(world.site().vms().getFirst().withPower(Power.SHUT_OFF));
+    assertThat(safeRacks(drill.pass(25).evacuate().pass(30))).contains("r2");
+
+    host(drill, drill.ledger().fleet().get("vm0").host().name()).shutDown("vm0");
+
+    assertThat(drill.pass(200).lookAtRacks().racks().get(2).reasons().getFirst())
+        .contains("vm0 may be an old definition");
+    assertThat(host(drill, "a2").hypervisor.shutOff()).containsExactly("vm0");
+  }
+
+  @Test
+  void ofTwoDefinitionsThatNothingTellsApartNeitherMovesUntilOneIsStarted() {
+    World world = Drill.hall(2);
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    Vm twice = Drill.hall(3).site().vms().getLast().withPower(Power.SHUT_OFF);
+    host(drill, "a1").hypervisor.boot(twice);
+    host(drill.pass(25), "a2").hypervisor.boot(twice);
+
+    assertThat(safeRacks(drill.pass(25).evacuate().pass(30))).containsExactly("r0");
+
+    host(drill, "a2").turnAsOwner("vm2", Power.ON);
+    assertThat(safeRacks(drill.pass(30))).containsExactly("r0", "r1", "r2");
+    assertThat(host(drill, "a1").hypervisor.shutOff()).containsExactly("vm2");
+  }
+
+  @Test
+  void anOlderAgentIsSentNoShutOffVmAndSendsNone() {
+    List<String> older = new ArrayList<>(List.of("a0", "b0", "b1", "b2"));
+    var drill =
+        new Drill(
+            Drill.hall(2, vm -> vm.withPower(Power.SHUT_OFF)),
+            Spoilt.listings((host, listing) -> asOlder(listing, older.contains(host))));
+
+    assertThat(safeRacks(drill.evacuate().pass(30))).containsExactly("r2");
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons().getFirst()).contains("upgrade it");
+    assertThat(drill.events(Event.Receiving.class)).isEmpty();
+
+    older.removeAll(Set.of("a0", "b1"));
+    drill.fault(Fault.Action.KILL, "a0", 1).fault(Fault.Action.KILL, "b1", 1).pass(60);
+    assertThat(host(drill, "b1").hypervisor.shutOff()).containsExactly("vm0", "vm1");
+  }
+
+  @Test
+  void aCloudsShutOffServerStaysWithItsReason() {
+    var drill =
+        new Drill(Drill.managed(Drill.hall(1, ColdMovesTest::firstOff))).evacuate().pass(30);
+
+    assertThat(drill.lookAtRacks().racks().getFirst().reasons().getFirst())
+        .contains("a control plane manages a0");
+    assertThat(drill.events(Event.Receiving.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void promisesHoldUnderFaults(long seed) {
+    assertThat(new Ordeal(Ordeal.Kind.COLD, seed, Policies.waves(Order.GRAPH)).run().failures())
+        .isEmpty();
+  }
+
+  private static Listing.Builder asOlder(Listing.Builder listing, boolean older) {
+    return older ? listing.clearShutOffGuests().clearTakesShutOff() : listing;
+  }
+
+  private static Vm firstOff(Vm vm) {
+    return vm.name().equals("vm0") ? vm.withPower(Power.SHUT_OFF) : vm;
+  }
+
+  private static String target(Drill drill) {
+    return drill.ledger().fleet().site().evacuation().to();
+  }
+
+  private static SimulatedHost host(Drill drill, String name) {
+    return drill.simulation.halls.host(name);
+  }
+
+  private static VmStatus status(Drill drill) {
+    return drill.look(status -> status.vm("vm0"));
+  }
+
+  private static List<String> safeRacks(Drill drill) {
+    return drill.lookAtRacks().status().racks().safe();
+  }
+
+  private static List<EventRecord.Kind> kinds(Drill drill) {
+    return requireNonNull(drill.ledger().events().after(0, 1000)).stream()
+        .map(EventRecord::getKind)
+        .toList();
+  }
+}
