@@ -8,6 +8,8 @@ import org.slf4j.LoggerFactory;
 import waves.agent.CommandQueues.Command;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.HostFailedException;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.stream.StreamId;
 import waves.control.proto.Attempt;
 import waves.control.proto.Letter;
@@ -18,6 +20,7 @@ abstract sealed class AttemptStream permits Sending, Receiving {
 
   final StreamId id;
   final Machinery host;
+  final Hypervisor hypervisor;
   final Exchange exchange;
 
   private final AtomicBoolean failed = new AtomicBoolean();
@@ -26,6 +29,7 @@ abstract sealed class AttemptStream permits Sending, Receiving {
   AttemptStream(Attempt attempt, Machinery host, String peer) {
     this.id = id(attempt);
     this.host = host;
+    hypervisor = host.hypervisorOf(attempt);
     exchange = new Exchange(host.schedulers(), attempt.getId(), peer);
   }
 
@@ -70,7 +74,9 @@ abstract sealed class AttemptStream permits Sending, Receiving {
       String why = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
       host.loop()
           .post((core, nowS) -> {
-            if (cause instanceof GuestRefusedException) {
+            if (OwnerActedException.explains(cause)) {
+              core.ownerActed(id.attempt(), nowS);
+            } else if (cause instanceof GuestRefusedException) {
               core.refusedGuest(id.attempt());
             } else if (cause instanceof HostFailedException) {
               core.hostAtFault(id.attempt());

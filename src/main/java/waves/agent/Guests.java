@@ -1,8 +1,12 @@
 package waves.agent;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +31,7 @@ import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
+import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Machine;
 import waves.agent.storage.Volumes;
@@ -49,7 +54,6 @@ final class Guests {
 
   private final Machinery machinery;
   private final Hypervisor hypervisor;
-  private final @Nullable Recovery recovery;
   private final Volumes volumes = new Volumes(List.of());
   private final @Nullable DiskServers diskServers;
   private final CephClusters ceph = new CephClusters(ClusterMap::read);
@@ -68,6 +72,7 @@ final class Guests {
   private volatile Set<String> listedAddresses = Set.of();
 
   private volatile List<Forward> listedCephMachines = List.of();
+  private volatile Set<String> listedShutOff = Set.of();
 
   Guests(
       Machinery machinery,
@@ -79,7 +84,6 @@ final class Guests {
     this.autostarts = autostarts;
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
-    this.recovery = hypervisor.capability(Recovery.class).orElse(null);
     this.diskServers =
         hypervisor
             .capability(Storage.class)
@@ -103,18 +107,29 @@ final class Guests {
   private void list(Set<String> moving) {
     commands.aside(
         () -> {
-          List<Guest> seen =
-              hypervisor.guests().stream().map(this::withAddresses).map(this::withDisks).toList();
+          List<Guest> seen = look();
           List<Guest> guests = diskServers == null ? seen : withStorage(diskServers, seen, moving);
           movableDisks.keySet().retainAll(seen.stream().map(Guest::getVm).toList());
           diskWrites.retain(movableDisks.keySet());
-          Listing facts = hostFacts();
+          Listing facts = hostFacts(guests);
           loop.post((core, nowS) -> core.listed(guests, facts, nowS));
         },
         failure -> {
           loop.post((core, nowS) -> core.listed(null, nowS));
           LOG.warn("cannot list the guests cause=\"{}\"", failure.toString());
         });
+  }
+
+  /**
+   * The definitions are listed first, so that a guest that starts meanwhile is among those that
+   * run. One that is shut off meanwhile is at least named by {@link #hostFacts}, which comes last.
+   */
+  private List<Guest> look() throws IOException {
+    Map<String, Guest> byName = new LinkedHashMap<>();
+    for (Hypervisor each : ShutOffGuests.withMover(hypervisor).reversed()) {
+      each.guests().forEach(guest -> byName.put(guest.vm(), withAddresses(each, guest)));
+    }
+    return byName.values().stream().map(this::withDisks).toList();
   }
 
   /** No move waits for the look at the host's own servers. */
@@ -139,6 +154,7 @@ final class Guests {
         () -> {
           if (servers.isOutdated(moving)
               || forwards.isOutdated()
+              || !shutOffNames().equals(listedShutOff)
               || !ceph.machines().equals(listedCephMachines)
               || !Machine.own().addresses().equals(listedAddresses)) {
             loop.post((core, nowS) -> core.disksChanged(nowS));
@@ -148,19 +164,33 @@ final class Guests {
         _ -> watchDisks());
   }
 
-  private Listing hostFacts() throws IOException {
+  private Set<String> shutOffNames() throws IOException {
+    return hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage
+        ? new TreeSet<>(storage.shutOff())
+        : Set.of();
+  }
+
+  /** {@code guests} are those of the same listing. */
+  private Listing hostFacts(List<Guest> guests) throws IOException {
     Listing.Builder facts =
         Listing.newBuilder()
+            .setTakesShutOff(ShutOffGuests.moverOf(hypervisor).isPresent())
             .setTellsNeeds(fitQuestions.tellsNeeds())
             .setTellsClaims(fitQuestions.tellsClaims());
-    if (hypervisor.capability(Storage.class).orElse(null) instanceof Storage storage) {
+    if (hypervisor.capability(Storage.class).isPresent()) {
+      listedShutOff = shutOffNames();
+      Set<String> barred =
+          guests.stream()
+              .filter(guest -> !PausedGuests.isInService(guest))
+              .map(Guest::getVm)
+              .collect(toSet());
       listedAddresses = Machine.own().addresses();
       listedCephMachines = ceph.machines();
       facts
           .addAllServesAt(volumes.ownAddresses())
           .addAllForwards(listedCephMachines)
           .mergeFrom(forwards.forListing())
-          .addAllShutOff(new TreeSet<>(storage.shutOff()));
+          .addAllShutOff(Sets.difference(listedShutOff, barred));
     }
     hypervisor.capability(DiskMoves.class).ifPresent(moves -> facts.mergeFrom(moves.folders()));
     if (hypervisor.capability(HostParts.class).orElse(null) instanceof HostParts parts) {
@@ -188,14 +218,15 @@ final class Guests {
   }
 
   /** A guest is listed even if its addresses or its definition cannot be had. */
-  private Guest withAddresses(waves.agent.hypervisor.Guest guest) {
+  private Guest withAddresses(Hypervisor holder, waves.agent.hypervisor.Guest guest) {
     Guest.Builder listed = toWire(guest).toBuilder();
     try {
-      if (guest.state().isInService() && machinery.monitoring() instanceof Monitoring monitoring) {
+      if (guest.state().isInService()
+          && holder.capability(Monitoring.class).orElse(null) instanceof Monitoring monitoring) {
         monitoring.addresses(guest.vm()).forEach(text -> listed.addAddresses(Addresses.key(text)));
       }
       if (guest.state().isInService()
-          && hypervisor.capability(HostParts.class).orElse(null) instanceof HostParts parts) {
+          && holder.capability(HostParts.class).orElse(null) instanceof HostParts parts) {
         listed.mergeFrom(parts.usedBy(guest.vm()));
       }
     } catch (IOException e) {
@@ -262,7 +293,8 @@ final class Guests {
   }
 
   private List<NetworkCard> cards(Attempt attempt) throws IOException {
-    return machinery.monitoring() instanceof Monitoring monitoring
+    return machinery.hypervisorOf(attempt).capability(Monitoring.class).orElse(null)
+            instanceof Monitoring monitoring
         ? monitoring.cards(attempt.getVm())
         : List.of();
   }
@@ -302,7 +334,8 @@ final class Guests {
             }
           });
     }
-    if (hypervisor.capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
+    if (machinery.hypervisorOf(attempt).capability(ChangeCheck.class).orElse(null)
+        instanceof ChangeCheck check) {
       commands.inOrder(
           attempt.getVm(),
           () -> check.expectSending(attempt.getVm(), attempt.getId()),
@@ -314,11 +347,12 @@ final class Guests {
     commands.inOrder(
         attempt.getVm(),
         () -> {
-          GuestState state = stateOf(attempt.getVm());
+          GuestState state = stateOf(attempt);
           boolean own =
-              state != GuestState.ABSENT && hypervisor.owns(attempt.getVm(), attempt.getId());
+              state != GuestState.ABSENT
+                  && machinery.hypervisorOf(attempt).owns(attempt.getVm(), attempt.getId());
           // A copy that has just died is nobody's, and must not pass for another guest.
-          if (!own && state != GuestState.ABSENT && stateOf(attempt.getVm()) == GuestState.ABSENT) {
+          if (!own && state != GuestState.ABSENT && stateOf(attempt) == GuestState.ABSENT) {
             state = GuestState.ABSENT;
           }
           if (state == GuestState.ABSENT || attempt.getDoubted()) {
@@ -334,7 +368,9 @@ final class Guests {
   }
 
   private void passOnProof(Attempt attempt) throws IOException {
-    if (recovery != null && recovery.neverResumed(attempt.getVm(), attempt.getId())) {
+    if (machinery.hypervisorOf(attempt).capability(Recovery.class).orElse(null)
+            instanceof Recovery recovery
+        && recovery.neverResumed(attempt.getVm(), attempt.getId())) {
       loop.post((core, _) -> core.neverResumed(attempt.getId()));
     }
   }
@@ -351,9 +387,9 @@ final class Guests {
                     vm,
                     attempt.getId(),
                     () -> {
-                      hypervisor.cancel(vm);
+                      machinery.hypervisorOf(attempt).cancel(vm);
                       if (resume) {
-                        hypervisor.resume(vm, attempt.getId());
+                        machinery.hypervisorOf(attempt).resume(vm, attempt.getId());
                       }
                     })
                 .ifPresent(at -> machinery.pauses().resumed(attempt.getId(), at));
@@ -362,7 +398,9 @@ final class Guests {
                 .length(attempt.getId())
                 .ifPresent(pause -> loop.post((core, _) -> core.timed(attempt.getId(), pause)));
           } catch (IOException e) {
-            throw stateOf(vm) == GuestState.ABSENT ? new ForeignCopyException(vm + " is gone") : e;
+            throw stateOf(attempt) == GuestState.ABSENT
+                ? new ForeignCopyException(vm + " is gone")
+                : e;
           }
         });
   }
@@ -375,7 +413,10 @@ final class Guests {
         () -> {
           try {
             var _ =
-                machinery.turn(vm, attempt.getId(), () -> hypervisor.resume(vm, attempt.getId()));
+                machinery.turn(
+                    vm,
+                    attempt.getId(),
+                    () -> machinery.hypervisorOf(attempt).resume(vm, attempt.getId()));
           } catch (ResumeRefusedException refusal) {
             try {
               passOnProof(attempt);
@@ -389,11 +430,16 @@ final class Guests {
 
   void pause(Attempt attempt) {
     carryOut(
-        attempt, "paused a second copy", () -> hypervisor.pause(attempt.getVm(), attempt.getId()));
+        attempt,
+        "paused a second copy",
+        () -> machinery.hypervisorOf(attempt).pause(attempt.getVm(), attempt.getId()));
   }
 
   void destroy(Attempt attempt) {
-    carryOut(attempt, "dropped", () -> hypervisor.destroy(attempt.getVm(), attempt.getId()));
+    carryOut(
+        attempt,
+        "dropped",
+        () -> machinery.hypervisorOf(attempt).destroy(attempt.getVm(), attempt.getId()));
   }
 
   /** {@code mayHaveRun} is said of a guest that has turned back from here. */
@@ -406,7 +452,7 @@ final class Guests {
           if (ending == Ending.LEFT) {
             lateEdits.forward(attempt);
           }
-          settle(attempt.getVm(), attempt.getId(), ending);
+          settle(machinery.hypervisorOf(attempt), attempt.getVm(), attempt.getId(), ending);
           if (attempt.hasDisks()) {
             machinery.diskMoves().settleDisks(attempt, ending, mayHaveRun);
           }
@@ -422,34 +468,40 @@ final class Guests {
         });
   }
 
-  private void settle(String vm, long attempt, Ending ending) throws IOException {
-    hypervisor.settle(vm, attempt, ending);
+  private void settle(Hypervisor holder, String vm, long attempt, Ending ending)
+      throws IOException {
+    holder.settle(vm, attempt, ending);
     if (ending == Ending.STAYED || ending == Ending.ARRIVED) {
       var _ = autostarts.follow(vm);
     }
   }
 
   /** The log no longer waits for this, so it is repeated from here. */
-  void settleArrival(String vm, long attempt) {
+  void settleArrival(Hypervisor holder, String vm, long attempt) {
     commands.inOrder(
         vm,
-        () -> settle(vm, attempt, Ending.ARRIVED),
+        () -> settle(holder, vm, attempt, Ending.ARRIVED),
         failure -> {
           LOG.warn("not settled vm={} attempt={} cause=\"{}\"", vm, attempt, failure.toString());
-          machinery.later(() -> settleArrival(vm, attempt));
+          machinery.later(() -> settleArrival(holder, vm, attempt));
         });
   }
 
   void settleEarlierArrivals() {
     commands.aside(
         () -> {
-          Map<String, Long> arrivals = recovery == null ? Map.of() : recovery.unsettledArrivals();
-          loop.post((core, _) ->
-              arrivals.forEach((vm, attempt) -> {
-                if (core.hasLanded(vm, attempt)) {
-                  settleArrival(vm, attempt);
-                }
-              }));
+          for (Hypervisor holder : ShutOffGuests.withMover(hypervisor)) {
+            Map<String, Long> arrivals =
+                holder.capability(Recovery.class).orElse(null) instanceof Recovery recovery
+                    ? recovery.unsettledArrivals()
+                    : Map.of();
+            loop.post((core, _) ->
+                arrivals.forEach((vm, attempt) -> {
+                  if (core.hasLanded(vm, attempt)) {
+                    settleArrival(holder, vm, attempt);
+                  }
+                }));
+          }
           adoptOwedAutostarts();
         },
         _ -> machinery.later(this::settleEarlierArrivals));
@@ -505,10 +557,11 @@ final class Guests {
     loop.post((core, nowS) -> core.inspected(attempt.getId(), holding, nowS));
   }
 
-  /** To an attempt, a guest that its owner has paused is as good as running: no copy to touch. */
-  private GuestState stateOf(String vm) throws IOException {
-    return hypervisor
-        .guest(vm)
+  /** To an attempt, a guest that its owner has paused or shut off is as good as running. */
+  private GuestState stateOf(Attempt attempt) throws IOException {
+    return machinery
+        .hypervisorOf(attempt)
+        .guest(attempt.getVm())
         .map(guest -> guest.state().isInService() ? GuestState.RUNNING : toWire(guest).getState())
         .orElse(GuestState.ABSENT);
   }
@@ -522,9 +575,11 @@ final class Guests {
         .setVcpus(guest.vcpus())
         .setObstacle(guest.obstacle())
         .setPausedByOwner(guest.state() == waves.agent.hypervisor.Guest.State.PAUSED)
+        .setShutOff(guest.state().isShutOff())
+        .setSaved(guest.state() == waves.agent.hypervisor.Guest.State.SAVED)
         .setState(
             switch (guest.state()) {
-              case RUNNING -> GuestState.RUNNING;
+              case RUNNING, SHUT_OFF, SAVED -> GuestState.RUNNING;
               case PAUSED, STOPPED, RECEIVED -> GuestState.PAUSED;
               case RECEIVING -> GuestState.INCOMING;
               case UNDRIVEN -> GuestState.UNKNOWN;

@@ -21,6 +21,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.reference.Indexer;
 import waves.agent.stream.Route;
 import waves.agent.stream.StreamServer;
@@ -461,17 +462,17 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public void landed(Attempt attempt) {
     lateEdits.landed(attempt);
-    guests.settleArrival(attempt.getVm(), attempt.getId());
+    guests.settleArrival(machinery.hypervisorOf(attempt), attempt.getVm(), attempt.getId());
   }
 
   @Override
   public void joined() {
     seeds.joined();
     guests.settleEarlierArrivals();
-    machinery
-        .hypervisor()
-        .capability(Leftovers.class)
-        .ifPresent(driver -> new ForgottenArrivals(driver, machinery, autostarts).clear());
+    for (Hypervisor each : ShutOffGuests.withMover(machinery.hypervisor())) {
+      each.capability(Leftovers.class)
+          .ifPresent(driver -> new ForgottenArrivals(driver, machinery, autostarts).clear());
+    }
     watches.add(autostarts.watch());
   }
 

@@ -42,7 +42,7 @@ final class LateEditRelay {
   /** At the source. It waits, and only logs a failure. */
   void forward(Attempt attempt) {
     try {
-      if (machinery.hypervisor().capability(LateEdits.class).orElse(null)
+      if (machinery.hypervisorOf(attempt).capability(LateEdits.class).orElse(null)
           instanceof LateEdits edits) {
         edits.forwardEdit(attempt.getVm(), attempt.getId(), edit -> deliver(attempt, edit));
       }
@@ -83,7 +83,7 @@ final class LateEditRelay {
       }
     } else if (justLanded.get(letter.getAttempt()) instanceof Attempt attempt
         && attempt.getSource().equals(letter.getHost())
-        && machinery.hypervisor().capability(LateEdits.class).orElse(null)
+        && machinery.hypervisorOf(attempt).capability(LateEdits.class).orElse(null)
             instanceof LateEdits edits) {
       machinery
           .commands()

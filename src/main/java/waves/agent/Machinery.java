@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.ShutOffGuests;
+import waves.control.proto.Attempt;
 
 /** What every effect works with: it queues calls to the hypervisor, and answers on the loop. */
 record Machinery(
@@ -19,6 +21,11 @@ record Machinery(
     Uplink schedulers,
     PauseTimes pauses) {
   private static final int AGAIN_S = 2;
+
+  /** The one that carries out an attempt. The leader gives a host only the kinds that it takes. */
+  Hypervisor hypervisorOf(Attempt attempt) {
+    return attempt.getShutOff() ? ShutOffGuests.moverOf(hypervisor).orElseThrow() : hypervisor;
+  }
 
   /** Only a host that has listed disk folders is given disks to move. */
   DiskMoves diskMoves() {

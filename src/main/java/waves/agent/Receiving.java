@@ -78,14 +78,13 @@ final class Receiving extends AttemptStream {
 
   private void prepare() throws IOException {
     Inflow copies = disks == null ? null : disks.open();
-    Optional<Handshake> handshake = host.hypervisor().capability(Handshake.class);
+    Optional<Handshake> handshake = hypervisor.capability(Handshake.class);
     if (handshake.isPresent()) {
       exchange.offer(handshake.get().prepare(id.vm(), id.attempt(), exchange.await()));
     }
     long bootBytes = attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
-    WritableByteChannel channel =
-        host.hypervisor().startReceiving(id.vm(), id.attempt(), bootBytes);
-    if (host.hypervisor().capability(References.class).orElse(null) instanceof References own) {
+    WritableByteChannel channel = hypervisor.startReceiving(id.vm(), id.attempt(), bootBytes);
+    if (hypervisor.capability(References.class).orElse(null) instanceof References own) {
       channel = new Rebuilder(channel, new BlockFetcher(own, id.vm(), stage, this::note));
     }
     if (copies != null) {
@@ -94,7 +93,7 @@ final class Receiving extends AttemptStream {
     }
     IncomingStream open =
         streams.expect(
-            id, attempt.getSource(), channel, Codecs.of(host.hypervisor(), id.vm()), this::failed);
+            id, attempt.getSource(), channel, Codecs.of(hypervisor, id.vm()), this::failed);
     stream = open;
     if (isClosed()) {
       open.close();
@@ -104,7 +103,7 @@ final class Receiving extends AttemptStream {
     host.commands()
         .aside(
             () -> {
-              host.hypervisor().awaitFullState(id.vm());
+              hypervisor.awaitFullState(id.vm());
               if (copies != null) {
                 copies.awaitWhole();
               }

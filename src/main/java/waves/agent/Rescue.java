@@ -22,6 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuProcess;
 
@@ -129,9 +130,12 @@ public final class Rescue {
   }
 
   /** Returns whether nothing is left to try. */
-  private static boolean resume(Hypervisor hypervisor, String vm, long attempt, Tickets tickets) {
+  private static boolean resume(Hypervisor host, String vm, long attempt, Tickets tickets) {
     try {
-      if (hypervisor.owns(vm, attempt)) {
+      for (Hypervisor hypervisor : ShutOffGuests.withMover(host)) {
+        if (!hypervisor.owns(vm, attempt)) {
+          continue;
+        }
         hypervisor.cancel(vm);
         Instant began = Instant.now();
         hypervisor.resume(vm, attempt);

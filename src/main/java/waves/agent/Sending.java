@@ -17,7 +17,6 @@ import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
-import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.stream.OutgoingStream;
@@ -59,9 +58,9 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
             ? new DiskSending(host, attempt.getDisks(), attempt.getId(), () -> {}, this::failed)
             : null;
     references =
-        host.hypervisor()
+        hypervisor
             .capability(References.class)
-            .map(own -> new Referring(own, host.hypervisor()::guest, attempt, stream, settings));
+            .map(own -> new Referring(own, hypervisor::guest, attempt, stream, settings));
   }
 
   void lease(List<Lane> lanes, double untilS) {
@@ -91,10 +90,9 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     } else if (exchange.received(letter) && !described) {
       described = true;
       inOrder(() -> {
-        Handshake handshake =
-            host.hypervisor().capability(Handshake.class).orElseThrow(this::otherKind);
+        Handshake handshake = hypervisor.capability(Handshake.class).orElseThrow(this::otherKind);
         if (booking != 0) {
-          host.hypervisor()
+          hypervisor
               .capability(Bookings.class)
               .orElseThrow(this::otherKind)
               .take(id.vm(), booking, id.attempt());
@@ -108,7 +106,6 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     started = true;
     boolean asked = described;
     inOrder(() -> {
-      Hypervisor hypervisor = host.hypervisor();
       Optional<Handshake> handshake = hypervisor.capability(Handshake.class);
       if (handshake.isPresent() && !asked) {
         throw otherKind();
@@ -146,7 +143,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   }
 
   void expectThrottle() {
-    inOrder(() -> host.hypervisor().expectThrottle(id.vm()));
+    inOrder(() -> hypervisor.expectThrottle(id.vm()));
   }
 
   void poll() {
@@ -155,7 +152,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       return;
     }
     inOrder(() -> {
-      var copied = host.hypervisor().progress(id.vm());
+      var copied = hypervisor.progress(id.vm());
       idle = copied.idle();
       stream.expect(
           copied.remainingBytes()
@@ -174,7 +171,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   }
 
   void throttle(double share) {
-    inOrder(() -> host.hypervisor().throttle(id.vm(), 100 * share));
+    inOrder(() -> hypervisor.throttle(id.vm(), 100 * share));
   }
 
   void stop() {
@@ -193,13 +190,13 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       return;
     }
     if (idle) {
-      host.hypervisor().stopAndFinish(id.vm());
+      hypervisor.stopAndFinish(id.vm());
       return;
     }
     // The answer may be lost with the attachment.
     host.pauses().stopped(id.attempt(), Instant.now());
     try {
-      host.turn(id.vm(), id.attempt(), () -> host.hypervisor().stopAndFinish(id.vm()))
+      host.turn(id.vm(), id.attempt(), () -> hypervisor.stopAndFinish(id.vm()))
           .ifPresent(at -> host.pauses().stopped(id.attempt(), at));
     } catch (StopRefusedException e) {
       retractPause();
@@ -244,7 +241,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   /** The attempt may become {@code READY} only if nobody has changed the guest in its pause. */
   @Override
   public void confirmed() {
-    if (host.hypervisor().capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
+    if (hypervisor.capability(ChangeCheck.class).orElse(null) instanceof ChangeCheck check) {
       inOrder(() -> {
         check.requireUnchanged(id.vm(), id.attempt());
         passOnConfirmation();

@@ -50,6 +50,10 @@ public record Guest(
     RUNNING,
     /** Its owner has paused it. It is the guest itself, and no copy that a migration has left. */
     PAUSED,
+    /** It has no process, and its owner can start it. See {@link ShutOffGuests}. */
+    SHUT_OFF,
+    /** The same, and its next start restores the memory that it had when it was saved. */
+    SAVED,
     /** It has run here, and is whole, but a move, a disk error or a crash has stopped it. */
     STOPPED,
     /** Part of its state has arrived. It cannot run. */
@@ -61,7 +65,11 @@ public record Guest(
 
     /** Whether it is the guest itself, in the state that its owner wants. Only such a one moves. */
     public boolean isInService() {
-      return this == RUNNING || this == PAUSED;
+      return this == RUNNING || this == PAUSED || isShutOff();
+    }
+
+    public boolean isShutOff() {
+      return this == SHUT_OFF || this == SAVED;
     }
   }
 }

@@ -18,7 +18,7 @@ public interface Storage extends Capability {
    */
   record Opened(List<Disk> disks, List<String> files) {}
 
-  /** Of a running guest. It is asked at each listing. */
+  /** Of a guest that runs or is shut off. It is asked at each listing. */
   Opened opened(String vm) throws IOException;
 
   /** How a guest logs in to the Ceph cluster of one of its RBD disks, if that is known. */

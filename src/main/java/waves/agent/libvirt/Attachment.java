@@ -38,6 +38,7 @@ final class Attachment implements Closeable {
   final Notes notes;
   final Offers offers;
   final StateFiles stateFiles;
+  final StatePlaces statePlaces;
   final NvramFiles nvramFiles;
   final KeptDefinitions keptDefinitions;
   final Ownership ownership = new Ownership(this);
@@ -82,6 +83,7 @@ final class Attachment implements Closeable {
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
     Path lasting = lasting(folder);
+    statePlaces = new StatePlaces(Places.root(folder));
     nvramFiles = new NvramFiles(notes, stateFiles, lasting);
     keptDefinitions = new KeptDefinitions(lasting, folder);
     offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
 /**
- * What a running guest needs of a destination's processor.
+ * What a guest needs of a destination's processor.
  *
  * @param type such as {@code kvm}
  * @param xml its model and features, without its topology; empty if libvirt names no model
@@ -35,7 +35,20 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
   private static final String ONLY_IF_ASKED = "invtsc";
 
   static Cpu of(Libvirt libvirt, Domain domain) throws IOException {
-    Element root = parse(libvirt.xml(domain, 0));
+    if (domain.isActive()) {
+      return of(libvirt, parse(libvirt.xml(domain, 0)));
+    } else if (libvirt.hasSavedImage(domain)) {
+      return of(libvirt, parse(SavedImage.definition(libvirt, domain)));
+    }
+    // A boot takes what its host has, so only a model that this host could give in full counts.
+    Element stored = parse(libvirt.xml(domain, 0));
+    Cpu named = of(libvirt, stored);
+    return isLikeHost(stored) || named.objection(libvirt, new Abilities(libvirt)).isPresent()
+        ? new Cpu(named.type, named.arch, named.machine, "")
+        : named;
+  }
+
+  private static Cpu of(Libvirt libvirt, Element root) throws IOException {
     Platform platform = Platform.of(root);
     Element cpu = child(root, "cpu");
     Map<String, String> features = new LinkedHashMap<>();
@@ -71,16 +84,18 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
 
   @Override
   public Optional<String> objection(Host host) throws IOException {
+    return objection(host.libvirt(), host.abilities());
+  }
+
+  private Optional<String> objection(Libvirt libvirt, Abilities abilities) throws IOException {
     String asked = "run a %s guest of machine %s".formatted(type, machine);
     var platform = new Platform(type, arch, machine);
     try {
-      var _ = host.abilities().of(platform);
+      var _ = abilities.of(platform);
       if (!xml.isEmpty()) {
         asked = "give the same CPU";
-        host.libvirt()
-            .call(
-                Procedure.COMPARE_CPU,
-                platform.arguments().string(xml).integer(FAIL_IF_INCOMPATIBLE));
+        libvirt.call(
+            Procedure.COMPARE_CPU, platform.arguments().string(xml).integer(FAIL_IF_INCOMPATIBLE));
       }
       return Optional.empty();
     } catch (Refused e) {

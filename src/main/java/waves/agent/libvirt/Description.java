@@ -32,6 +32,11 @@ record Description(
   @SuppressWarnings("ArrayRecordComponent")
   record Answer(byte[] cookie, String digest) {}
 
+  /** Only a running guest's description comes from libvirt's Begin, which gives a cookie. */
+  boolean ofShutOffGuest() {
+    return begun.cookie().length == 0;
+  }
+
   /** Leaves out the balloon's size, which a guest may change at any time. */
   static String liveDigest(String xml) {
     return digest(Mark.strip(xml).replaceFirst("<currentMemory[^/]*/", ""));

@@ -84,7 +84,9 @@ final class DomainDisks {
   }
 
   static List<Element> elements(Element domain) {
-    return children(child(domain, "devices"), "disk");
+    return children(child(domain, "devices"), "disk").stream()
+        .filter(disk -> !Bar.is(disk))
+        .toList();
   }
 
   static List<Disk> imagesOf(Element disk) {

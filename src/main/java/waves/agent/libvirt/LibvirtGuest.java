@@ -387,7 +387,8 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   waves.control.proto.Guest usedParts() throws IOException {
-    Element definition = Xml.parse(client().xml(requireInService(), 0));
+    Element definition =
+        Xml.parse(client().xml(active() == null ? defined() : requireInService(), 0));
     var used = waves.control.proto.Guest.newBuilder();
     used.setHasLocalState(StateFiles.anyIsLocal(definition, attachment.host(client()).places()));
     Cards.vlans(definition).ifPresent(used::setVlans);
@@ -409,9 +410,7 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   Storage.Opened opened() throws IOException {
-    if (!(active() instanceof Domain domain)) {
-      throw new IOException(vm + " does not run");
-    }
+    Domain domain = defined();
     Element xml = Xml.parse(client().xml(domain, 0));
     List<Disk> disks = disksOf(xml);
     if (Xml.child(Xml.child(xml, "os"), "nvram") instanceof Element nvram
@@ -420,7 +419,7 @@ final class LibvirtGuest implements DrivenGuest {
     }
     // Its next boot needs the disks of its stored definition, which does not name their backing
     // images.
-    Set<Disk> open = Set.copyOf(disks);
+    Set<Disk> open = domain.isActive() ? Set.copyOf(disks) : Set.of();
     Element next = Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE));
     for (Disk disk : DomainDisks.asFarAsKnown(next, client())) {
       if (!open.contains(disk)) {
@@ -429,7 +428,7 @@ final class LibvirtGuest implements DrivenGuest {
     }
     List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
     files.addAll(DomainDisks.filesToStart(next));
-    if (Xml.child(xml, "memoryBacking") != null) {
+    if (domain.isActive() && Xml.child(xml, "memoryBacking") != null) {
       files.addAll(memoryPaths(domain));
     }
     return new Storage.Opened(
@@ -556,7 +555,7 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private Map<Disk, RbdImage> rbdImages(int xmlFlags) throws IOException {
-    return active() instanceof Domain domain
+    return client().find(vm).orElse(null) instanceof Domain domain
         ? new RbdDisks(client()).of(Xml.parse(client().xml(domain, xmlFlags)))
         : new HashMap<>();
   }
@@ -1142,6 +1141,10 @@ final class LibvirtGuest implements DrivenGuest {
               + " server unpause`, or wake it");
     }
     return idle.obstacle(client().monitor(domain));
+  }
+
+  private Domain defined() throws IOException {
+    return client().find(vm).orElseThrow(() -> new IOException(vm + " is not here"));
   }
 
   private @Nullable Domain active() throws IOException {

@@ -36,10 +36,12 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
+import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
@@ -59,7 +61,9 @@ import waves.control.proto.SetAside;
 import waves.site.Dedicated;
 import waves.site.Json;
 
-/** The domains of one libvirt daemon. One that is only defined is no guest. */
+/**
+ * The domains of one libvirt daemon. Those that are only defined are its {@link ShutOffMover}'s.
+ */
 final class LibvirtHost extends DrivenHost
     implements Bookings,
         HostParts,
@@ -69,6 +73,7 @@ final class LibvirtHost extends DrivenHost
         Autostarts,
         LateEdits,
         Leftovers,
+        ShutOffGuests,
         QemuDiskMoves.Qemus {
   private static final Logger LOG = LoggerFactory.getLogger(LibvirtHost.class);
 
@@ -79,6 +84,7 @@ final class LibvirtHost extends DrivenHost
   private final UndrivenGuests undriven;
   private final QemuDiskMoves diskMoves;
   private final References references;
+  private final ShutOffMover mover;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
   private final Thread atExit = new Thread(this::dropUnconfirmed);
   private volatile Set<Domain> started = Set.of();
@@ -87,6 +93,7 @@ final class LibvirtHost extends DrivenHost
     this.attachment = attachment;
     this.undriven = undriven;
     diskMoves = new QemuDiskMoves(attachment.diskFolders, waivers, this);
+    mover = new ShutOffMover(attachment, diskMoves, this);
     references =
         new QemuReferences(
             attachment.diskFolders, attachment.folder, vm -> of(vm).chains(), RecordedPages::new);
@@ -98,7 +105,11 @@ final class LibvirtHost extends DrivenHost
     try {
       attachment.notes.inherit(attachment.daemon);
       attachment.daemon.subscribe(
-          LibvirtGuest.EVENTS, (domain, event) -> host.of(domain.name()).heard(domain, event));
+          LibvirtGuest.EVENTS,
+          (domain, event) -> {
+            host.of(domain.name()).heard(domain, event);
+            host.mover.heardQemuOf(domain.name());
+          });
       for (QemuProcess qemu : undriven.processes()) {
         qemu.vm().ifPresent(vm -> host.of(vm).catchUp(qemu));
       }
@@ -130,7 +141,8 @@ final class LibvirtHost extends DrivenHost
     Optional<String> objection = attachment.daemon.objection();
     List<Guest> found = new ArrayList<>();
     for (Domain domain : attachment.daemon.active()) {
-      if (!Set.of(NvramFiles.HELPER, Ownership.HELPER).contains(domain.name())) {
+      if (!Set.of(NvramFiles.HELPER, Ownership.HELPER).contains(domain.name())
+          && !SavedImage.isStandIn(attachment.daemon, domain)) {
         examine(domain.name(), objection).ifPresent(found::add);
       }
     }
@@ -186,10 +198,11 @@ final class LibvirtHost extends DrivenHost
     Map<Requirement, List<String>> found = new LinkedHashMap<>();
     try (Libvirt libvirt = attachment.connect()) {
       Need.Host host = attachment.host(libvirt);
-      for (Domain domain : libvirt.active()) {
+      for (Domain domain : libvirt.all()) {
         try {
-          if (libvirt.state(domain).isUnfinished()
-              || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0) {
+          if (domain.isActive()
+              && (libvirt.state(domain).isUnfinished()
+                  || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0)) {
             continue; // libvirt would hold back its definition.
           }
           for (Need need : new Needs(host, domain).forSurvey()) {
@@ -272,6 +285,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public Dedicated offered() throws IOException {
     return Topology.OWN.offered();
+  }
+
+  @Override
+  public Hypervisor mover() {
+    return mover;
   }
 
   @Override

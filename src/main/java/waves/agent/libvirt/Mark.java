@@ -15,7 +15,11 @@ enum Mark {
   /** In the stored definition, so it outlives a reboot. See {@link Definitions}. */
   MOVE("urn:waves:move", 2),
   /** In a source's stored definition. See {@link NvramFiles#expectDeparture}. */
-  NVRAM("urn:waves:nvram", 2);
+  NVRAM("urn:waves:nvram", 2),
+  /** In the stored definition of a guest that moves while shut off. See {@link ShutOffLabel}. */
+  SHUT_OFF("urn:waves:shutoff", 2),
+  /** In the live domain that {@link SavedImage#saveStandIn} starts. */
+  STAND_IN("urn:waves:standin", 1);
 
   private static final int ELEMENT = 2;
   private static final String PREFIX = "waves";
@@ -37,9 +41,9 @@ enum Mark {
     this.scope = scope;
   }
 
-  /** A domain's XML as it would be with no mark and no {@link Fence}. */
+  /** A domain's XML as it would be with no mark, no {@link Fence} and no {@link Bar}. */
   static String strip(String xml) {
-    return EMPTY.matcher(ANY.matcher(Fence.strip(xml)).replaceAll("")).replaceAll("");
+    return EMPTY.matcher(ANY.matcher(Bar.strip(Fence.strip(xml))).replaceAll("")).replaceAll("");
   }
 
   /** Its text, if the domain has it. */

@@ -70,7 +70,9 @@ record Needs(Need.Host source, Domain domain) {
           .forEach(disk -> disk.getParentNode().removeChild(disk));
     }
     Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
-    needs.addAll(ofItsHardware());
+    if (domain.isActive()) {
+      needs.addAll(ofItsHardware());
+    }
     novasPool.ifPresent(needs::add);
     if (Offer.isNeededFor(definitions.getFirst())) {
       // Its control plane provides the rest once the move is booked, but for a local config drive.

@@ -60,6 +60,14 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
    */
   void expectDeparture(Domain domain, long attempt, Need.Host host, List<String> theirs)
       throws IOException {
+    if (!theirs.isEmpty()
+        && !ifLocal(Xml.parse(host.libvirt().xml(domain, 0)), host.places()).equals(theirs)) {
+      expectDeparture(domain, attempt, host);
+    }
+  }
+
+  /** At a source whose destination is known to have a file of its own, if this one is local. */
+  void expectDeparture(Domain domain, long attempt, Need.Host host) throws IOException {
     Libvirt libvirt = host.libvirt();
     Element live = Xml.parse(libvirt.xml(domain, 0));
     List<String> ours = ifLocal(live, host.places());
@@ -67,8 +75,6 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
     Element os = Xml.child(live, "os");
     String template = Xml.attribute(os, "nvram", "template");
     if (!ours.isEmpty()
-        && !theirs.isEmpty()
-        && !ours.equals(theirs)
         && template.startsWith("/")
         && List.of("", image.format()).contains(Xml.attribute(os, "nvram", "templateFormat"))) {
       var spare = new Spare(attempt, image.name(), ours.getFirst(), template);

@@ -12,7 +12,10 @@ public record Packet(int program, int procedure, int type, int serial, int statu
   static final int CALL = 0;
   static final int REPLY = 1;
   static final int EVENT = 2;
+  static final int STREAM = 3;
   static final int OK = 0;
+  static final int ERROR = 1;
+  static final int MORE = 2;
 
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 7 * Integer.BYTES;

@@ -232,10 +232,11 @@ final class Reception {
             vm, "its source has not said what " + disk.words() + " is");
       }
     }
-    if (SharedFiles.of(host, live, path -> relocation.isCopy(Disk.file(path, false)))
-            .undeclared()
-            .orElse(null)
-        instanceof String why) {
+    if (!description.ofShutOffGuest()
+        && SharedFiles.of(host, live, path -> relocation.isCopy(Disk.file(path, false)))
+                .undeclared()
+                .orElse(null)
+            instanceof String why) {
       throw GuestRefusedException.because(vm, "its " + why);
     }
   }
@@ -282,7 +283,7 @@ final class Reception {
   }
 
   /** Returns it as it fits this host. Empty stands for the live domain. */
-  private Element admit(String text) throws IOException {
+  Element admit(String text) throws IOException {
     Element xml =
         relocation.admit(Mark.strip(text.isEmpty() ? description.begun().xml() : text), check);
     if (!Xml.uuid(xml).equals(expected.uuid())) {

@@ -9,6 +9,8 @@ final class Refused extends IOException {
   static final int SYSTEM_ERROR = 38;
   static final int UNKNOWN_CALL = 39;
   static final int NO_DOMAIN = 42;
+  static final int NO_POOL = 49;
+  static final int NO_VOLUME = 50;
   static final int TIMED_OUT = 68;
   static final int NO_METADATA = 80;
 

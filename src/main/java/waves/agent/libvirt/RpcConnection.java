@@ -39,6 +39,51 @@ final class RpcConnection implements Closeable {
     Thread.startVirtualThread(this::listen);
   }
 
+  /** The data that follows a call. To close it before its {@link #finish} gives it up. */
+  final class Upload implements Closeable {
+    private final Packet call;
+    private final CompletableFuture<Packet> end = new CompletableFuture<>();
+
+    private Upload(Packet call) {
+      this.call = call;
+      awaited.put(call.serial(), end);
+    }
+
+    void send(byte[] piece) throws IOException {
+      if (end.isDone()) {
+        var _ = await(end, Duration.ZERO); // libvirt has said why it takes no more.
+      }
+      send(Packet.MORE, piece);
+    }
+
+    /** Completes once libvirt has written everything. */
+    CompletableFuture<Packet> finish() throws IOException {
+      send(Packet.OK, new byte[0]);
+      return end;
+    }
+
+    private void send(int status, byte[] body) throws IOException {
+      synchronized (RpcConnection.this) {
+        new Packet(call.program(), call.procedure(), Packet.STREAM, call.serial(), status, body)
+            .write(socket);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (!end.isDone() && isOpen()) {
+        send(Packet.ERROR, new byte[0]);
+      }
+    }
+  }
+
+  /** Makes a call that is followed by data. */
+  Upload upload(Procedure procedure, XdrWriter arguments, Duration patience) throws IOException {
+    CompletableFuture<Packet> reply = send(procedure, arguments);
+    var _ = await(reply, patience);
+    return new Upload(reply.join());
+  }
+
   /** Completes with the reply, or exceptionally if the connection ends first. */
   synchronized CompletableFuture<Packet> send(Procedure procedure, XdrWriter arguments) {
     var reply = new CompletableFuture<Packet>();
@@ -101,7 +146,7 @@ final class RpcConnection implements Closeable {
     try (var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket)))) {
       while (true) {
         Packet packet = Packet.read(in);
-        if (packet.type() == Packet.REPLY
+        if ((packet.type() == Packet.REPLY || packet.type() == Packet.STREAM)
             && awaited.remove(packet.serial()) instanceof CompletableFuture<Packet> reply) {
           reply.complete(packet);
         } else if (packet.type() == Packet.EVENT) {

@@ -47,6 +47,11 @@ public final class XdrReader {
     return integer() == 0 ? "" : string();
   }
 
+  /** All that is left, to be passed on as it is. */
+  byte[] remaining() throws IOException {
+    return in.readAllBytes();
+  }
+
   Domain domain() throws IOException {
     return new Domain(string(), new UUID(hyper(), hyper()), integer());
   }

@@ -39,6 +39,12 @@ final class XdrWriter {
     return opaque(text.getBytes(UTF_8));
   }
 
+  /** What is in XDR already. */
+  XdrWriter encoded(byte[] bytes) {
+    out.write(bytes);
+    return this;
+  }
+
   XdrWriter optional(@Nullable String text) {
     return text == null ? integer(0) : integer(1).string(text);
   }

@@ -1,0 +1,171 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.w3c.dom.Element;
+import waves.agent.hypervisor.OwnerActedException;
+import waves.agent.storage.Disk;
+
+/**
+ * What a domain that does not run would take to another host, and would need there.
+ *
+ * @param savedXml the definition in its saved image, or empty if it has none
+ * @param definitions the one that its next start would use, and then the stored one
+ */
+record ShutOffDomain(
+    Need.Host host,
+    ShutOffCustody custody,
+    Definition definition,
+    String savedXml,
+    List<Element> definitions) {
+  static ShutOffDomain read(Need.Host host, ShutOffCustody custody) throws IOException {
+    Definition stored = new Definitions(host.libvirt()).read(custody.domain());
+    if (stored.xml().isEmpty()) {
+      throw new OwnerActedException(custody.domain().name() + " is no longer defined");
+    }
+    String saved = custody.image().exists() ? custody.image().xml() : "";
+    Element parsed = Xml.parse(stored.xml());
+    return new ShutOffDomain(
+        host, custody, stored, saved, List.of(saved.isEmpty() ? parsed : Xml.parse(saved), parsed));
+  }
+
+  Domain domain() {
+    return custody.domain();
+  }
+
+  Path imageFile() {
+    return custody.image().file();
+  }
+
+  List<Path> places() {
+    return custody.state().of(definitions);
+  }
+
+  /** The indexes of the places that other hosts do not reach. */
+  List<Integer> carried(List<Path> places) {
+    return IntStream.range(0, places.size())
+        .filter(index -> isThisHostsOwn(host, places.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  static boolean isThisHostsOwn(Need.Host host, Path place) {
+    String path = LibvirtFiles.text(place);
+    return SharedFiles.isFile(path) && !host.places().isShared(path);
+  }
+
+  List<StatePlaces.File> files() throws IOException {
+    List<Path> places = places();
+    return StatePlaces.filesAt(places, carried(places));
+  }
+
+  /** What its attempt's stream would carry beside its disks. */
+  long stateBytes() throws IOException {
+    return savedBytes() + files().stream().mapToLong(StatePlaces.File::bytes).sum();
+  }
+
+  long savedBytes() throws IOException {
+    return savedXml.isEmpty() ? 0 : Files.size(imageFile());
+  }
+
+  /** Why it cannot move to any host, if so. */
+  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody) throws IOException {
+    Optional<Bar> bar = custody.bar();
+    return bar.isPresent() ? bar.map(Bar::advice) : read(host, custody).obstacle();
+  }
+
+  private Optional<String> obstacle() throws IOException {
+    Libvirt libvirt = host.libvirt();
+    if (libvirt.objection().orElse(null) instanceof String objection) {
+      return Optional.of("it is under " + objection);
+    } else if (new Definitions(libvirt).label(domain()).isPresent()) {
+      return Optional.of(
+          "a live migration left its definition here, and it may have been started on another host"
+              + " since. Start it here once, or undefine it here");
+    } else if (libvirt.call(Procedure.COUNT_SNAPSHOTS, Libvirt.on(domain()).integer(0)).integer()
+        > 0) {
+      return Optional.of(
+          "it is shut off and has snapshots, whose records would be left behind; it can move once"
+              + " they are deleted");
+    }
+    try {
+      if (Offer.isNeededFor(definitions.getLast())) {
+        return Optional.of(
+            "it is shut off, and Nova defines it anew at each start, so only Nova can move it: run"
+                + " `openstack server migrate`");
+      } else if (!savedXml.isEmpty() && !isThisHostsOwn(host, imageFile())) {
+        return Optional.of(
+            "its saved image is on shared storage, where the move could not keep one host from"
+                + " restoring it. Start it, or run `virsh managedsave-remove`");
+      } else if (images().stream().anyMatch(disk -> host.diskFolders().isLocal(disk.name()))) {
+        return Optional.of(
+            "it is shut off and has local disks, which only a running guest's move copies: start"
+                + " it");
+      }
+      var _ = stateBytes();
+      return Optional.empty();
+    } catch (AccessDeniedException | NoSuchFileException hidden) {
+      return Optional.of(
+          "the agent cannot read its %s: give it the capability CAP_DAC_READ_SEARCH"
+              .formatted(hidden.getFile()));
+    }
+  }
+
+  /** {@code copied} tells the images that the attempt copies, by their paths. */
+  ShutOffDescription describe(Predicate<String> copied) throws IOException {
+    List<Path> places = places();
+    List<Integer> carried = carried(places);
+    Set<Need> needs = new LinkedHashSet<>();
+    for (Disk disk : images()) {
+      if (!copied.test(DomainDisks.asFarAsKnown(disk, host.libvirt()).name())) {
+        needs.add(SameVolume.of(disk, host));
+      }
+    }
+    for (Path place : places) {
+      if (!isThisHostsOwn(host, place) && !Files.notExists(place)) {
+        needs.add(SameVolume.of(Disk.file(LibvirtFiles.text(place), false), host));
+      }
+    }
+    for (Element definition : definitions) {
+      needs.addAll(ListenAddress.of(definition));
+      needs.addAll(Resource.of(definition));
+    }
+    var guest =
+        new Description(
+            new Phases.Begun(new byte[0], savedXml.isEmpty() ? definition.xml() : savedXml),
+            Cpu.of(host.libvirt(), domain()),
+            definition,
+            List.copyOf(needs),
+            Relocation.Chain.all(domain(), host.libvirt(), host.diskFolders()),
+            null);
+    return new ShutOffDescription(
+        guest,
+        places.stream().map(LibvirtFiles::text).toList(),
+        carried,
+        StatePlaces.filesAt(places, carried),
+        savedBytes());
+  }
+
+  /** All that its definitions name, with the backing files that only the images' headers do. */
+  private List<Disk> images() throws IOException {
+    List<Disk> images = new ArrayList<>();
+    for (Element definition : definitions) {
+      for (Disk disk : DomainDisks.of(definition)) {
+        images.add(disk);
+        List<Disk> chain = BackingFiles.chainOf(DomainDisks.asFarAsKnown(disk, host.libvirt()));
+        images.addAll(chain.subList(1, chain.size()));
+      }
+    }
+    return images.stream().distinct().toList();
+  }
+}

@@ -1,0 +1,360 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import waves.agent.disk.QemuDiskMoves;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.ForeignCopyException;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.OwnerActedException;
+import waves.agent.libvirt.ShutOffLabel.Stage;
+import waves.agent.storage.Tokens;
+import waves.site.Json;
+
+/**
+ * One VM's part in the attempts that move it while it is shut off. It remembers only the streams,
+ * and each call has a connection of its own, since most such guests never move.
+ */
+final class ShutOffGuest {
+  private interface Question<T> {
+    T ask(ShutOffCustody custody) throws IOException;
+  }
+
+  private interface Step {
+    void run(ShutOffCustody custody) throws IOException;
+  }
+
+  private final String vm;
+  private final Attachment attachment;
+  private final QemuDiskMoves diskMoves;
+  private volatile @Nullable ShutOffDescription described;
+  private volatile @Nullable ShutOffDeparture departure;
+  private volatile @Nullable ShutOffArrival arrival;
+  private volatile @Nullable Reception reception;
+  private volatile @Nullable Landing landing;
+
+  /** Whether a QEMU of the guest has been heard here since it was described. */
+  private volatile boolean ran;
+
+  ShutOffGuest(String vm, Attachment attachment, QemuDiskMoves diskMoves) {
+    this.vm = vm;
+    this.attachment = attachment;
+    this.diskMoves = diskMoves;
+  }
+
+  /** It is called on the daemon's connection, and makes no call. */
+  void heardItsQemu() {
+    ran = true;
+  }
+
+  /** Empty if this host has no domain of that name. */
+  private <T> Optional<T> ask(Question<T> question) throws IOException {
+    try (Libvirt libvirt = attachment.connect()) {
+      return ShutOffCustody.find(libvirt, attachment.statePlaces, vm).orElse(null)
+              instanceof ShutOffCustody custody
+          ? Optional.of(question.ask(custody))
+          : Optional.empty();
+    }
+  }
+
+  private boolean ifDefined(Step step) throws IOException {
+    return ask(
+            custody -> {
+              step.run(custody);
+              return true;
+            })
+        .isPresent();
+  }
+
+  private ShutOffDomain read(ShutOffCustody custody) throws IOException {
+    return ShutOffDomain.read(attachment.host(custody.libvirt()), custody);
+  }
+
+  private OwnerActedException undefined() {
+    return new OwnerActedException(vm + " is no longer defined at its source");
+  }
+
+  Optional<Guest> inspect() throws IOException {
+    return ask(ShutOffGuest::inspect);
+  }
+
+  static Guest inspect(ShutOffCustody custody) throws IOException {
+    Domain domain = custody.domain();
+    Libvirt.Size size = custody.libvirt().size(domain);
+    return new Guest(domain.name(), custody.classify(), size.memoryBytes(), size.vcpus())
+        .withUuid(domain.uuid().toString());
+  }
+
+  long stateBytes() throws IOException {
+    return ask(custody -> read(custody).stateBytes()).orElse(0L);
+  }
+
+  ShutOffDescription describe() throws IOException {
+    ran = false;
+    ShutOffDescription description = ask(this::describe).orElseThrow(this::undefined);
+    described = description;
+    return description;
+  }
+
+  private ShutOffDescription describe(ShutOffCustody custody) throws IOException {
+    if (custody.isStarted()) {
+      throw new OwnerActedException(vm + " was started before its move");
+    }
+    ShutOffDomain guest = read(custody);
+    Optional<String> obstacle = ShutOffDomain.obstacle(guest.host(), custody);
+    if (obstacle.isPresent()) {
+      throw new IOException(vm + " cannot move: " + obstacle.get());
+    }
+    return guest.describe(path -> diskMoves.isBeingCopied(vm, path));
+  }
+
+  ReadableByteChannel send(long attempt) throws IOException {
+    if (!(described instanceof ShutOffDescription description)) {
+      throw new IOException("no destination waits for " + vm);
+    }
+    described = null;
+    cancel();
+    ShutOffDeparture begun =
+        ask(custody -> new ShutOffDeparture(attempt, description, read(custody)))
+            .orElseThrow(this::undefined);
+    departure = begun;
+    return begun;
+  }
+
+  /** It throws once the guest has run, so that no more is sent in vain. */
+  ShutOffDeparture departure() throws IOException {
+    if (!(departure instanceof ShutOffDeparture under)) {
+      throw new IOException(vm + " is not being sent");
+    } else if (ran) {
+      throw new OwnerActedException(vm + " was started during its move");
+    }
+    return under;
+  }
+
+  /** The bar comes before the look that counts, so that no start can go unseen. */
+  void stopAndFinish() throws IOException {
+    ShutOffDeparture under = departure();
+    under.awaitRead();
+    if (!ifDefined(custody -> bar(custody, under))) {
+      throw undefined();
+    }
+    under.finish();
+  }
+
+  private void bar(ShutOffCustody custody, ShutOffDeparture under) throws IOException {
+    Libvirt libvirt = custody.libvirt();
+    under.requireAsDescribed(read(custody), false);
+    try {
+      custody.raise(new Bar(under.attempt, false));
+    } catch (Refused e) {
+      under.requireAsDescribed(read(custody), true); // A start takes the saved image away.
+      throw e;
+    }
+    attachment.nvramFiles.expectDeparture(
+        custody.domain(), under.attempt, attachment.host(libvirt));
+    new ShutOffLabel(under.attempt, Stage.SENT, "", List.of())
+        .of(under.description.definition())
+        .write(libvirt, custody.domain());
+    attachment.statePlaces.syncDefinitions();
+    requireUnchanged(custody, under);
+  }
+
+  void requireUnchanged() throws IOException {
+    ShutOffDeparture under = departure();
+    if (!ifDefined(custody -> requireUnchanged(custody, under))) {
+      throw undefined();
+    }
+  }
+
+  private void requireUnchanged(ShutOffCustody custody, ShutOffDeparture under) throws IOException {
+    under.requireAsDescribed(read(custody), true);
+    if (!custody.isFullyBarred(new Bar(under.attempt, false))) {
+      throw new OwnerActedException(vm + " was defined anew during its move");
+    }
+  }
+
+  void cancel() {
+    if (departure instanceof ShutOffDeparture under) {
+      under.close();
+    }
+  }
+
+  void prepare(long attempt, ShutOffDescription description, Tokens tokens) throws IOException {
+    endArrival();
+    Libvirt libvirt = attachment.connect();
+    ShutOffArrival begun;
+    try {
+      begun =
+          new ShutOffArrival(
+              vm, attempt, description, tokens, diskMoves.arriving(attempt), libvirt, attachment);
+    } catch (IOException e) {
+      libvirt.close();
+      throw e;
+    }
+    arrival = begun;
+    reception = begun.reception;
+    begun.prepare();
+  }
+
+  ShutOffArrival arrival() throws IOException {
+    if (!(arrival instanceof ShutOffArrival under)) {
+      throw new IOException(vm + " is not being received");
+    }
+    return under;
+  }
+
+  private void endArrival() {
+    if (arrival instanceof ShutOffArrival under) {
+      arrival = null;
+      under.close();
+    }
+  }
+
+  private void endStreams(long attempt) {
+    if (arrival instanceof ShutOffArrival under && under.attempt == attempt) {
+      endArrival();
+    }
+    if (departure instanceof ShutOffDeparture under && under.attempt == attempt) {
+      under.close();
+    }
+  }
+
+  boolean owns(long attempt) throws IOException {
+    return ask(custody -> owns(custody, attempt)).orElse(false);
+  }
+
+  /**
+   * A source stays the attempt's if its owner defines it anew, and so takes the bar away, as long
+   * as this agent knows that it has not run.
+   */
+  private boolean owns(ShutOffCustody custody, long attempt) throws IOException {
+    return !custody.isStarted()
+        && (custody.isBarredBy(attempt)
+            || custody.stage(attempt) == Stage.ORDERED
+            || (departure instanceof ShutOffDeparture under
+                && under.attempt == attempt
+                && under.domain.uuid().equals(custody.domain().uuid())
+                && !ran));
+  }
+
+  boolean neverResumed(long attempt) throws IOException {
+    return ask(custody -> custody.classify() == Guest.State.RECEIVED && custody.isBarredBy(attempt))
+        .orElse(false);
+  }
+
+  void resume(long attempt) throws IOException {
+    endStreams(attempt);
+    boolean defined =
+        ifDefined(custody -> {
+          if (custody.stage(attempt) == Stage.WHOLE) {
+            landing = Landing.of(attempt, custody.domain(), custody.libvirt());
+          }
+          custody.lift(attempt);
+        });
+    if (!defined) {
+      throw new IOException("this host has no definition of " + vm);
+    }
+  }
+
+  void pause(long attempt) throws IOException {
+    var _ =
+        ifDefined(custody -> {
+          if (!owns(custody, attempt)) {
+            throw foreign();
+          }
+          custody.raise(new Bar(attempt, custody.stage(attempt) == Stage.ORDERED));
+        });
+  }
+
+  /** A source's definition stays barred until it is settled, so that a late edit can follow. */
+  void destroy(long attempt) throws IOException {
+    endStreams(attempt);
+    var _ =
+        ifDefined(custody -> {
+          if (custody.isStarted() || !custody.isBarredBy(attempt)) {
+            throw foreign();
+          } else if (custody.bar().filter(Bar::arriving).isPresent()) {
+            custody.drop(attempt, attachment.keptDefinitions::keep);
+          }
+        });
+  }
+
+  private ForeignCopyException foreign() {
+    return new ForeignCopyException("the domain %s here is not this move's copy".formatted(vm));
+  }
+
+  void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
+    var _ =
+        ifDefined(custody -> {
+          if (custody.isStarted() || !custody.isBarredBy(attempt)) {
+            return;
+          }
+          Definition now = read(custody).definition();
+          var sent = new ShutOffLabel(attempt, Stage.SENT, "", List.of()).of(now);
+          if (!custody.label().equals(Optional.of(sent))) {
+            courier.deliver(Json.MAPPER.writeValueAsBytes(now));
+            sent.write(custody.libvirt(), custody.domain());
+          }
+        });
+  }
+
+  void takeEdit(long attempt, Definition edit) throws IOException {
+    if (!(landing instanceof Landing last && last.attempt() == attempt)
+        || !(reception instanceof Reception taken)) {
+      throw new IOException(vm + " has not just arrived here");
+    }
+    try (Libvirt libvirt = attachment.connect()) {
+      var check = new DefinitionCheck(vm, attachment.host(libvirt).places(), libvirt::pool);
+      landing = last.edited(edit, libvirt, check, taken.fitting, taken.relocation);
+      new Autostart(!edit.autostart().always(), false).turn(libvirt, last.domain(), false);
+      attachment.statePlaces.syncDefinitions();
+    }
+  }
+
+  void settle(long attempt, Ending ending) throws IOException {
+    endStreams(attempt);
+    try (Libvirt libvirt = attachment.connect()) {
+      attachment.nvramFiles.recallDeparture(vm, attempt, attachment, libvirt);
+      if (ShutOffCustody.find(libvirt, attachment.statePlaces, vm).orElse(null)
+              instanceof ShutOffCustody custody
+          && libvirt.isStored(custody.domain())) {
+        if (ending == Ending.STAYED || ending == Ending.ARRIVED) {
+          custody.keep(attempt);
+        } else {
+          custody.drop(attempt, attachment.keptDefinitions::keep);
+        }
+      }
+      attachment.statePlaces.syncDefinitions();
+      attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, libvirt);
+    }
+    if (departure instanceof ShutOffDeparture under && under.attempt == attempt) {
+      departure = null;
+    }
+  }
+
+  /**
+   * Drops the arrival of an attempt that the log has forgotten. One that is whole may have been
+   * committed, and be the guest's last copy, so it goes only if the guest runs elsewhere.
+   *
+   * @return false if the definition stays
+   */
+  boolean dropUnused(String runsElsewhereAs) throws IOException {
+    return ask(
+            custody -> {
+              if (custody.bar().filter(Bar::arriving).orElse(null) instanceof Bar bar
+                  && arrival == null) {
+                if (custody.label(bar.attempt()).filter(ShutOffLabel::isIncomplete).isEmpty()
+                    && !custody.domain().uuid().toString().equals(runsElsewhereAs)) {
+                  return false;
+                }
+                custody.drop(bar.attempt(), attachment.keptDefinitions::keep);
+              }
+              return true;
+            })
+        .orElse(true);
+  }
+}

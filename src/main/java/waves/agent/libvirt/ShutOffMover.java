@@ -1,0 +1,249 @@
+package waves.agent.libvirt;
+
+import java.io.IOException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import waves.agent.disk.QemuDiskMoves;
+import waves.agent.hypervisor.ChangeCheck;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.HostParts;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.Leftovers;
+import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.Recovery;
+import waves.agent.libvirt.ShutOffLabel.Stage;
+import waves.agent.qemu.Postscript;
+import waves.agent.storage.Tokens;
+import waves.site.Dedicated;
+import waves.site.Json;
+
+/**
+ * The domains of one libvirt daemon that are shut off or saved. See {@link
+ * waves.agent.hypervisor.ShutOffGuests#mover}.
+ */
+final class ShutOffMover
+    implements Hypervisor, Handshake, ChangeCheck, Recovery, LateEdits, Leftovers, HostParts {
+  private static final String UNTRIED =
+      "it is shut off, and such moves have yet to pass their fault trials: start it, or move it by"
+          + " hand";
+
+  private final Attachment attachment;
+  private final QemuDiskMoves diskMoves;
+  private final HostParts parts;
+  private final Map<String, ShutOffGuest> guests = new ConcurrentHashMap<>();
+
+  ShutOffMover(Attachment attachment, QemuDiskMoves diskMoves, HostParts parts) {
+    this.attachment = attachment;
+    this.diskMoves = diskMoves;
+    this.parts = parts;
+  }
+
+  private ShutOffGuest of(String vm) {
+    return guests.computeIfAbsent(vm, _ -> new ShutOffGuest(vm, attachment, diskMoves));
+  }
+
+  void heardQemuOf(String vm) {
+    if (guests.get(vm) instanceof ShutOffGuest guest) {
+      guest.heardItsQemu();
+    }
+  }
+
+  @Override
+  public List<Guest> guests() throws IOException {
+    List<Guest> found = new ArrayList<>();
+    try (Libvirt libvirt = attachment.connect()) {
+      Need.Host host = attachment.host(libvirt);
+      for (Domain domain : libvirt.stored()) {
+        var custody = new ShutOffCustody(libvirt, attachment.statePlaces, domain);
+        if (!custody.isStarted()) {
+          examine(custody, host).ifPresent(found::add);
+        }
+      }
+    }
+    found.sort(Comparator.comparing(Guest::vm));
+    return found;
+  }
+
+  /** One guest's trouble keeps only that guest from moving. */
+  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host) throws IOException {
+    Guest guest;
+    try {
+      guest = ShutOffGuest.inspect(custody);
+    } catch (IOException e) {
+      attachment.require();
+      return Optional.empty(); // If it is still defined, the listing names it.
+    }
+    try {
+      return Optional.of(guest.withObstacle(ShutOffDomain.obstacle(host, custody).orElse(UNTRIED)));
+    } catch (IOException e) {
+      attachment.require();
+      return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));
+    }
+  }
+
+  @Override
+  public Optional<Guest> guest(String vm) throws IOException {
+    return of(vm).inspect();
+  }
+
+  @Override
+  public waves.control.proto.Guest usedBy(String vm) throws IOException {
+    return parts.usedBy(vm).toBuilder().setStateBytes(of(vm).stateBytes()).build();
+  }
+
+  @Override
+  public Dedicated offered() throws IOException {
+    return parts.offered();
+  }
+
+  @Override
+  public byte[] describe(String vm) throws IOException {
+    return Postscript.after(of(vm).describe(), List.of(Tokens.OFFER));
+  }
+
+  @Override
+  public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
+    var tokens = new Tokens(attachment.volumes, Postscript.of(description));
+    of(vm).prepare(attempt, Json.MAPPER.readValue(description, ShutOffDescription.class), tokens);
+    return Postscript.after(Map.of(), tokens.inHandshake());
+  }
+
+  @Override
+  public void accept(String vm, byte[] answer) throws IOException {
+    Tokens.requireFound(vm, Postscript.of(answer), attachment.volumes);
+  }
+
+  /** The {@link Handshake} notes the guest as its destination gets it. */
+  @Override
+  public void expectSending(String vm, long attempt) {}
+
+  /** A guest that does not run writes no memory. */
+  @Override
+  public void expectThrottle(String vm) {}
+
+  @Override
+  public void throttle(String vm, double percent) {}
+
+  /** Its move has no downtime to measure. */
+  @Override
+  public Optional<Instant> turnedAt(String vm) {
+    return Optional.empty();
+  }
+
+  @Override
+  public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
+    return of(vm).send(attempt);
+  }
+
+  @Override
+  public Progress progress(String vm) throws IOException {
+    return of(vm).departure().progress();
+  }
+
+  @Override
+  public void stopAndFinish(String vm) throws IOException {
+    of(vm).stopAndFinish();
+  }
+
+  @Override
+  public void requireUnchanged(String vm, long attempt) throws IOException {
+    of(vm).requireUnchanged();
+  }
+
+  @Override
+  public void cancel(String vm) {
+    of(vm).cancel();
+  }
+
+  @Override
+  public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
+      throws IOException {
+    return of(vm).arrival().channel();
+  }
+
+  @Override
+  public void awaitFullState(String vm) throws IOException {
+    of(vm).arrival().receive();
+  }
+
+  @Override
+  public boolean owns(String vm, long attempt) throws IOException {
+    return of(vm).owns(attempt);
+  }
+
+  @Override
+  public boolean neverResumed(String vm, long attempt) throws IOException {
+    return of(vm).neverResumed(attempt);
+  }
+
+  @Override
+  public void resume(String vm, long attempt) throws IOException {
+    of(vm).resume(attempt);
+  }
+
+  @Override
+  public void pause(String vm, long attempt) throws IOException {
+    of(vm).pause(attempt);
+  }
+
+  @Override
+  public void destroy(String vm, long attempt) throws IOException {
+    of(vm).destroy(attempt);
+  }
+
+  @Override
+  public void settle(String vm, long attempt, Ending ending) throws IOException {
+    of(vm).settle(attempt, ending);
+  }
+
+  @Override
+  public void forwardEdit(String vm, long attempt, Courier courier) throws IOException {
+    of(vm).forwardEdit(attempt, courier);
+  }
+
+  @Override
+  public void takeEdit(String vm, long attempt, byte[] edit) throws IOException {
+    of(vm).takeEdit(attempt, Json.MAPPER.readValue(edit, Definition.class));
+  }
+
+  @Override
+  public Map<String, Long> unsettledArrivals() throws IOException {
+    return attemptsAt(Set.of(Stage.ORDERED));
+  }
+
+  @Override
+  public Set<String> unusedDefinitions() throws IOException {
+    return attemptsAt(Set.of(Stage.RECEIVING, Stage.WHOLE)).keySet();
+  }
+
+  private Map<String, Long> attemptsAt(Set<Stage> stages) throws IOException {
+    Map<String, Long> attempts = new TreeMap<>();
+    for (Domain domain : attachment.daemon.stored()) {
+      ShutOffLabel.read(attachment.daemon, domain)
+          .filter(label -> stages.contains(label.stage()))
+          .ifPresent(label -> attempts.put(domain.name(), label.attempt()));
+    }
+    return attempts;
+  }
+
+  @Override
+  public boolean dropUnused(String vm, String runsElsewhereAs) throws IOException {
+    return of(vm).dropUnused(runsElsewhereAs);
+  }
+
+  /** The connections are the attachment's, and end with the host's own hypervisor. */
+  @Override
+  public void close() {}
+}

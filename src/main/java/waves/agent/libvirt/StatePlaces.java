@@ -1,0 +1,119 @@
+package waves.agent.libvirt;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.w3c.dom.Element;
+import waves.agent.disk.BootFiles;
+import waves.agent.qemu.StorageProbe;
+import waves.agent.storage.RealPath;
+
+/**
+ * Where one host's libvirt keeps what a guest has beside its disks: its definition, its NVRAM, the
+ * state of its TPM, its persistent memory and its saved image.
+ *
+ * @param root see {@link Places#root}
+ */
+record StatePlaces(Path root) {
+  /** The names that swtpm gives the files of a TPM's state. */
+  private static final Pattern TPM_FILE = Pattern.compile("tpm2?-\\d+\\.[\\w.]+");
+
+  /**
+   * A file at one of a guest's {@linkplain #of places}.
+   *
+   * @param name within that place, or empty if the place is the file
+   * @param stamp changes whenever the file is written or replaced
+   */
+  record File(int place, String name, long bytes, String stamp) {
+    /** Another host may have given the name, so it is checked. */
+    Path in(List<Path> places) throws IOException {
+      if (place < 0
+          || place >= places.size()
+          || !(name.isEmpty() || TPM_FILE.matcher(name).matches())) {
+        throw new IOException("the source has named a file that is not the guest's: " + name);
+      }
+      return places.get(place).resolve(name);
+    }
+  }
+
+  /**
+   * The files and folders that these definitions name, in an order that is the same on any host.
+   */
+  List<Path> of(List<Element> definitions) {
+    Set<Path> places = new LinkedHashSet<>();
+    StateFiles.names(definitions).forEach(name -> places.add(RealPath.parse(name)));
+    for (Element domain : definitions) {
+      for (Element tpm : Xml.children(Xml.child(domain, "devices"), "tpm")) {
+        if (Xml.attribute(Xml.child(tpm, "backend"), "source", "path").isEmpty()) {
+          boolean old = Xml.attribute(tpm, "backend", "version").equals("1.2");
+          places.add(
+              (isSession() ? definitions() : root.resolve("var/lib/libvirt"))
+                  .resolve("swtpm", Xml.text(domain, "uuid"), old ? "tpm1.2" : "tpm2"));
+        }
+      }
+    }
+    return List.copyOf(places);
+  }
+
+  /** The files that are at the chosen places now. A guest that has never run may have none. */
+  static List<File> filesAt(List<Path> places, List<Integer> chosen) throws IOException {
+    List<File> files = new ArrayList<>();
+    for (int index : chosen) {
+      Path place = new File(index, "", 0, "").in(places);
+      if (!StorageProbe.answers(place)) {
+        throw new IOException("the storage of " + place + " does not answer");
+      }
+      try {
+        if (!Files.readAttributes(place, BasicFileAttributes.class).isDirectory()) {
+          files.add(new File(index, "", Files.size(place), stamp(place)));
+          continue;
+        }
+        for (Path file : MoreFiles.listFiles(place).stream().sorted().toList()) {
+          String name = String.valueOf(file.getFileName());
+          if (TPM_FILE.matcher(name).matches()) {
+            files.add(new File(index, name, Files.size(file), stamp(file)));
+          }
+        }
+      } catch (NoSuchFileException none) {
+        // libvirt makes it at the guest's first start.
+      }
+    }
+    return files;
+  }
+
+  static String stamp(Path file) throws IOException {
+    return Files.readAttributes(file, "unix:ino,size,lastModifiedTime").entrySet().stream()
+        .map(String::valueOf)
+        .sorted()
+        .toList()
+        .toString();
+  }
+
+  Path savedImage(String vm) {
+    Path folder = isSession() ? definitions() : root.resolve("var/lib/libvirt/qemu");
+    return RealPath.parse(LibvirtFiles.text(folder) + "/save/" + vm + ".save");
+  }
+
+  /** libvirt syncs a definition's content, but not its name, nor its link for autostart. */
+  void syncDefinitions() throws IOException {
+    BootFiles.syncFolder(definitions().resolve("autostart"));
+    BootFiles.syncFolder(definitions());
+  }
+
+  private Path definitions() {
+    return root.resolve("etc/libvirt/qemu");
+  }
+
+  /** A daemon that does not run as root keeps everything beside its definitions. */
+  private boolean isSession() {
+    return Files.isDirectory(definitions().resolve("save"));
+  }
+}

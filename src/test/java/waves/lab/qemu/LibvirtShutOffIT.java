@@ -1,0 +1,458 @@
+package waves.lab.qemu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
+import static waves.agent.hypervisor.Capable.handshake;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import waves.agent.hypervisor.ChangeCheck;
+import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.Leftovers;
+import waves.agent.hypervisor.OwnerActedException;
+import waves.agent.hypervisor.Recovery;
+import waves.agent.hypervisor.ShutOffGuests;
+import waves.control.proto.SetAside;
+
+/** Moves shut-off and saved domains between two real daemons, while their owner uses virsh. */
+@EnabledIf(
+    value = "waves.lab.qemu.LibvirtDriverIT#installed",
+    disabledReason = "needs libvirt, QEMU 10 and binutils")
+@TestInstance(PER_CLASS)
+@Timeout(120)
+@SuppressWarnings("NullAway.Init") // One pair of hosts serves all tests, each with its own guest.
+final class LibvirtShutOffIT {
+  private static final String TPM =
+      "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>";
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private Path root;
+  private LibvirtHosts hosts;
+  private Hypervisor hostA;
+  private Hypervisor hostB;
+  private Hypervisor source;
+  private Hypervisor destination;
+  private long attempt;
+  private String vm;
+  private CompletableFuture<?> whole;
+
+  @BeforeAll
+  void startHosts(@TempDir Path folder, @TempDir Path probes) throws IOException {
+    root = folder;
+    hosts =
+        new LibvirtHosts(root, List.of("a", "b"), Set.of(), probes, root.resolve("log"), _ -> {});
+    for (String host : List.of("a", "b")) {
+      hosts.daemon(host).connect().close();
+      // The lab calls all its files shared, but each daemon's own folders must count as local.
+      Files.writeString(
+          hosts.daemon(host).home.resolve("etc/libvirt/qemu.conf"),
+          "shared_filesystems = [\"%s\"]"
+              .formatted(Files.createDirectories(root.resolve("images"))));
+    }
+    attach();
+  }
+
+  @BeforeEach
+  void nameGuest() {
+    vm = "guest" + ++attempt;
+  }
+
+  @AfterAll
+  void stopHosts() throws IOException {
+    hostA.close();
+    hostB.close();
+    hosts.close();
+  }
+
+  @Test
+  void aGuestArrivesWithItsDefinitionAndAutostartAndOnlyOneHostCanEverStartIt() throws IOException {
+    define("");
+    virsh("a", "autostart", vm);
+    String xml = virsh("a", "dumpxml", vm);
+    assertThat(state(source)).isEqualTo(Guest.State.SHUT_OFF);
+    begin();
+    assertBarred("b");
+    stop();
+    assertBarred("a");
+    assertBarred("b");
+    assertThat(state(source)).isEqualTo(Guest.State.STOPPED);
+    assertThat(state(destination)).isEqualTo(Guest.State.RECEIVED);
+    land();
+    assertThat(source.guest(vm)).isEmpty();
+    assertThat(virsh("b", "dumpxml", vm)).isEqualTo(xml);
+    assertThat(virsh("b", "list", "--all", "--autostart", "--name")).contains(vm);
+    assertThat(keptDefinitions(hostA)).isEmpty();
+    assertStarts("b");
+  }
+
+  @Test
+  void anAbortByLaterAgentsLeavesTheSourceAsItWas() throws IOException {
+    define("");
+    String xml = virsh("a", "dumpxml", vm);
+    begin();
+    stop();
+    restartAgents();
+    assertThat(source.owns(vm, attempt)).isTrue();
+    assertThat(source.owns(vm, attempt + 1)).isFalse();
+    assertThat(recovery().neverResumed(vm, attempt)).isTrue();
+    abort();
+    assertThat(virsh("a", "dumpxml", vm)).isEqualTo(xml);
+    assertStarts("a");
+  }
+
+  @Test
+  void anArrivalThatWasGivenToItsOwnerCanBeTakenBackButNotSwornUnused() throws IOException {
+    define("");
+    begin();
+    stop();
+    destination.resume(vm, attempt);
+    restartAgents();
+    assertThat(recovery().unsettledArrivals()).containsAllEntriesOf(Map.of(vm, attempt));
+    destination.pause(vm, attempt);
+    assertBarred("b");
+    assertThat(recovery().neverResumed(vm, attempt)).isFalse();
+    abort();
+    assertThat(keptDefinitions(hostB)).hasSize(1);
+  }
+
+  @Test
+  void aStartBeforeTheStopEndsTheAttemptAndTheGuestRunsOn() throws IOException {
+    define("");
+    begin();
+    virsh("a", "start", vm);
+    assertThatThrownBy(this::stop).isInstanceOf(OwnerActedException.class);
+    abort();
+    assertThat(virsh("a", "domstate", vm)).contains("running");
+    assertThat(virsh("a", "dumpxml", "--inactive", vm)).doesNotContain("waves");
+  }
+
+  @Test
+  void anEditBeforeTheConfirmationEndsTheAttemptAndIsKept() throws IOException {
+    define("");
+    begin();
+    stop();
+    virsh("a", "desc", vm, "--config", "edited");
+    assertThatThrownBy(this::requireUnchanged).isInstanceOf(OwnerActedException.class);
+    abort();
+    assertThat(virsh("a", "desc", vm)).contains("edited");
+  }
+
+  @Test
+  void aLateEditFollowsTheGuest() throws IOException {
+    define("");
+    virsh("a", "autostart", vm);
+    begin();
+    stop();
+    virsh("a", "desc", vm, "--config", "late");
+    virsh("a", "autostart", "--disable", vm);
+    land();
+    assertThat(virsh("b", "desc", vm)).contains("late");
+    assertThat(virsh("b", "list", "--all", "--autostart", "--name")).doesNotContain(vm);
+    assertThat(keptDefinitions(hostA)).isEmpty();
+    assertStarts("b");
+  }
+
+  @Test
+  void aLateEditThatCannotFollowIsKeptAsAFile() throws IOException {
+    define("");
+    begin();
+    stop();
+    virsh("a", "desc", vm, "--config", "late");
+    destination.resume(vm, attempt);
+    source.settle(vm, attempt, Ending.LEFT);
+    assertThat(source.guest(vm)).isEmpty();
+    assertThat(Path.of(keptDefinitions(hostA).getFirst().getPath())).content().contains("late");
+  }
+
+  @Test
+  void aSourceThatItsOwnerDefinesAnewIsBarredAgain() throws IOException {
+    define("");
+    Path xml = Files.writeString(root.resolve("own.xml"), virsh("a", "dumpxml", vm));
+    begin();
+    stop();
+    virsh("a", "define", xml.toString());
+    assertThat(state(source)).isEqualTo(Guest.State.SHUT_OFF);
+    source.pause(vm, attempt);
+    assertBarred("a");
+    land();
+    assertThat(source.guest(vm)).isEmpty();
+  }
+
+  @Test
+  void aDestinationThatHasADefinitionOfItsOwnKeepsIt() throws IOException {
+    define("");
+    virsh(
+        "b", "define", Files.writeString(root.resolve("own.xml"), virsh("a", "dumpxml", vm)) + "");
+    assertThatThrownBy(this::begin).isInstanceOf(GuestRefusedException.class);
+    assertThat(destination.owns(vm, attempt)).isFalse();
+    destination.settle(vm, attempt, Ending.TURNED_BACK);
+    assertStarts("b");
+  }
+
+  @Test
+  void aTpmsStateReplacesWhatAnEarlierStayLeft() throws IOException {
+    define(TPM);
+    Path state = write(tpmFolder("a").resolve("tpm2-00.permall"), "newest");
+    Path stale = write(tpmFolder("b").resolve("tpm2-00.savestate"), "stale");
+    begin();
+    stop();
+    land();
+    assertThat(stale).doesNotExist();
+    assertThat(stale.resolveSibling("tpm2-00.permall")).hasSameBinaryContentAs(state);
+    assertThat(virsh("b", "pool-list", "--all", "--name")).isBlank();
+  }
+
+  @Test
+  void aTpmThatWasWrittenDuringTheCopyEndsTheAttempt() throws IOException {
+    define(TPM);
+    Path state = write(tpmFolder("a").resolve("tpm2-00.permall"), "old");
+    Path copy = tpmFolder("b").resolve("tpm2-00.permall");
+    begin();
+    Files.writeString(state, "newer");
+    assertThatThrownBy(this::stop).isInstanceOf(OwnerActedException.class);
+    abort();
+    assertThat(state).hasContent("newer");
+    assertThat(copy).doesNotExist();
+  }
+
+  @Test
+  void aSavedGuestArrivesSavedAndNeitherHostRestoresItOnTheWay() throws IOException {
+    save();
+    assertThat(state(source)).isEqualTo(Guest.State.SAVED);
+    begin();
+    assertBarred("b");
+    stop();
+    assertBarred("a");
+    assertBarred("b");
+    restartAgents();
+    land();
+    assertThat(state(destination)).isEqualTo(Guest.State.SAVED);
+    assertThat(virsh("b", "managedsave-dumpxml", vm)).doesNotContain("waves");
+    virsh("b", "start", vm);
+    assertThat(virsh("b", "domstate", vm)).contains("paused");
+    assertThat(virsh("b", "qemu-monitor-command", vm, "--hmp", "xp/wx 0x46c"))
+        .doesNotContain("0x00000000");
+  }
+
+  @Test
+  void anAbortGivesASavedGuestItsImageBackAsItWas() throws IOException {
+    save();
+    byte[] image = Files.readAllBytes(savedImage("a"));
+    begin();
+    stop();
+    abort();
+    assertThat(savedImage("a")).hasBinaryContent(image);
+    assertThat(savedImage("b")).doesNotExist();
+  }
+
+  @Test
+  void aGuestThatWasRestoredAndSavedAgainEndsTheAttempt() throws IOException {
+    save();
+    begin();
+    virsh("a", "start", vm);
+    virsh("a", "managedsave", vm);
+    assertThatThrownBy(this::stop).isInstanceOf(OwnerActedException.class);
+    abort();
+    assertStarts("a");
+  }
+
+  @Test
+  void aForgottenArrivalGoesOnlyIfItCannotBeTheGuestsLastCopy() throws IOException {
+    define("");
+    begin();
+    stop();
+    restartAgents();
+    Leftovers leftovers = destination.capability(Leftovers.class).orElseThrow();
+    assertThat(leftovers.unusedDefinitions()).contains(vm);
+    assertThat(leftovers.dropUnused(vm, "")).isFalse();
+    assertThat(leftovers.dropUnused(vm, virsh("a", "domuuid", vm).strip())).isTrue();
+    assertThat(destination.guest(vm)).isEmpty();
+    assertThat(source.guests())
+        .filteredOn(guest -> guest.vm().equals(vm))
+        .singleElement()
+        .satisfies(guest -> assertThat(guest.obstacle()).contains("virsh detach-disk VM sdzzz"));
+    virsh("a", "detach-disk", vm, "sdzzz", "--config");
+    assertStarts("a");
+  }
+
+  private void define(String device) throws IOException {
+    Path disk = Files.write(root.resolve("images", vm + ".img"), new byte[1 << 20]);
+    String xml =
+        """
+        <domain type='qemu'><name>%s</name><memory unit='MiB'>32</memory>
+        <os><type arch='x86_64'>hvm</type></os><devices>%s<controller type='usb' model='none'/>
+        <disk type='file'><source file='%s'/><target dev='vda'/></disk></devices></domain>
+        """
+            .formatted(vm, device, disk);
+    virsh("a", "define", Files.writeString(root.resolve("new.xml"), xml).toString());
+  }
+
+  /** Its BIOS has begun to count clock ticks at 0x46c, which a fresh boot would not have. */
+  private void save() throws IOException {
+    define("");
+    virsh("a", "start", vm);
+    await()
+        .until(() ->
+            !virsh("a", "qemu-monitor-command", vm, "--hmp", "xp/wx 0x46c").contains("0x00000000"));
+    virsh("a", "managedsave", vm, "--paused");
+  }
+
+  private void begin() throws IOException {
+    handshake(source)
+        .accept(vm, handshake(destination).prepare(vm, attempt, handshake(source).describe(vm)));
+    WritableByteChannel in = destination.startReceiving(vm, attempt, 0);
+    ReadableByteChannel out = source.startSending(vm, attempt);
+    var _ = aside(() -> ByteStreams.copy(out, in));
+    whole =
+        aside(() -> {
+          try (out) { // A failure here ends the source's stream too, as an abort would.
+            destination.awaitFullState(vm);
+          }
+        });
+  }
+
+  private void stop() throws IOException {
+    try {
+      source.stopAndFinish(vm);
+    } catch (ClosedChannelException destinationFailed) {
+      whole.join();
+    }
+    whole.join();
+    requireUnchanged();
+  }
+
+  private void requireUnchanged() throws IOException {
+    source.capability(ChangeCheck.class).orElseThrow().requireUnchanged(vm, attempt);
+  }
+
+  private void land() throws IOException {
+    destination.resume(vm, attempt);
+    destination.settle(vm, attempt, Ending.ARRIVED);
+    source.destroy(vm, attempt);
+    LateEdits taker = destination.capability(LateEdits.class).orElseThrow();
+    source
+        .capability(LateEdits.class)
+        .orElseThrow()
+        .forwardEdit(vm, attempt, edit -> taker.takeEdit(vm, attempt, edit));
+    source.settle(vm, attempt, Ending.LEFT);
+  }
+
+  private void abort() throws IOException {
+    source.cancel(vm);
+    source.resume(vm, attempt);
+    source.settle(vm, attempt, Ending.STAYED);
+    destination.destroy(vm, attempt);
+    destination.settle(vm, attempt, Ending.TURNED_BACK);
+    assertThat(destination.guest(vm)).isEmpty();
+  }
+
+  private void assertBarred(String host) {
+    assertThatIOException()
+        .isThrownBy(() -> virsh(host, "start", vm))
+        .withMessageContaining("in attempt " + attempt);
+  }
+
+  private void assertStarts(String host) throws IOException {
+    virsh(host, "start", vm);
+    assertThat(virsh(host, "domstate", vm)).containsPattern("running|paused");
+    virsh(host, "destroy", vm);
+  }
+
+  private Guest.State state(Hypervisor host) throws IOException {
+    return host.guest(vm).orElseThrow().state();
+  }
+
+  private Recovery recovery() {
+    return destination.capability(Recovery.class).orElseThrow();
+  }
+
+  private List<SetAside> keptDefinitions(Hypervisor host) {
+    return host.capability(DiskMoves.class).orElseThrow().folders().getSetAsideList().stream()
+        .filter(kept -> kept.getVm().equals(vm))
+        .toList();
+  }
+
+  private Path tpmFolder(String host) throws IOException {
+    return hosts
+        .daemon(host)
+        .home
+        .resolve("etc/libvirt/qemu/swtpm", virsh("a", "domuuid", vm).strip(), "tpm2");
+  }
+
+  private Path savedImage(String host) {
+    return hosts.daemon(host).home.resolve("etc/libvirt/qemu/save", vm + ".save");
+  }
+
+  private static Path write(Path file, String text) throws IOException {
+    MoreFiles.createParentDirectories(file);
+    return Files.writeString(file, text);
+  }
+
+  private String virsh(String host, String... words) throws IOException {
+    String uri = "qemu+unix:///session?socket=" + LibvirtDaemon.socket(hosts.daemon(host).home);
+    return Programs.run(Stream.concat(Stream.of("virsh", "-qc", uri), Stream.of(words)).toList());
+  }
+
+  private static CompletableFuture<?> aside(Step step) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            step.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private void restartAgents() throws IOException {
+    hostA.close();
+    hostB.close();
+    attach();
+  }
+
+  private void attach() throws IOException {
+    hostA = attach("a");
+    hostB = attach("b");
+    source = ShutOffGuests.moverOf(hostA).orElseThrow();
+    destination = ShutOffGuests.moverOf(hostB).orElseThrow();
+  }
+
+  private Hypervisor attach(String host) throws IOException {
+    URI uri = LibvirtHosts.uri(root, host);
+    return HypervisorDriver.of(uri).attach(uri, host, () -> {});
+  }
+}
