@@ -12,6 +12,8 @@ from .hosts import Host
 
 # libvirt's numbers for a call: its program, and its procedure.
 MONITOR, DESTROY, BEGIN, FINISH = (0x20008087, 1), (0x20008086, 12), (0x20008086, 302), (0x20008086, 306)
+SUSPEND, PREPARE, PERFORM, CONFIRM = (0x20008086, 34), (0x20008086, 303), (0x20008086, 305), (0x20008086, 307)
+CREATE_SNAPSHOT, UNDEFINE = (0x20008086, 185), (0x20008086, 231)
 
 
 def serve(path: str, handle: Callable[[socket.socket], None]) -> None:

@@ -263,7 +263,9 @@ final class Guests {
       Map<String, Double> byDisk = diskWrites.read(vm, moves.writtenBytes(vm));
       Map<String, Double> byStore = new HashMap<>();
       for (GuestDisk disk : disks) {
-        if (!(byDisk.get(disk.getName()) instanceof Double rate)) {
+        boolean isIdle = disk.getAsFile() && disk.getSizeBytes() == 0;
+        Double rate = isIdle ? Double.valueOf(0) : byDisk.get(disk.getName());
+        if (rate == null) {
           return Map.of();
         }
         byStore.merge(disk.getStore(), rate, Double::sum);

@@ -333,14 +333,17 @@ final class QemuGuest implements DrivenGuest {
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     requireNone(emulated.obstacle(qmp));
     images.requireStorageAnswers(qmp);
-    requireNone(openImages.obstacleAtStart(wary(qmp), path -> diskMoves.isBeingCopied(vm, path)));
+    requireNone(
+        openImages.obstacleAtStart(wary(qmp), path -> diskMoves.isBeingFlattened(vm, path)));
     Idle idle = custody(qmp).idleness();
     if (idle != null) {
       requireNone(idle.obstacle(wary(qmp)));
     }
     describedIdle = idle;
     return Description.of(
-        OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingCopied(vm, path)), qmp, idle);
+        OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingFlattened(vm, path)),
+        qmp,
+        idle);
   }
 
   /** The listing on which the leader chose the guest may be older than its disks. */

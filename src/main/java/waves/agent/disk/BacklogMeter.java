@@ -12,6 +12,7 @@ final class BacklogMeter {
 
   private Stage stage = Stage.UNSTARTED;
   private long passBytes;
+  private long readOnlyBytes;
   private long dirtyBytes;
   private double dirtyBytesPerS;
   private double lookedAtS;
@@ -28,6 +29,15 @@ final class BacklogMeter {
     passBytes = leftBytes;
     dirtyBytes = writtenBytes;
     lookedAtS = nowS();
+    stage = reached;
+  }
+
+  /** The destination lacks this much of the read-only files. */
+  synchronized void lacks(long bytes) {
+    readOnlyBytes = bytes;
+  }
+
+  synchronized void reached(Stage reached) {
     stage = reached;
   }
 
@@ -92,6 +102,7 @@ final class BacklogMeter {
     double leftBytes =
         waitingBytes
             + passBytes
+            + readOnlyBytes
             + dirtyBytes
             + dirtyBytesPerS * (nowS() - lookedAtS)
             + Math.max(0, unflushedBytes() - dirtyBytesPerS * MEMORY_S);

@@ -27,7 +27,7 @@ import waves.agent.qemu.QemuCommands;
  * write slips between two: a bitmap begins to record before it is filled, and before its forerunner
  * ends.
  */
-final class Bitmaps {
+final class Bitmaps implements WriteTracker {
   private static final int LEAST_GRANULARITY_BYTES = 4096;
 
   /** A bitmap takes at most 32 MiB of QEMU's memory, so that of a disk over 1 TiB is coarser. */
@@ -56,7 +56,11 @@ final class Bitmaps {
     SnapshotGuard.raise(exports.qmp());
     var bitmaps = new Bitmaps(exports.qmp(), drives);
     for (Drive drive : drives) {
-      markLastBlock(exports, drive, mark(drives, drive));
+      if (drive.disk().getAsFile()) {
+        addEmpty(exports.qmp(), mark(drives, drive), drive, drive.tracked());
+      } else {
+        markLastBlock(exports, drive, mark(drives, drive));
+      }
     }
     bitmaps.add(name(bitmaps.next), null, false);
     return bitmaps;
@@ -67,7 +71,8 @@ final class Bitmaps {
    * image's path. A checkpoint holds only while each disk has its own.
    *
    * <p>QEMU records nothing when a disk shrinks, so one that has grown again would pass for
-   * unchanged. This bitmap has only the bit of the last block, which it loses then.
+   * unchanged. This bitmap has only the bit of the last block, which it loses then. A file that is
+   * copied byte for byte needs no such bit: what QEMU cuts off it is not in use.
    */
   private static String mark(List<Drive> drives, Drive drive) {
     return MARK + drives.indexOf(drive) + "-" + Folders.key(drive.disk().getPath());
@@ -75,7 +80,8 @@ final class Bitmaps {
 
   private static boolean isMarked(JsonNode node, List<Drive> drives, Drive drive) {
     return find(node, mark(drives, drive))
-        .filter(mark -> mark.path("count").asLong() > 0 || drive.sizeBytes() == 0)
+        .filter(mark ->
+            mark.path("count").asLong() > 0 || drive.sizeBytes() == 0 || drive.disk().getAsFile())
         .isPresent();
   }
 
@@ -100,7 +106,7 @@ final class Bitmaps {
     if (drive.sizeBytes() > 0) {
       exports.writeLastByte(empty, drive);
     }
-    copy(qmp, mark, drive, empty, drive.node());
+    copy(qmp, mark, drive, empty, drive.tracked());
     qmp.call("blockdev-del", Map.of("node-name", empty));
   }
 
@@ -125,7 +131,7 @@ final class Bitmaps {
           "merge",
           Map.of(
               "node",
-              drive.node(),
+              drive.tracked(),
               "target",
               name(bitmaps.next),
               "bitmaps",
@@ -140,7 +146,8 @@ final class Bitmaps {
     Map<String, JsonNode> nodes = Drive.nodes(qmp);
     ListMultimap<String, JsonNode> byName = ArrayListMultimap.create();
     for (Drive drive : drives) {
-      if (!(nodes.get(drive.node()) instanceof JsonNode node) || !isMarked(node, drives, drive)) {
+      if (!(nodes.get(drive.tracked()) instanceof JsonNode node)
+          || !isMarked(node, drives, drive)) {
         return Map.of();
       }
       node.path("dirty-bitmaps").forEach(each -> byName.put(each.path("name").asText(), each));
@@ -204,14 +211,20 @@ final class Bitmaps {
 
   static void copy(QemuCommands qmp, String name, Drive drive, String from, String to)
       throws IOException {
-    change(
-        qmp,
-        "add",
-        Map.of("node", to, "name", name, "granularity", granularityBytes(drive), "disabled", true));
+    addEmpty(qmp, name, drive, to);
     change(
         qmp,
         "merge",
         Map.of("node", to, "target", name, "bitmaps", List.of(Map.of("node", from, "name", name))));
+  }
+
+  private static void addEmpty(QemuCommands qmp, String name, Drive drive, String node)
+      throws IOException {
+    change(
+        qmp,
+        "add",
+        Map.of(
+            "node", node, "name", name, "granularity", granularityBytes(drive), "disabled", true));
   }
 
   static String name(long round) {
@@ -224,8 +237,8 @@ final class Bitmaps {
         : List.of(point.name(), name(point.round()));
   }
 
-  /** Ends the recording of a round, begins the next, and returns the one that has ended. */
-  long rotate() throws IOException {
+  @Override
+  public long rotate() throws IOException {
     long ended = next;
     long following = Checkpoint.newId();
     add(name(following), null, true);
@@ -233,14 +246,14 @@ final class Bitmaps {
     return ended;
   }
 
-  /** The checkpoint's bitmap begins with the writes that no round has taken yet. */
-  void add(Checkpoint point) throws IOException {
+  @Override
+  public void add(Checkpoint point) throws IOException {
     add(point.name(), name(next), false);
   }
 
   private void add(String name, @Nullable String copied, boolean endsRound) throws IOException {
     for (Drive drive : drives) {
-      String node = drive.node();
+      String node = drive.tracked();
       change(
           qmp, "add", Map.of("node", node, "name", name, "granularity", granularityBytes(drive)));
       if (copied != null) {
@@ -253,14 +266,14 @@ final class Bitmaps {
     names.add(name);
   }
 
-  /** Removes all that neither these checkpoints nor the next round need. */
-  void keepOnly(List<Checkpoint> points) throws IOException {
+  @Override
+  public void keepOnly(List<Checkpoint> points) throws IOException {
     Set<String> spent = new HashSet<>(names);
     spent.remove(name(next));
     points.forEach(point -> namesOf(point).forEach(spent::remove));
     for (Drive drive : drives) {
       for (String name : spent) {
-        change(qmp, "remove", Map.of("node", drive.node(), "name", name));
+        change(qmp, "remove", Map.of("node", drive.tracked(), "name", name));
       }
     }
     names.removeAll(spent);
@@ -275,7 +288,8 @@ final class Bitmaps {
    * What the next round has so far. It throws if a disk has been resized or given another image,
    * whose writes these bitmaps would miss.
    */
-  long dirtyBytes() throws IOException {
+  @Override
+  public long dirtyBytes() throws IOException {
     Map<String, JsonNode> nodes = new HashMap<>();
     for (JsonNode top : qmp.call("query-block").findValues("inserted")) {
       nodes.put(top.path("node-name").asText(), top);
@@ -283,10 +297,13 @@ final class Bitmaps {
     long bytes = 0;
     for (Drive drive : drives) {
       JsonNode top = nodes.get(drive.top());
-      JsonNode node = drive.node().equals(drive.top()) ? top : Drive.nodes(qmp).get(drive.node());
+      Map<String, JsonNode> all = drive.tracked().equals(drive.top()) ? nodes : Drive.nodes(qmp);
+      JsonNode image = all.get(drive.node());
+      JsonNode node = all.get(drive.tracked());
       if (top == null
+          || image == null
           || node == null
-          || !drive.isStill(top, node)
+          || !drive.isStill(top, image)
           || !isMarked(node, drives, drive)) {
         throw drive.changed();
       }

@@ -16,15 +16,17 @@ import java.util.stream.IntStream;
  * @param round the bitmap whose blocks the pass sends, or {@link #ALL}
  * @param position how far the pass had come, or {@link #DONE}
  * @param leftBytes about how much of the pass was left
+ * @param files the {@linkplain Manifest#fingerprint fingerprint} of the files that are copied byte
+ *     for byte. It holds only while that is the same, which is all the tracking of an idle file
  */
-record Checkpoint(long transfer, long id, long round, long position, long leftBytes) {
+record Checkpoint(long transfer, long id, long round, long position, long leftBytes, long files) {
   /** The pass that sends every block. */
   static final long ALL = 0;
 
   static final long DONE = Long.MAX_VALUE;
 
   private static final Pattern NAME =
-      Pattern.compile("waves-seed-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)");
+      Pattern.compile("waves-seed-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)(?:-(\\d+))?");
 
   static long newId() {
     return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -37,13 +39,24 @@ record Checkpoint(long transfer, long id, long round, long position, long leftBy
     }
     long[] fields =
         IntStream.rangeClosed(1, parts.groupCount())
-            .mapToLong(i -> Long.parseLong(parts.group(i)))
+            .mapToLong(i -> parts.group(i) == null ? 0 : Long.parseLong(parts.group(i)))
             .toArray();
-    return Optional.of(new Checkpoint(fields[0], fields[1], fields[2], fields[3], fields[4]));
+    return Optional.of(
+        new Checkpoint(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]));
   }
 
   String name() {
-    return "waves-seed-" + transfer + "-" + id + "-" + round + "-" + position + "-" + leftBytes;
+    return "waves-seed-"
+        + transfer
+        + "-"
+        + id
+        + "-"
+        + round
+        + "-"
+        + position
+        + "-"
+        + leftBytes
+        + (files == 0 ? "" : "-" + files);
   }
 
   /** Whether every block has been sent once. */

@@ -18,8 +18,8 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.GuestDisk;
 
 /**
- * The names in a host's folder for local disks, as claims. A disk keeps its name at its
- * destination, where that name must be free, and the subfolder that holds it writable.
+ * The names in a host's folder for local disks, as claims. A disk that cannot be renamed needs its
+ * name to be free at its destination. Any disk needs its subfolder to be writable.
  */
 public final class DiskNames {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -51,17 +51,20 @@ public final class DiskNames {
     disksByVm.forEach((vm, disks) ->
         disks.stream()
             .filter(disk -> disk.getStore().isEmpty())
+            .filter(disk -> !disk.getAsFile() || disk.getPath().startsWith(folder + "/"))
             .forEach(disk -> addClaims(vm, disk, answer)));
     return answer.build();
   }
 
   private void addClaims(String vm, GuestDisk disk, CpuAnswer.Builder answer) {
     Path name = folder.relativize(RealPath.parse(disk.getPath()).normalize());
-    answer.addClaims(
-        Claim.newBuilder()
-            .setVm(vm)
-            .setKey(key(name.toString()))
-            .setWords("the local disk name " + name));
+    if (!disk.getMayBeRenamed()) {
+      answer.addClaims(
+          Claim.newBuilder()
+              .setVm(vm)
+              .setKey(key(name.toString()))
+              .setWords("the local disk name " + name));
+    }
     if (name.getParent() instanceof Path subfolder) {
       answer.addClaims(
           Claim.newBuilder()

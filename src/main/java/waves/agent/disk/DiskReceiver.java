@@ -47,8 +47,7 @@ final class DiskReceiver implements Inflow {
   private static final long MOST_CACHED_BYTES = 32 << 20;
 
   /** One disk's copy, which lies from {@code base} to {@code end} among the positions. */
-  private record Copy(
-      ImageServer server, long base, long end, ImageStore.Room room, String label) {}
+  private record Copy(CopyWriter server, long base, long end, ImageStore.Room room, String label) {}
 
   /** What the flushing thread is asked for. With no checkpoint it closes the copies. */
   private record Flush(@Nullable Checkpoint point) {}
@@ -64,6 +63,7 @@ final class DiskReceiver implements Inflow {
   final CompletableFuture<List<FileTime>> closedAt = new CompletableFuture<>();
 
   private final Folders folders;
+  private final ReadOnlyReceiver readOnly;
   private final Consumer<CopyState> onState;
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
   private final Demultiplexer records = new Demultiplexer(this::take);
@@ -81,20 +81,22 @@ final class DiskReceiver implements Inflow {
   private volatile @Nullable WritableByteChannel memory;
   private volatile boolean open = true;
 
-  /** {@code labels} name the copies in errors. */
+  /** {@code moved} has one for each of the seed's images, and then any read-only files. */
   DiskReceiver(
       Transfer transfer,
       long attempt,
       Seed seed,
       Path file,
       Folders folders,
-      List<String> labels,
+      List<MovedDisk> moved,
+      ReadOnlyReceiver readOnly,
       Consumer<CopyState> onState)
       throws IOException {
     this.transfer = transfer.getId();
     this.attempt = attempt;
     this.onState = onState;
     this.folders = folders;
+    this.readOnly = readOnly;
     own =
         new OwnWrites(seed.lentTo() == 0 ? List.of() : seed.copies(folders), Ticker.systemTicker());
     var started = new CompletableFuture<Boolean>();
@@ -102,8 +104,9 @@ final class DiskReceiver implements Inflow {
         "disk-flusher",
         () -> {
           try (own;
+              readOnly;
               Closeable _ = () -> closeCopies(seed, file)) {
-            openCopies(seed, labels);
+            openCopies(seed, moved);
 
             started.complete(true);
             flushUntilFailure(seed, file);
@@ -113,16 +116,24 @@ final class DiskReceiver implements Inflow {
         failure ->
             List.of(started, whole, closedAt).forEach(each -> each.completeExceptionally(failure)));
     var _ = Workers.await(started);
-    tell(next -> next.setCheckpoint(seed.checkpoint()).setFilledTo(seed.filledTo()));
+    tell(next ->
+        next.setCheckpoint(seed.checkpoint())
+            .setFilledTo(seed.filledTo())
+            .addAllFiles(readOnly.states()));
   }
 
-  private void openCopies(Seed seed, List<String> labels) throws IOException {
+  private void openCopies(Seed seed, List<MovedDisk> moved) throws IOException {
     long base = 0;
     for (Seed.Image image : seed.images()) {
-      String label = labels.get(copies.size());
+      MovedDisk disk = moved.get(copies.size());
+      String label = "the copy " + disk.to();
       ImageStore store = folders.images(image.store());
       ImageStore.Room room = store.room();
-      copies.add(new Copy(store.open(image, label), base, base + image.sizeBytes(), room, label));
+      CopyWriter writer =
+          image.format().equals(FileCopy.FORMAT)
+              ? new FileCopy(image.path(), label, copy -> disk.fitHeader(copy, moved))
+              : store.open(image, label);
+      copies.add(new Copy(writer, base, base + image.sizeBytes(), room, label));
       base += image.sizeBytes();
     }
   }
@@ -190,7 +201,7 @@ final class DiskReceiver implements Inflow {
 
   private void flushCopies() throws IOException {
     for (Copy copy : copies) {
-      copy.server.flusher.flush();
+      copy.server.flush();
     }
   }
 
@@ -250,8 +261,7 @@ final class DiskReceiver implements Inflow {
    */
   void requireAnswers(Duration within) throws IOException {
     for (Copy copy : copies) {
-      if (copy.server.writer.hasWaited(within)
-          || copy.server.flusher.hasWaited(within.multipliedBy(10))) {
+      if (copy.server.hasWaited(within.multipliedBy(10), within)) {
         throw unanswered(copy.label);
       }
     }
@@ -317,7 +327,28 @@ final class DiskReceiver implements Inflow {
         flushes.add(new Flush(null));
         awaitWhole();
       }
+      case LENGTH -> setLength(body.getLong(), body.getLong());
+      case FILE_ASK -> {
+        if (readOnly.ask(body.getLong())) {
+          tellOfFiles();
+        }
+      }
+      case FILE_DATA -> readOnly.write(body.getLong(), body);
+      case FILE_END -> {
+        readOnly.end();
+        tellOfFiles();
+      }
     }
+  }
+
+  private void tellOfFiles() {
+    tell(next -> next.clearFiles().addAllFiles(readOnly.states()));
+  }
+
+  private void setLength(long position, long length) throws IOException {
+    Copy copy = copyAt(position, Math.max(1, length));
+    claim();
+    copy.server.setLength(length);
   }
 
   private void write(long position, ByteBuffer piece) throws IOException {
@@ -329,7 +360,7 @@ final class DiskReceiver implements Inflow {
       requireSpace(copy.room, copy.label);
     }
     claim();
-    copy.server.writer.write(position - copy.base, piece);
+    copy.server.write(position - copy.base, piece);
   }
 
   static void requireSpace(ImageStore.Room room, String label) throws IOException {
@@ -338,31 +369,22 @@ final class DiskReceiver implements Inflow {
     }
   }
 
-  /** Zeros cost a qcow2 image tables, so they are written only over data. */
   private void zero(long position, long length) throws IOException {
     Copy copy = copyAt(position, length);
-    long end = position - copy.base + length;
-    for (long at = position - copy.base; at < end; ) {
-      Nbd.Status stretch = copy.server.writer.status(at, end);
-      for (Extent data : stretch.marked()) {
-        claim();
-        copy.server.writer.writeZeroes(data);
-      }
-      at = stretch.end();
-    }
+    copy.server.zero(new Extent(position - copy.base, length), this::claim);
   }
 
   private void compare(long position, long length, ByteBuffer hash) throws IOException {
     Copy copy = copyAt(position, length);
-    copy.server.writer.read(
-        List.of(new Extent(position - copy.base, length)),
+    copy.server.read(
+        new Extent(position - copy.base, length),
         (_, piece) -> differing.set(hashes, !hash.equals(ByteBuffer.wrap(DiskRecord.hash(piece)))));
     hashes++;
   }
 
   private void awaitWrites() throws IOException {
     for (Copy copy : copies) {
-      copy.server.writer.awaitWrites();
+      copy.server.awaitWrites();
     }
   }
 

@@ -1,6 +1,7 @@
 package waves.agent.disk;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
@@ -26,7 +27,15 @@ public enum DiskRecord {
   /** The source has nothing to send just now. This pushes on what a compressor has gathered. */
   IDLE,
   /** The disks are complete. */
-  END;
+  END,
+  /** The position at which a file that is copied byte for byte begins, and its length as a long. */
+  LENGTH,
+  /** As a long, the number of a read-only file that the source is ready to send. */
+  FILE_ASK,
+  /** An offset in the read-only file that the destination has asked for, and the bytes there. */
+  FILE_DATA,
+  /** That file is complete. */
+  FILE_END;
 
   static final int HEADER_BYTES = Integer.BYTES;
   static final int MOST_DISK_BYTES = Long.BYTES + Nbd.PIECE_BYTES;
@@ -48,6 +57,10 @@ public enum DiskRecord {
       throw new ProtocolException("the other agent sent a disk record that this one does not know");
     }
     return KINDS[code];
+  }
+
+  static ByteBuffer number(long value) {
+    return ByteBuffer.wrap(Longs.toByteArray(value));
   }
 
   static byte[] hash(ByteBuffer piece) {

@@ -2,10 +2,10 @@ package waves.agent.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static waves.agent.disk.DiskRecord.number;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
@@ -19,17 +19,18 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
+import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
 import waves.control.proto.CopyState;
 import waves.control.proto.OfferedDisk;
+import waves.control.proto.OfferedFile;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
 
@@ -44,6 +45,7 @@ import waves.control.proto.TransferReport.Stage;
 final class DiskSender implements Outflow {
   private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
   private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(30);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
 
   /** The destination is not left to gather more than this unflushed. */
@@ -68,14 +70,15 @@ final class DiskSender implements Outflow {
    * @param afterLastRound runs once QEMU has given the disks up, and all their data has been sent
    */
   record Opened(
-      QemuCommands qmp,
-      Path socket,
-      List<Drive> drives,
+      Manifest manifest,
       List<OfferedDisk> offered,
+      @Nullable Qemu qemu,
       SeedIndexer index,
       Pulse pulse,
-      Runnable afterLastRound,
-      Closeable release) {}
+      Runnable afterLastRound) {}
+
+  /** The QEMU of a guest that writes some of the disks. */
+  record Qemu(QemuCommands qmp, Path socket, Closeable release) {}
 
   final long transfer;
   private final boolean moves;
@@ -88,6 +91,7 @@ final class DiskSender implements Outflow {
   private final BacklogMeter meter;
   private final Thread thread;
   private volatile @Nullable CopyState state;
+  private volatile @Nullable Manifest manifest;
   private volatile boolean hurried;
   private volatile boolean carrying;
   private volatile boolean memoryEnded;
@@ -114,6 +118,7 @@ final class DiskSender implements Outflow {
   }
 
   private void send(Opened disks) throws IOException {
+    manifest = disks.manifest;
     offered.complete(disks.offered);
     await(() -> state != null);
     try (Closeable _ = () -> release(disks)) {
@@ -128,11 +133,11 @@ final class DiskSender implements Outflow {
 
   /** No disk is unplugged under a move, whose guest may be in its pause now. */
   private void release(Opened disks) throws IOException {
-    if (carrying) {
-      Exports.close(disks.qmp, disks.socket);
-    } else {
-      awaitGuestsRequests(disks.qmp);
-      disks.release.close();
+    if (disks.qemu != null && carrying) {
+      Exports.close(disks.qemu.qmp, disks.qemu.socket);
+    } else if (disks.qemu != null) {
+      awaitGuestsRequests(disks.qemu.qmp);
+      disks.qemu.release.close();
     }
   }
 
@@ -167,9 +172,11 @@ final class DiskSender implements Outflow {
 
   /** What the thread knows, once it has heard what the destination holds. */
   private final class Passes {
-    private final List<Drive> drives;
-    private final Exports exports;
-    private final Bitmaps bitmaps;
+    private final Manifest all;
+    private final @Nullable Exports exports;
+    private final WriteTracker bitmaps;
+    private final ReadOnlySender readOnly;
+    private final long fingerprint;
     private final SeedIndexer index;
     private final Pulse pulse;
     private final Runnable afterLastRound;
@@ -182,30 +189,49 @@ final class DiskSender implements Outflow {
     private long batches;
 
     Passes(Opened disks, CopyState held) throws IOException {
-      drives = disks.drives;
+      all = disks.manifest;
+      fingerprint = all.fingerprint();
       index = disks.index;
       pulse = disks.pulse;
       afterLastRound = disks.afterLastRound;
-      awaitGuestsRequests(disks.qmp);
-      exports = Exports.open(disks.qmp, disks.socket);
       filledTo = held.getFilledTo();
+      List<OfferedFile> files =
+          disks.offered.stream().flatMap(disk -> disk.getReadOnlyFilesList().stream()).toList();
+      readOnly = new ReadOnlySender(files, stream, () -> requireNonNull(state), meter);
       Optional<Checkpoint> from =
           Checkpoint.parse(held.getCheckpoint())
-              .filter(Bitmaps.checkpoints(disks.qmp, drives, transfer)::containsKey);
-      bitmaps =
-          from.isPresent()
-              ? Bitmaps.resume(disks.qmp, drives, from.get())
-              : Bitmaps.begin(exports, drives);
-      long dataBytes = drives.stream().mapToLong(drive -> drive.disk().getDataBytes()).sum();
-      flushed = from.orElse(new Checkpoint(transfer, 0, Checkpoint.ALL, 0, dataBytes));
+              .filter(point -> point.transfer() == transfer && point.files() == fingerprint);
+      if (disks.qemu instanceof Qemu qemu) {
+        awaitGuestsRequests(qemu.qmp);
+        exports = Exports.open(qemu.qmp, qemu.socket);
+        from = from.filter(Bitmaps.checkpoints(qemu.qmp, all.drives(), transfer)::containsKey);
+        bitmaps =
+            from.isPresent()
+                ? Bitmaps.resume(qemu.qmp, all.drives(), from.get())
+                : Bitmaps.begin(exports, all.drives());
+      } else {
+        exports = null;
+        bitmaps = WriteTracker.NONE;
+      }
+      long ownBytes = all.dataBytes() - files.stream().mapToLong(OfferedFile::getLengthBytes).sum();
+      flushed =
+          from.orElse(
+              new Checkpoint(transfer, 0, Checkpoint.ALL, 0, Math.max(0, ownBytes), fingerprint));
+      if (moves && fingerprint != 0 && !flushed.isSeeded()) {
+        // The destination's QEMU has read the headers by now, and never reads a key's again.
+        throw new IOException("the copies of its files must be checked before it can move");
+      }
       announced = flushed;
       round = flushed.round();
       position = flushed.position();
+      meter.lacks(readOnly.lackingBytes());
       meter.resumed(flushed.leftBytes(), bitmaps.dirtyBytes(), stage());
     }
 
     void run() throws IOException {
       pass();
+      readOnly.sendAll(DiskSender.this::pace, () -> rest(IDLE_EVERY));
+      meter.reached(stage());
       Stopwatch sinceRound = Stopwatch.createUnstarted();
       while (!hurried) {
         checkpoint();
@@ -235,7 +261,7 @@ final class DiskSender implements Outflow {
     }
 
     private long look() throws IOException {
-
+      all.requireUnchanged();
       long dirtyBytes = bitmaps.dirtyBytes();
       meter.looked(dirtyBytes);
       return dirtyBytes;
@@ -256,43 +282,83 @@ final class DiskSender implements Outflow {
     private void pass() throws IOException {
       if (position != Checkpoint.DONE) {
         sendPass();
-        awaitGuestsRequests(exports.qmp());
-        Exports.removeAll(exports.qmp());
+        if (exports != null) {
+          awaitGuestsRequests(exports.qmp());
+          Exports.removeAll(exports.qmp());
+        }
         bitmaps.keepOnly(List.of(flushed, announced));
       }
     }
 
     private void sendPass() throws IOException {
       long base = 0;
-      for (int i = 0; i < drives.size(); i++) {
-        long end = base + drives.get(i).sizeBytes();
-        if (position < end) {
-          awaitGuestsRequests(exports.qmp());
-          try (Exports.Served disk =
-              exports.serve(i, drives.get(i), round, () -> awaitGuestsRequests(exports.qmp()))) {
-            if (!carrying) {
-              index.begin(drives.get(i).disk().getName(), disk.data()::read, end - base);
-            }
-            for (long checkedTo = round == Checkpoint.ALL ? position : end; position < end; ) {
-              if (checkedTo < Math.min(end, position + CHECKED_AHEAD_BYTES)) {
-                long from = checkedTo;
-                checkedTo = Math.min(end, position + 2 * CHECKED_AHEAD_BYTES);
-                awaitGuestsRequests(exports.qmp());
-                exports.requireSoundTables(drives.get(i), from - base, checkedTo - base);
-              }
-              send(disk, base, disk.marks().status(position - base, end - base));
-            }
-          } finally {
-            index.end();
-          }
+      for (int i = 0; i < all.parts().size(); i++) {
+        Manifest.Part part = all.parts().get(i);
+        long end = base + part.spanBytes();
+        if (position < end && part.file() instanceof Belonging file) {
+          sendFile(i, file, part.drive(), base);
+        } else if (position < end && part.drive() instanceof Drive drive) {
+          sendFlattened(i, drive, requireNonNull(exports), base);
         }
         base = end;
+        position = Math.max(position, end);
       }
       position = Checkpoint.DONE;
       meter.endedPass();
     }
 
-    private void send(Exports.Served disk, long base, Nbd.Status stretch) throws IOException {
+    private void sendFlattened(int i, Drive drive, Exports server, long base) throws IOException {
+      long end = base + drive.sizeBytes();
+      awaitGuestsRequests(server.qmp());
+      try (Exports.Served disk =
+          server.serve(i, drive, round, () -> awaitGuestsRequests(server.qmp()))) {
+        if (!carrying) {
+          index.begin(drive.disk().getName(), disk.data()::read, end - base);
+        }
+        for (long checkedTo = round == Checkpoint.ALL ? position : end; position < end; ) {
+          if (checkedTo < Math.min(end, position + CHECKED_AHEAD_BYTES)) {
+            long from = checkedTo;
+            checkedTo = Math.min(end, position + 2 * CHECKED_AHEAD_BYTES);
+            awaitGuestsRequests(server.qmp());
+            server.requireSoundTables(drive, from - base, checkedTo - base);
+          }
+          send(disk, base, disk.status(position - base, end - base));
+        }
+      } finally {
+        index.end();
+      }
+    }
+
+    /** A file that no QEMU writes is in the first pass alone. */
+    private void sendFile(int i, Belonging file, @Nullable Drive drive, long base)
+        throws IOException {
+      Nbd marks = null;
+      if (round != Checkpoint.ALL && drive == null) {
+        return;
+      } else if (round != Checkpoint.ALL && drive != null) {
+        Exports server = requireNonNull(exports);
+        awaitGuestsRequests(server.qmp());
+        marks =
+            server.serveMarks(
+                i,
+                drive,
+                round,
+                () -> {
+                  rest(MOVE_ROUND_EVERY);
+                  meter.looked(bitmaps.dirtyBytes());
+                  awaitGuestsRequests(server.qmp());
+                });
+      }
+      try (var original =
+          new OriginalFile(file, marks, drive != null && drive.file().bypassesCache())) {
+        stream.put(DiskRecord.LENGTH, number(base), number(original.lengthBytes));
+        while (position < base + original.lengthBytes) {
+          send(original, base, original.status(position - base, original.lengthBytes));
+        }
+      }
+    }
+
+    private void send(Original disk, long base, Nbd.Status stretch) throws IOException {
       boolean checks = round == Checkpoint.ALL && position < filledTo;
       for (List<Extent> step : steps(stretch.marked(), checks ? BATCH_BYTES : STEP_BYTES)) {
         long at = position;
@@ -338,8 +404,7 @@ final class DiskSender implements Outflow {
       meter.sent(isZero ? 0 : length);
     }
 
-    private List<Extent> differing(Exports.Served disk, long base, List<Extent> step)
-        throws IOException {
+    private List<Extent> differing(Original disk, long base, List<Extent> step) throws IOException {
       List<Extent> hashed = new ArrayList<>();
       disk.read(
           step,
@@ -366,7 +431,9 @@ final class DiskSender implements Outflow {
       if (hurried || !isAnswered()) {
         return;
       }
-      var here = new Checkpoint(transfer, Checkpoint.newId(), round, position, meter.passBytes());
+      var here =
+          new Checkpoint(
+              transfer, Checkpoint.newId(), round, position, meter.passBytes(), fingerprint);
       if (!flushed.equals(announced)) {
         flushed = announced;
         bitmaps.keepOnly(List.of(flushed, here));
@@ -395,7 +462,7 @@ final class DiskSender implements Outflow {
 
     private Stage stage() {
       return flushed.isSeeded()
-          ? Stage.SEEDED
+          ? readOnly.areHeld() ? Stage.SEEDED : Stage.SEEDING
           : flushed.position() < filledTo ? Stage.CHECKING : Stage.SEEDING;
     }
   }
@@ -419,19 +486,38 @@ final class DiskSender implements Outflow {
     return steps;
   }
 
-  private static ByteBuffer number(long value) {
-    return ByteBuffer.wrap(Longs.toByteArray(value));
-  }
-
   @Override
   public List<OfferedDisk> offer() throws IOException {
     return Workers.await(offered);
   }
 
-  boolean copies(String path) {
+  /** Whether it copies this image flattened. */
+  boolean flattens(String path) {
     return isOpen()
-        && offered.state() == Future.State.SUCCESS
-        && offered.resultNow().stream().anyMatch(each -> each.getDisk().getPath().equals(path));
+        && manifest instanceof Manifest all
+        && all.disks().stream().anyMatch(disk -> !disk.getAsFile() && disk.getPath().equals(path));
+  }
+
+  /** The files that it copies byte for byte. Only the destination's answer tells them all. */
+  List<Belonging> files() throws IOException {
+    var _ = offer();
+    Manifest all = requireNonNull(manifest);
+    List<Belonging> files = new ArrayList<>(all.ownFiles());
+    if (!all.readOnlyFiles().isEmpty()) {
+      Polling.await(ANSWER_WITHIN, "its destination", "answer", () -> state != null || !isOpen());
+      stream.requireOpen();
+      files.addAll(requireNonNull(state).getFilesCount() > 0 ? all.readOnlyFiles() : List.of());
+    }
+    return files;
+  }
+
+  /** Whether this was a seed's stream, and saw the files just as they are now. */
+  boolean hasSeeded(Transfer seeded, Manifest now) {
+    return !moves
+        && transfer == seeded.getId()
+        && manifest instanceof Manifest then
+        && then.fingerprintOfAll() == now.fingerprintOfAll()
+        && backlog().stage() != Stage.UNSTARTED;
   }
 
   @Override

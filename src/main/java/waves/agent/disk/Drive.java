@@ -14,10 +14,8 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
-import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Qcow2Options;
-import waves.control.proto.Transfer;
 
 /**
  * A disk that a running guest writes, and whose image is in a disk folder. All of this is QEMU's
@@ -28,6 +26,8 @@ import waves.control.proto.Transfer;
  * @param hasDataFile whether it is a qcow2 image that keeps its data in another file
  * @param mayCopyOnRead whether it is a {@code -drive} with a backing image
  * @param qcow2 null for any other format
+ * @param file the node of the image's own file
+ * @param flatteningObstacle why a copy of only what the guest can read would not do, or empty
  */
 record Drive(
     GuestDisk disk,
@@ -35,7 +35,16 @@ record Drive(
     String node,
     boolean hasDataFile,
     boolean mayCopyOnRead,
-    @Nullable Qcow2Options qcow2) {
+    @Nullable Qcow2Options qcow2,
+    FileNode file,
+    String flatteningObstacle) {
+  /**
+   * The block node of a file.
+   *
+   * @param bypassesCache whether QEMU writes it with {@code O_DIRECT}
+   */
+  record FileNode(String name, long dataBytes, boolean bypassesCache) {}
+
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
   /**
@@ -79,6 +88,10 @@ record Drive(
             disk.setObstacle(found.obstacle());
           }
         }
+        String flattening = disk.getObstacle().isEmpty() ? flatteningObstacle(device, image) : "";
+        if (!flattening.isEmpty()) {
+          disk.setObstacle(flattening);
+        }
         if (!store.isEmpty()) {
           disk.setPathInFolder(folders.images(store).nameOf(disk.getPath()));
           addBacking(disk, underFilters(device.at("/inserted/image")), folders, store);
@@ -90,7 +103,12 @@ record Drive(
                 node,
                 graph.child(node, "data-file") != null,
                 !device.path("device").asText().isEmpty() && graph.child(node, "backing") != null,
-                format.equals("qcow2") ? optionsOf(image.path("image")) : null));
+                format.equals("qcow2") ? optionsOf(image.path("image")) : null,
+                new FileNode(
+                    file,
+                    inSteps(leaf.at("/image/actual-size").asLong()),
+                    leaf.at("/cache/direct").asBoolean()),
+                flattening));
       }
     }
     return drives;
@@ -151,31 +169,29 @@ record Drive(
     }
   }
 
-  /** Those that a transfer copies, in its order. */
-  static List<Drive> of(Transfer transfer, QemuCommands qmp, Folders folders) throws IOException {
-    Map<String, Drive> byName = Maps.uniqueIndex(read(qmp, folders), drive -> drive.disk.getName());
-    List<Drive> drives = new ArrayList<>();
-    for (DiskCopy copy : transfer.getDisksList()) {
-      Drive drive = byName.get(copy.getName());
-      String obstacle = drive == null ? "it is not in a disk folder" : drive.disk.getObstacle();
-      if (drive == null || !obstacle.isEmpty()) {
-        Bitmaps.removeFromSnapshotted(qmp);
-        throw new IOException(
-            "its disk %s cannot be copied: %s".formatted(copy.getName(), obstacle));
-      }
-      if (!drive.disk.getStore().equals(copy.getFromStore())) {
-        throw new IOException("its disk %s is now on other storage".formatted(copy.getName()));
-      }
-      drives.add(drive);
-    }
-    return drives;
+  /** The same disk, to be copied byte for byte. {@code obstacle} is its file's, or empty. */
+  Drive asFile(String obstacle) {
+    boolean isBarred = flatteningObstacle.isEmpty() && !disk.getObstacle().isEmpty();
+    GuestDisk whole =
+        disk.toBuilder()
+            .setAsFile(true)
+            .setDataBytes(file.dataBytes)
+            .clearBacking()
+            .setObstacle(isBarred ? disk.getObstacle() : obstacle)
+            .build();
+    return new Drive(whole, top, node, hasDataFile, false, null, file, "");
+  }
+
+  /** The node on which the writes are tracked that the copy needs. */
+  String tracked() {
+    return disk.getAsFile() ? file.name : node;
   }
 
   /** Whether a device's node and this image's, as QEMU now describes them, are still this disk. */
   boolean isStill(JsonNode device, JsonNode image) {
     return sizeBytesOf(device) == sizeBytes()
         && underFilters(device.path("image")).path("filename").equals(image.at("/image/filename"))
-        && leftBehind(image).isEmpty();
+        && (disk.getAsFile() || leftBehind(image).isEmpty());
   }
 
   static Map<String, JsonNode> nodes(QemuCommands qmp) throws IOException {
@@ -222,14 +238,19 @@ record Drive(
     return Math.ceilDiv(bytes, step) * step;
   }
 
-  /** A copy has what the guest can read, so all else that an image holds is an obstacle. */
+  /**
+   * A flattened copy has what the guest can read, so all else that an image holds is in its way.
+   */
+  private static String flatteningObstacle(JsonNode device, JsonNode image) {
+    return device.path("inserted").findValues("encrypted").stream().anyMatch(JsonNode::asBoolean)
+        ? "it is encrypted, and its copy would not be"
+        : leftBehind(image);
+  }
+
   private static String obstacle(QemuCommands qmp, JsonNode device, JsonNode image, String format)
       throws IOException {
     JsonNode top = device.path("inserted");
-    if (top.path("encrypted").asBoolean()
-        || top.findValues("encrypted").stream().anyMatch(JsonNode::asBoolean)) {
-      return "it is encrypted, and its copy would not be";
-    } else if (!FORMATS.contains(format)) {
+    if (!FORMATS.contains(format) && !format.equals("luks")) {
       return "its format is %s, and only raw and qcow2 move".formatted(format);
     } else if (top.path("drv").asText().equals("copy-before-write")) {
       return "it is being backed up; it can move once that has ended";
@@ -239,7 +260,7 @@ record Drive(
     } else if (mayChangeThreads(qmp)) {
       return "it may have an I/O thread, with which a copy can crash QEMU before 8.2.3";
     }
-    return isShared(qmp, device) ? "other guests may write it too" : leftBehind(image);
+    return isShared(qmp, device) ? "other guests may write it too" : "";
   }
 
   /** Before its commit 9c707525cb, QEMU aborts if an export changes threads as a request begins. */

@@ -93,8 +93,14 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    * @param marks tells which blocks to send, and may be the same connection
    * @param overlay set if to read {@code data} might fill its image
    */
-  record Served(Nbd data, Nbd marks, @Nullable OverlayReader overlay) implements Closeable {
-    void read(List<Nbd.Extent> extents, Nbd.Reader reader) throws IOException {
+  record Served(Nbd data, Nbd marks, @Nullable OverlayReader overlay) implements Original {
+    @Override
+    public Nbd.Status status(long from, long to) throws IOException {
+      return marks.status(from, to);
+    }
+
+    @Override
+    public void read(List<Nbd.Extent> extents, Nbd.Reader reader) throws IOException {
       if (overlay == null) {
         data.read(extents, reader);
       } else {
@@ -133,19 +139,50 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
         throw e;
       }
     }
-    String empty = DiskLatches.BITMAP_HOLDER + index;
-    qmp.call(
-        "blockdev-add",
-        Map.of(
-            "driver", "null-co", "node-name", empty, "size", drive.sizeBytes(), "read-only", true));
-    Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.node(), empty);
-    Nbd marks = connect(name + "-marks", empty, drive, round);
+    Nbd marks = marks(index, drive, round, drive.sizeBytes());
     try {
       return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks, null);
     } catch (IOException e) {
       marks.close();
       throw e;
     }
+  }
+
+  private Nbd marks(int index, Drive drive, long round, long sizeBytes) throws IOException {
+    String empty = DiskLatches.BITMAP_HOLDER + index;
+    qmp.call(
+        "blockdev-add",
+        Map.of("driver", "null-co", "node-name", empty, "size", sizeBytes, "read-only", true));
+    Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.tracked(), empty);
+    return connect(PREFIX + index + "-marks", empty, drive, round);
+  }
+
+  /**
+   * Serves only the blocks of a round, for a disk whose file the agent reads itself. QEMU aborts if
+   * a file grows while its own bitmap is served, and copies a bitmap only to a node of the same
+   * size. So this tries until the file has kept its size for the length of three commands.
+   *
+   * @param beforeRetry may throw, to give that up
+   */
+  Nbd serveMarks(int index, Drive drive, long round, Workers.Task beforeRetry) throws IOException {
+    for (long sizeBytes = fileBytes(drive); ; sizeBytes = fileBytes(drive)) {
+      try {
+        return marks(index, drive, round, sizeBytes);
+      } catch (QemuCommands.Refusal refusal) {
+        if (fileBytes(drive) == sizeBytes) {
+          throw refusal;
+        }
+        qmp.call("blockdev-del", Map.of("node-name", DiskLatches.BITMAP_HOLDER + index));
+        beforeRetry.run();
+      }
+    }
+  }
+
+  private long fileBytes(Drive drive) throws IOException {
+    if (Drive.nodes(qmp).get(drive.tracked()) instanceof JsonNode file) {
+      return file.at("/image/virtual-size").asLong();
+    }
+    throw drive.changed();
   }
 
   /**

@@ -12,7 +12,9 @@ import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.Nbd.Extent;
 import waves.agent.qemu.OwnSession;
 import waves.agent.qemu.Polling;
 import waves.control.proto.OfferedDisk;
@@ -32,7 +35,7 @@ import waves.site.Json;
  * A {@code qemu-nbd} that writes one copy. Its lock keeps any QEMU from running on that copy. It
  * ends with the thread that started it, and so with the agent.
  */
-final class ImageServer implements Closeable {
+final class ImageServer implements CopyWriter {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** What a server does when its agent dies. */
@@ -44,10 +47,10 @@ final class ImageServer implements Closeable {
   }
 
   /** For all but flushes. */
-  final Nbd writer;
+  private final Nbd writer;
 
   /** A flush has a connection of its own, so that the stream goes on meanwhile. */
-  final Nbd flusher;
+  private final Nbd flusher;
 
   private final Process process;
 
@@ -92,14 +95,25 @@ final class ImageServer implements Closeable {
    * Makes an empty image like its original, which only the agent's user and this group can open.
    */
   static void create(Seed.Image image, OfferedDisk original, int group) throws IOException {
+    createEmpty(image.path(), group);
+    if (!image.format().equals(FileCopy.FORMAT)) {
+      format(image, original);
+    }
+    Folders.sync(image.path());
+    Folders.sync(requireNonNull(image.path().getParent()));
+  }
+
+  static void createEmpty(Path file, int group) throws IOException {
     Files.createFile(
-        image.path(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----")));
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----")));
     try {
-      Files.setAttribute(image.path(), "unix:gid", group);
+      Files.setAttribute(file, "unix:gid", group);
     } catch (FileSystemException foreign) {
       LoggerFactory.getLogger(ImageServer.class).debug("a copy keeps the agent's group", foreign);
     }
+  }
+
+  private static void format(Seed.Image image, OfferedDisk original) throws IOException {
     requireSuccess(
         start(
             "qemu-img",
@@ -110,8 +124,6 @@ final class ImageServer implements Closeable {
             "-o",
             "size=" + image.sizeBytes() + (original.hasQcow2() ? words(original.getQcow2()) : ""),
             image.file()));
-    Folders.sync(image.path());
-    Folders.sync(requireNonNull(image.path().getParent()));
   }
 
   private static String words(Qcow2Options options) {
@@ -177,7 +189,7 @@ final class ImageServer implements Closeable {
 
   /** It frees the clusters that an unclean end has leaked. */
   static boolean hasSoundTables(Seed.Image image) throws IOException {
-    if (image.format().equals("raw")) {
+    if (!image.format().equals("qcow2")) {
       return true;
     }
     Process check =
@@ -186,8 +198,51 @@ final class ImageServer implements Closeable {
     return check.onExit().join().exitValue() == 0;
   }
 
-  /** Whether the image's storage has failed a request. */
-  boolean hasFailed() {
+  @Override
+  public void write(long offset, ByteBuffer piece) throws IOException {
+    writer.write(offset, piece);
+  }
+
+  /** Zeros cost a qcow2 image tables, so they are written only over data. */
+  @Override
+  public void zero(Extent range, Workers.Task beforeWrite) throws IOException {
+    for (long at = range.offset(); at < range.end(); ) {
+      Nbd.Status stretch = writer.status(at, range.end());
+      for (Extent data : stretch.marked()) {
+        beforeWrite.run();
+        writer.writeZeroes(data);
+      }
+      at = stretch.end();
+    }
+  }
+
+  @Override
+  public void setLength(long bytes) throws IOException {
+    throw new ProtocolException("the source set the length of a disk that has a fixed size");
+  }
+
+  @Override
+  public void read(Extent range, Nbd.Reader reader) throws IOException {
+    writer.read(List.of(range), reader);
+  }
+
+  @Override
+  public void awaitWrites() throws IOException {
+    writer.awaitWrites();
+  }
+
+  @Override
+  public void flush() throws IOException {
+    flusher.flush();
+  }
+
+  @Override
+  public boolean hasWaited(Duration forFlush, Duration forOther) {
+    return flusher.hasWaited(forFlush) || writer.hasWaited(forOther);
+  }
+
+  @Override
+  public boolean hasFailed() {
     return writer.hasFailed() || flusher.hasFailed();
   }
 
@@ -205,20 +260,19 @@ final class ImageServer implements Closeable {
     }
   }
 
-  /** Flushes the image, and returns once the server has closed it and given up its lock. */
-  void finish() throws IOException {
+  @Override
+  public void finish() throws IOException {
     writer.flush();
     flusher.disconnect();
     writer.disconnect();
     requireSuccess(process);
   }
 
-  /** Ends the server before it can write what it still holds. */
-  void kill() {
+  @Override
+  public void kill() {
     process.destroyForcibly().onExit().join();
   }
 
-  /** What was not flushed may be lost. It returns once nothing more can be written. */
   @Override
   public void close() {
     writer.close();

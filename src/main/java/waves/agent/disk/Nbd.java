@@ -62,6 +62,8 @@ final class Nbd implements Closeable {
   private static final int OPTION_STRUCTURED_REPLY = 8;
   private static final int OPTION_SET_META_CONTEXT = 10;
   private static final int OPTION_ACK = 1;
+  private static final int OPTION_INFO = 3;
+  private static final int INFO_EXPORT = 0;
   private static final int READ = 0;
   private static final int WRITE = 1;
   private static final int DISCONNECT = 2;
@@ -82,7 +84,7 @@ final class Nbd implements Closeable {
   private static final int ENOSPC = 28;
 
   /** A range of a disk. */
-  record Extent(long offset, long length) {
+  public record Extent(long offset, long length) {
     long end() {
       return offset + length;
     }
@@ -112,6 +114,7 @@ final class Nbd implements Closeable {
   private final DataInputStream in;
   private final DataOutputStream out;
   private final Deque<byte[]> spare = new ArrayDeque<>();
+  private long sizeBytes;
   private int unanswered;
   private volatile boolean failed;
 
@@ -158,9 +161,15 @@ final class Nbd implements Closeable {
       byte[] body = in.readNBytes(in.readInt());
       if (type < 0) {
         throw new IOException(label + " is not served: " + new String(body, UTF_8));
+      } else if (type == OPTION_INFO && ByteBuffer.wrap(body).getShort() == INFO_EXPORT) {
+        sizeBytes = ByteBuffer.wrap(body).getLong(Short.BYTES);
       }
       awaited -= type == OPTION_ACK ? 1 : 0;
     }
+  }
+
+  long sizeBytes() {
+    return sizeBytes;
   }
 
   private void option(int option, byte[]... parts) throws IOException {

@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,14 @@ record OtherGuests(Map<String, List<Disk>> disks) {
         .filter(guest -> guest.getValue().stream().anyMatch(wanted))
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  /** As {@link #naming}, but only a guest that writes the file. */
+  Optional<String> writing(String image, Folders folders) {
+    return new OtherGuests(
+            Maps.transformValues(
+                disks, all -> all.stream().filter(disk -> !disk.readOnly()).toList()))
+        .naming(image, folders);
   }
 
   /** The file's own storage answers, so a name whose storage hangs leads elsewhere. */

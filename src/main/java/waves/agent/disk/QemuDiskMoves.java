@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,6 @@ import waves.control.proto.DiskFolder;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.control.proto.OfferedDisk;
-import waves.control.proto.Qcow2Options;
 import waves.control.proto.SetAside;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
@@ -96,6 +96,31 @@ public final class QemuDiskMoves implements DiskMoves {
       return Map.of();
     }
 
+    /** Whether the guest's definitions will follow if one of its disks gets another name. */
+    default boolean mayRename(String vm) throws IOException {
+      return false;
+    }
+
+    /**
+     * The files that go with a guest byte for byte, whether or not it runs.
+     *
+     * @param unflattenable the paths of the disks that it has open, and that hold more than it
+     *     reads
+     */
+    default List<Belonging> belongings(String vm, Set<String> unflattenable) throws IOException {
+      return List.of();
+    }
+
+    /** Whether an arriving guest may read this file, which is outside the disk folders. */
+    default boolean mayRead(String vm, String path) {
+      return false;
+    }
+
+    /** Whether the VM is defined here, and has no QEMU. */
+    default boolean isShutOff(String vm) throws IOException {
+      return false;
+    }
+
     /** The definitions that were undefined after a gap in the agent's watch, and kept as files. */
     default List<SetAside> keptDefinitions() throws IOException {
       return List.of();
@@ -124,6 +149,8 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
   private final Deletions deletions;
+  private final Placement placement;
+  private final FileDigests digests = new FileDigests();
   private final Set<String> lookedAt = ConcurrentHashMap.newKeySet();
   private volatile Known known = (_, _) -> true;
 
@@ -132,6 +159,7 @@ public final class QemuDiskMoves implements DiskMoves {
     this.folders = folders;
     this.qemus = qemus;
     shelf = new Shelf(folders);
+    placement = new Placement(folders);
     deletions = new Deletions(folders, qemus);
   }
 
@@ -166,24 +194,64 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   /**
-   * Whether the stream that is open copies this image. Its chain then need not be identified for
-   * the destination, which for a local backing image would mean reading all of it.
+   * Whether the stream that is open copies this image flattened. Its chain then need not be
+   * identified for the destination, which for a local backing image would mean reading all of it.
    */
-  public boolean isBeingCopied(String vm, String path) {
-    return senders.get(vm) instanceof DiskSender sender && sender.copies(path);
+  public boolean isBeingFlattened(String vm, String path) {
+    return senders.get(vm) instanceof DiskSender sender && sender.flattens(path);
+  }
+
+  /** The files that the VM's attempt copies from here byte for byte. */
+  public List<Belonging> leavingFiles(String vm) throws IOException {
+    return senders.get(vm) instanceof DiskSender sender
+            && sentAttempts.getOrDefault(vm, NO_ATTEMPT) != NO_ATTEMPT
+        ? sender.files()
+        : List.of();
   }
 
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
+    return folders.stores().isEmpty() ? List.of() : manifest(vm).disks();
+  }
+
+  /** The files that could go with a guest byte for byte. */
+  public List<Belonging> belongings(String vm) throws IOException {
     if (folders.stores().isEmpty()) {
       return List.of();
     }
-    // Only a disk that can move needs current sizes, for which QEMU touches all its storage.
-    QemuCommands qmp = monitor(vm);
+    Manifest all = manifest(vm);
+    return Stream.concat(all.ownFiles().stream(), all.readOnlyFiles().stream()).toList();
+  }
+
+  /** Only a disk that can move needs current sizes, for which QEMU touches all its storage. */
+  private Manifest manifest(String vm) throws IOException {
+    QemuCommands qmp = monitorUnlessShutOff(vm);
     ImageDescriptions images = qemus.images(vm);
-    return Drive.anyIsIn(folders, images.layout(qmp))
-        ? Drive.read(images.recent(qmp), folders).stream().map(Drive::disk).toList()
-        : List.of();
+    return manifest(
+        vm, qmp != null && Drive.anyIsIn(folders, images.layout(qmp)) ? images.recent(qmp) : null);
+  }
+
+  /** {@code qmp} is null for a guest that has no disk open which could move. */
+  private Manifest manifest(String vm, @Nullable QemuCommands qmp) throws IOException {
+    List<Drive> drives = qmp == null ? List.of() : Drive.read(qmp, folders);
+    return Workers.await(
+        Workers.begin(() ->
+            Manifest.of(
+                drives,
+                unflattenable -> qemus.belongings(vm, unflattenable),
+                qemus.mayRename(vm),
+                folders,
+                digests)));
+  }
+
+  /** What a transfer copies. {@code qmp} is null for a guest that is shut off. */
+  Manifest manifest(Transfer transfer, @Nullable QemuCommands qmp) throws IOException {
+    Manifest all = manifest(transfer.getVm(), qmp);
+    return Workers.await(Workers.begin(() -> all.of(transfer, qmp)));
+  }
+
+  private @Nullable QemuCommands monitorUnlessShutOff(String vm) throws IOException {
+    return qemus.isShutOff(vm) ? null : monitor(vm);
   }
 
   /** Unlike {@code query-block}, this command reads only counters in QEMU's memory. */
@@ -258,43 +326,39 @@ public final class QemuDiskMoves implements DiskMoves {
 
   private DiskSender.Opened openDisks(Transfer transfer, long attempt) throws IOException {
     String vm = transfer.getVm();
-    QemuCommands qmp = monitor(vm);
-    qemus.images(vm).requireStorageAnswers(qmp);
-    release(vm, qmp); // An earlier agent may have died in mid-stream.
-    List<Drive> drives = Drive.of(transfer, qmp, folders);
+    QemuCommands qmp = monitorUnlessShutOff(vm);
+    if (qmp != null) {
+      qemus.images(vm).requireStorageAnswers(qmp);
+      release(vm, qmp); // An earlier agent may have died in mid-stream.
+    }
+    Manifest manifest = manifest(transfer, qmp);
     List<OfferedDisk> offered = new ArrayList<>();
-    for (Drive drive : drives) {
-      String store = drive.disk().getStore();
-      ImageStore images = folders.images(store);
-      String image = Path.of(drive.disk().getPath()).normalize().toString();
-      if (attempt == NO_ATTEMPT) {
+    for (Manifest.Part part : manifest.parts()) {
+      String store = part.disk().getStore();
+      String image = Path.of(part.disk().getPath()).normalize().toString();
+      if (!folders.images(store).holds(image)) {
+        LOG.debug("nothing will be set aside for vm={} disk={}", vm, part.disk().getName());
+      } else if (attempt == NO_ATTEMPT) {
         var _ = shelf.placeFor(vm, attempt, offered.size(), store, image);
       } else {
-        shelf.expect(vm, attempt, offered.size(), store, image, drive.disk().getDataBytes());
+        shelf.expect(vm, attempt, offered.size(), store, image, part.disk().getDataBytes());
       }
-      OfferedDisk.Builder disk =
-          OfferedDisk.newBuilder().setDisk(drive.disk()).setPathInFolder(images.nameOf(image));
-      images.describe(disk);
-      if (drive.qcow2() instanceof Qcow2Options options) {
-        disk.setQcow2(options);
-      }
-      offered.add(disk.build());
+      offered.add(part.offer(folders, digests));
     }
-    Path socket = qemus.diskSocket(vm);
     var indexer = new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus);
     var pulse = new Pulse();
     if (attempt != NO_ATTEMPT) {
       pulse.start(shelf.notes(vm, attempt, storesOf(transfer)).keySet(), _ -> true);
     }
     return new DiskSender.Opened(
-        qmp,
-        socket,
-        drives,
+        manifest,
         offered,
+        qmp == null || manifest.drives().isEmpty()
+            ? null
+            : new DiskSender.Qemu(qmp, qemus.diskSocket(vm), () -> release(vm, qmp)),
         indexer,
         pulse,
-        () -> noteLastWrites(transfer, attempt),
-        () -> release(vm, qmp));
+        () -> noteLastWrites(transfer, attempt));
   }
 
   /** If this fails, the images are only kept more carefully, so the move goes on. */
@@ -333,13 +397,35 @@ public final class QemuDiskMoves implements DiskMoves {
     }
   }
 
-  /** Of two checkpoints, the destination may have only the earlier. */
+  /**
+   * No bitmap tells what the destination holds of the files that no QEMU writes. So those count as
+   * seeded only while the latest stream says so, and after an attempt or a restart a short stream
+   * must ask again.
+   */
   @Override
   public Backlog backlog(Transfer transfer) throws IOException {
-    QemuCommands qmp = monitor(transfer.getVm());
-    List<Drive> drives = Drive.of(transfer, qmp, folders);
-    long dataBytes = drives.stream().mapToLong(drive -> drive.disk().getDataBytes()).sum();
-    return Bitmaps.checkpoints(qmp, drives, transfer.getId()).entrySet().stream()
+    QemuCommands qmp = monitorUnlessShutOff(transfer.getVm());
+    Manifest manifest = manifest(transfer, qmp);
+    Backlog tracked =
+        qmp == null || manifest.drives().isEmpty() ? null : tracked(transfer, manifest, qmp);
+    if (tracked != null && (manifest.stamps().isEmpty() || tracked.stage() == Stage.UNSTARTED)) {
+      return tracked;
+    } else if (senders.get(transfer.getVm()) instanceof DiskSender last
+        && last.hasSeeded(transfer, manifest)) {
+      Backlog told = last.backlog();
+      return tracked != null && told.stage() == Stage.SEEDED
+          ? tracked
+          : new Backlog(
+              told.stage(), told.stage() == Stage.SEEDED ? 0 : told.remainingBytes(), 0, 0);
+    }
+    return new Backlog(
+        Stage.SEEDING, tracked == null ? manifest.dataBytes() : tracked.remainingBytes(), 0, 0);
+  }
+
+  /** Of two checkpoints, the destination may have only the earlier. */
+  private static Backlog tracked(Transfer transfer, Manifest manifest, QemuCommands qmp)
+      throws IOException {
+    return Bitmaps.checkpoints(qmp, manifest.drives(), transfer.getId()).entrySet().stream()
         .map(point ->
             new Backlog(
                 point.getKey().isSeeded() ? Stage.SEEDED : Stage.SEEDING,
@@ -347,7 +433,7 @@ public final class QemuDiskMoves implements DiskMoves {
                 0,
                 0))
         .max(Comparator.comparingLong(Backlog::remainingBytes))
-        .orElse(new Backlog(Stage.UNSTARTED, dataBytes, 0, 0));
+        .orElse(new Backlog(Stage.UNSTARTED, manifest.dataBytes(), 0, 0));
   }
 
   @Override
@@ -391,39 +477,33 @@ public final class QemuDiskMoves implements DiskMoves {
     boolean hadCopies =
         transfer.getWireBytes() > 0 || (earlier != null && earlier.transfer == transfer.getId());
     var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
-    List<MovedDisk> moved = new ArrayList<>();
-    for (OfferedDisk disk : offered) {
-      String store = transfer.getDisks(moved.size()).getStore();
-      ImageStore images = folders.images(store);
-      String place = images.place(transfer.getVm(), disk, hadCopies);
-      requireFree(images, place);
-      if (moved.stream().anyMatch(earlierDisk -> earlierDisk.to().toString().equals(place))) {
-        throw new IOException("two of its disks would both become %s: rename one".formatted(place));
-      }
-      if (others.naming(place, folders).orElse(null) instanceof String other) {
-        throw new IOException(
-            "its domain %s names %s too, and would start on this guest's disk"
-                .formatted(other, place));
-      }
-      GuestDisk original = disk.getDisk();
-      moved.add(
-          new MovedDisk(
-              original.getPath(),
-              Path.of(place),
-              original.getFormat(),
-              original.getSizeBytes(),
-              images.addressOf(place)));
-    }
+    int group = qemusGroup(transfer.getVm());
+    var readOnly =
+        new ReadOnlyReceiver(
+            transfer,
+            offered,
+            new ReadOnlyReceiver.Host(
+                folders, digests, others, path -> qemus.mayRead(transfer.getVm(), path), group));
+    List<MovedDisk> published = attempt == NO_ATTEMPT ? List.of() : readOnly.publish();
+    List<MovedDisk> own = placement.choose(transfer, offered, others, hadCopies);
+    List<MovedDisk> moved = Stream.concat(own.stream(), published.stream()).toList();
     receivers.remove(transfer.getVm());
     Seed seed =
-        Seed.open(transfer, offered, folders, known, qemusGroup(transfer.getVm()))
-            .boundFor(file, moved.stream().map(disk -> disk.to().toString()).toList());
+        Seed.open(transfer, offered, folders, known, group)
+            .boundFor(file, own.stream().map(disk -> disk.to().toString()).toList());
     if (attempt != NO_ATTEMPT) {
+      for (int i = 0; i < own.size(); i++) {
+        if (own.get(i).file() != null) { // libvirt reads the headers as it starts the guest's QEMU.
+          try (var copy = SparseFile.toWrite(seed.images().get(i).path())) {
+            own.get(i).fitHeader(copy, moved);
+          }
+        }
+      }
       seed = seed.lend(file, attempt, folders);
-      arriving.put(attempt, moved);
+      arriving.put(attempt, moved.stream().filter(disk -> !disk.from().isEmpty()).toList());
     }
-    List<String> labels = moved.stream().map(disk -> "the copy " + disk.to()).toList();
-    var receiver = new DiskReceiver(transfer, attempt, seed, file, folders, labels, onState);
+    var receiver =
+        new DiskReceiver(transfer, attempt, seed, file, folders, moved, readOnly, onState);
     receivers.put(transfer.getVm(), receiver);
     return receiver;
   }
@@ -431,14 +511,6 @@ public final class QemuDiskMoves implements DiskMoves {
   /** The group that the agent shares with QEMU, which makes its sockets in that folder. */
   private int qemusGroup(String vm) throws IOException {
     return (int) Files.getAttribute(requireNonNull(qemus.diskSocket(vm).getParent()), "unix:gid");
-  }
-
-  private static void requireFree(ImageStore images, String place) throws IOException {
-    if (images.exists(place)) {
-      throw new IOException(
-          "it already has %s %s, which is not replaced"
-              .formatted(place.startsWith("/") ? "a file" : "an image", place));
-    }
   }
 
   /** Storage that hangs is not asked again meanwhile. */
@@ -471,7 +543,7 @@ public final class QemuDiskMoves implements DiskMoves {
           && seed.lentTo() == 0) {
         for (int i = 0; i < seed.places().size(); i++) {
           ImageStore images = folders.images(seed.images().get(i).store());
-          requireFree(images.forListing(), seed.places().get(i));
+          placement.requireStillFree(transfer.getVm(), seed.places().get(i), images.forListing());
           DiskReceiver.requireSpace(images.room(), "the copy " + seed.places().get(i));
         }
       }
@@ -636,9 +708,15 @@ public final class QemuDiskMoves implements DiskMoves {
     Files.delete(file);
   }
 
+  private List<Drive> drivesOf(String vm) throws IOException {
+    QemuCommands qmp = monitor(vm);
+    return Drive.read(qemus.images(vm).layout(qmp), folders);
+  }
+
   private boolean isOpenIn(String vm, Seed seed) throws IOException {
     return qemus.monitor(vm).isPresent()
-        && movableDisks(vm).stream()
+        && drivesOf(vm).stream()
+            .map(Drive::disk)
             .anyMatch(
                 disk -> seed.places().contains(Path.of(disk.getPath()).normalize().toString()));
   }
@@ -655,6 +733,9 @@ public final class QemuDiskMoves implements DiskMoves {
               var _ = closeCopies(last);
               receivers.remove(vm);
               arriving.remove(last.attempt);
+            }
+            if (!receivers.containsKey(vm)) {
+              placement.release(vm);
             }
             setAsideIfRunOn(transfer);
             deleteSeed(transfer);
@@ -697,6 +778,9 @@ public final class QemuDiskMoves implements DiskMoves {
     for (String store : storesOf(transfer)) {
       for (Path file : folders.hiddenFiles(store, Seed.prefix(transfer) + "*")) {
         folders.images(store).deleteSeedFile(file);
+      }
+      if (folders.byStore().containsKey(store)) {
+        ReadOnlyReceiver.sweep(folders, store);
       }
     }
   }

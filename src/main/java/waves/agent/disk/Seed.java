@@ -96,7 +96,7 @@ record Seed(
     for (int i = 0; i < offered.size(); i++) {
       GuestDisk disk = offered.get(i).getDisk();
       String store = transfer.getDisks(i).getStore();
-      if (!Drive.FORMATS.contains(disk.getFormat())) {
+      if (!Drive.FORMATS.contains(disk.getFormat()) && !disk.getFormat().equals(FileCopy.FORMAT)) {
         throw new IOException("it makes no images of the format " + disk.getFormat());
       }
       images.add(

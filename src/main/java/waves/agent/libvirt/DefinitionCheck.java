@@ -108,17 +108,57 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
   /** Returns the definition as libvirt is to be given it. */
   Element admit(String xml) throws IOException {
     Element domain = Xml.parse(xml);
-    if (!domain.getTagName().equals("domain")
-        || !domain.getAttribute("type").matches("qemu|kvm")
+    if (!domain.getTagName().equals("domain")) {
+      throw notTheGuests();
+    }
+    checkDomain(domain);
+    return domain;
+  }
+
+  /** As {@link #admit}, for the record of a snapshot. A revert starts its definitions as root. */
+  Element admitSnapshot(String xml) throws IOException {
+    Element snapshot = Xml.parse(xml);
+    if (!snapshot.getTagName().equals("domainsnapshot")) {
+      throw notTheGuests();
+    }
+    for (Element definition : Snapshots.definitionsOf(snapshot)) {
+      checkDomain(definition);
+    }
+    for (Element disk : Snapshots.disksOf(snapshot)) {
+      if (disk.getAttribute("type").isEmpty()) {
+        disk.setAttributeNS(null, "type", "file");
+      }
+      check(disk, "devices/disk");
+    }
+    for (Element memory : Xml.children(snapshot, "memory")) {
+      checkPaths(memory, "memory");
+    }
+    return snapshot;
+  }
+
+  /** Throws unless a guest may have this file as a backing image, or in a CD drive. */
+  void admitToRead(String path) throws IOException {
+    Element devices = Xml.parse("<devices><disk type='file'><source/><readonly/></disk></devices>");
+    for (Element disk : Xml.children(devices, "disk")) {
+      Xml.children(disk, "source").forEach(source -> source.setAttributeNS(null, "file", path));
+      check(disk, "devices/disk");
+    }
+  }
+
+  private IOException notTheGuests() {
+    return new IOException("the definition that came is not that of a QEMU guest named " + vm);
+  }
+
+  private void checkDomain(Element domain) throws IOException {
+    if (!domain.getAttribute("type").matches("qemu|kvm")
         || Xml.children(domain, "name").size() != 1
         || Xml.children(domain, "uuid").size() != 1
         || !Xml.text(domain, "name").equals(vm)) {
-      throw new IOException("the definition that came is not that of a QEMU guest named " + vm);
+      throw notTheGuests();
     }
     for (Element section : Xml.children(domain, ANY)) {
       check(section, section.getLocalName());
     }
-    return domain;
   }
 
   /** Its place is the names from below the root down to it, as in {@code devices/disk/source}. */

@@ -114,9 +114,11 @@ record Definitions(Libvirt libvirt) {
 
   Definition read(Domain domain) throws IOException {
     List<String> checkpoints = new Checkpoints(libvirt).read(domain);
+    Snapshots found = Snapshots.read(libvirt, domain);
+    Snapshots snapshots = found.records().isEmpty() ? null : found;
     return libvirt.isStored(domain)
-        ? new Definition(xml(domain), Autostart.of(libvirt, domain), checkpoints)
-        : new Definition("", Autostart.OFF, checkpoints);
+        ? new Definition(xml(domain), Autostart.of(libvirt, domain), checkpoints, snapshots)
+        : new Definition("", Autostart.OFF, checkpoints, snapshots);
   }
 
   Optional<Label> label(Domain domain) throws IOException {

@@ -163,7 +163,7 @@ abstract sealed class Departure implements ReadableByteChannel
     Definition sent = handedOver();
     if (!new Definitions(libvirt)
         .read(domain)
-        .equals(new Definition(sent.xml(), Autostart.OFF, sent.checkpoints()))) {
+        .equals(new Definition(sent.xml(), Autostart.OFF, sent.checkpoints(), sent.snapshots()))) {
       throw new IOException("the definition of " + domain.name() + " was changed in its pause");
     }
   }

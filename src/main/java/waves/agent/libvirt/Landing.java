@@ -28,7 +28,7 @@ record Landing(long attempt, Domain domain, String digest) {
       throw new IOException("it is the definition of another guest");
     } else if (digest.isEmpty() || !equals(of(attempt, domain, libvirt))) {
       throw new IOException("the definition has been changed here too");
-    } else if (!relocation.copies().isEmpty()
+    } else if (!relocation.isEmpty()
         && !images(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE))).containsAll(images(xml))) {
       throw new IOException("it names a new image, which may be one that the move has left behind");
     }
@@ -38,6 +38,8 @@ record Landing(long attempt, Domain domain, String digest) {
   }
 
   private static List<Disk> images(Element definition) {
-    return DomainDisks.of(definition).stream().map(Disk::writable).toList();
+    return FileReference.all(definition).stream()
+        .map(reference -> reference.file().writable())
+        .toList();
   }
 }

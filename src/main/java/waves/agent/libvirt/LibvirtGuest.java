@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.RbdImage;
+import waves.agent.disk.Belonging;
 import waves.agent.disk.BootFiles;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.DrivenGuest;
@@ -110,7 +112,9 @@ final class LibvirtGuest implements DrivenGuest {
   /** The stored definition as it was described, the files that move, and all their names. */
   private volatile String describedXml = "";
 
+  private volatile Snapshots describedSnapshots = Snapshots.NONE;
   private volatile Set<String> copied = Set.of();
+  private volatile List<Belonging> carried = List.of();
   private volatile Set<Disk> leftBehind = Set.of();
 
   private volatile @Nullable Departure departure;
@@ -324,7 +328,7 @@ final class LibvirtGuest implements DrivenGuest {
           standing.isPresent()
               ? standing
               : sharedFiles(domain, diskMoves.folders::isLocal).obstacle();
-      standing = standing.isPresent() ? standing : unopenedDisk(domain);
+      standing = standing.isPresent() ? standing : unopenedDisk(domain, null);
       standing =
           standing.isPresent()
               ? standing
@@ -474,21 +478,24 @@ final class LibvirtGuest implements DrivenGuest {
     risks.forget();
     requireNone(risks.obstacle(wary(domain)));
     requireNone(
-        openImages.obstacleAtStart(wary(domain), path -> diskMoves.isBeingCopied(vm, path)));
+        openImages.obstacleAtStart(wary(domain), path -> diskMoves.isBeingFlattened(vm, path)));
     describedSizes = diskSizes(domain);
     requireNone(button.obstacle(domain));
     requireNone(memoryRisk(domain));
-    SharedFiles files = sharedFiles(domain, path -> diskMoves.isBeingCopied(vm, path));
+    carried = diskMoves.leavingFiles(vm);
+    SharedFiles files =
+        sharedFiles(domain, path -> diskMoves.isBeingFlattened(vm, path) || isCarried(path));
     requireNone(files.obstacle());
     requireNone(files.undeclared().map(why -> "its source's " + why));
-    requireNone(unopenedDisk(domain));
+    requireNone(unopenedDisk(domain, carried));
     Definition stored = new Definitions(client()).read(domain);
+    describedSnapshots = stored.snapshotsOrNone();
     describedXml = stored.xml();
     List<Relocation.Chain> chains = Relocation.Chain.all(domain, client(), diskMoves.folders);
     copied =
         chains.stream()
             .map(Relocation.Chain::path)
-            .filter(path -> diskMoves.isBeingCopied(vm, path))
+            .filter(path -> diskMoves.isBeingFlattened(vm, path))
             .collect(toSet());
     leftBehind = Relocation.leftBehind(chains, copied, domain, client());
     String offered = attachment.offers.of(vm).xml();
@@ -500,7 +507,8 @@ final class LibvirtGuest implements DrivenGuest {
         new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
         Cpu.of(client(), domain),
         stored.as(offered),
-        new Needs(attachment.host(client()), domain).knownToTheSource(leftBehind, files, offered),
+        new Needs(attachment.host(client()), domain, carried)
+            .knownToTheSource(leftBehind, files, offered),
         chains,
         idle);
   }
@@ -520,19 +528,44 @@ final class LibvirtGuest implements DrivenGuest {
     return SharedFiles.of(attachment.host(client()), domain, copied);
   }
 
-  private Optional<String> unopenedDisk(Domain domain) throws IOException {
-    return Relocation.unopened(domain, client(), diskMoves.folders).stream()
+  /** {@code going} is the files that go with the guest, or null for all that could. */
+  private Optional<String> unopenedDisk(Domain domain, @Nullable List<Belonging> going)
+      throws IOException {
+    List<Disk> unopened = Relocation.unopened(domain, client(), diskMoves.folders);
+    List<Belonging> files = going != null || unopened.isEmpty() ? going : diskMoves.belongings(vm);
+    return unopened.stream()
+        .filter(disk -> requireNonNull(files).stream().noneMatch(file -> file.isNamed(disk.name())))
         .findFirst()
         .map(disk ->
-            "its local disk %s is only in its stored definition, so QEMU cannot copy it. Give it"
+            "its local disk %s is only in its stored definition, and cannot be copied. Give it"
                     .formatted(disk.name())
                 + " `virsh attach-disk --live` or `virsh detach-disk --config`");
+  }
+
+  private boolean isCarried(String path) {
+    return carried.stream().anyMatch(file -> file.isNamed(path));
   }
 
   private boolean hasMovableDisks(Domain domain) throws IOException {
     return !diskMoves.folders.stores().isEmpty()
         && Relocation.Chain.all(domain, client(), diskMoves.folders).stream()
             .anyMatch(chain -> chain.isIn(diskMoves.folders));
+  }
+
+  boolean isShutOff() throws IOException {
+    return client().find(vm).filter(domain -> !domain.isActive()).isPresent();
+  }
+
+  /** Nova writes a new definition at every hard reboot, with the paths that the old one had. */
+  boolean mayRename() throws IOException {
+    return client().find(vm).orElse(null) instanceof Domain domain
+        && !Offer.isNeededFor(Xml.parse(client().xml(domain, 0)));
+  }
+
+  List<Belonging> belongings(Set<String> unflattenable) throws IOException {
+    return client().find(vm).orElse(null) instanceof Domain domain
+        ? Belongings.of(attachment.host(client()), domain, unflattenable)
+        : List.of();
   }
 
   Optional<QemuCommands> monitor() throws IOException {
@@ -613,12 +646,15 @@ final class LibvirtGuest implements DrivenGuest {
         String offered = attachment.offers.of(vm).xml();
         var phases = new Phases(libvirt);
         boolean unshared = hasMovableDisks(domain);
+        // Should a snapshot have been taken since, Begin refuses the guest.
+        boolean begins = idle == null && describedSnapshots.records().isEmpty();
         String live =
-            (idle == null
+            (begins
                     ? phases.begin(domain, unshared, offered)
                     : phases.dryRun(domain, unshared, offered))
                 .xml();
         if (!Description.liveDigest(live).equals(given.digest())
+            || !Snapshots.read(libvirt, domain).equals(describedSnapshots)
             || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
           throw new IOException(vm + " was changed while its destination started");
         }
@@ -632,7 +668,7 @@ final class LibvirtGuest implements DrivenGuest {
         Departure begun =
             idle == null
                 ? new LiveDeparture(
-                    libvirt, domain, attempt, live, given.cookie(), attachment, pacing)
+                    libvirt, domain, attempt, live, begins, given.cookie(), attachment, pacing)
                 : new IdleDeparture(libvirt, domain, attempt, attachment);
         departure = begun;
         return begun;
@@ -694,6 +730,26 @@ final class LibvirtGuest implements DrivenGuest {
                 domain,
                 client()))) {
       throw new IOException("a disk of %s was edited during its copy".formatted(vm));
+    }
+    requireNoNewLocalFile(departure().handedOver().xml());
+  }
+
+  /** No job keeps the owner from giving the stored definition a file that this move has not got. */
+  private void requireNoNewLocalFile(String stored) throws IOException {
+    if (stored.isEmpty() || stored.equals(describedXml)) {
+      return;
+    }
+    Set<Disk> known = new HashSet<>(leftBehind);
+    if (!describedXml.isEmpty()) {
+      FileReference.all(Xml.parse(describedXml)).forEach(each -> known.add(each.file()));
+    }
+    for (FileReference reference : FileReference.all(Xml.parse(stored))) {
+      String path = DomainDisks.asFarAsKnown(reference.file(), client()).name();
+      if (!known.contains(reference.file())
+          && !isCarried(reference.file().words())
+          && diskMoves.folders.isLocal(path)) {
+        throw new IOException("%s was given the local file %s during its copy".formatted(vm, path));
+      }
     }
   }
 

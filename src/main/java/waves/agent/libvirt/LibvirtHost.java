@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
 import waves.agent.ceph.CephLogin;
+import waves.agent.disk.Belonging;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
 import waves.agent.hypervisor.Autostarts;
@@ -205,7 +206,7 @@ final class LibvirtHost extends DrivenHost
                   || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0)) {
             continue; // libvirt would hold back its definition.
           }
-          for (Need need : new Needs(host, domain).forSurvey()) {
+          for (Need need : new Needs(host, domain, belongingsForSurvey(domain)).forSurvey()) {
             var requirement =
                 new Requirement(
                     Json.MAPPER.writeValueAsString(need),
@@ -225,6 +226,16 @@ final class LibvirtHost extends DrivenHost
       }
     }
     return found;
+  }
+
+  /** A guest whose storage hangs is asked about as if it brought nothing, until that answers. */
+  private List<Belonging> belongingsForSurvey(Domain domain) {
+    try {
+      return diskMoves.belongings(domain.name());
+    } catch (IOException e) {
+      LOG.debug("cannot find the belongings of {}", domain.name(), e);
+      return List.of();
+    }
   }
 
   @Override
@@ -512,6 +523,32 @@ final class LibvirtHost extends DrivenHost
                       .toList()));
     }
     return disks;
+  }
+
+  @Override
+  public boolean isShutOff(String vm) throws IOException {
+    return of(vm).isShutOff();
+  }
+
+  @Override
+  public boolean mayRename(String vm) throws IOException {
+    return of(vm).mayRename();
+  }
+
+  @Override
+  public List<Belonging> belongings(String vm, Set<String> unflattenable) throws IOException {
+    return of(vm).belongings(unflattenable);
+  }
+
+  @Override
+  public boolean mayRead(String vm, String path) {
+    try {
+      new DefinitionCheck(vm, attachment.host(attachment.daemon).places(), attachment.daemon::pool)
+          .admitToRead(path);
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
   }
 
   @Override

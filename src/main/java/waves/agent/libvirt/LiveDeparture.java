@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Progress;
@@ -37,6 +38,10 @@ final class LiveDeparture extends Departure {
   private final StreamKeeper keeper;
 
   private final boolean preservesCrash;
+
+  /** Set if others could change the guest between its description and the start of its job. */
+  private final @Nullable String unguardedDigest;
+
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private volatile boolean stopped;
   private volatile boolean panicked;
@@ -47,17 +52,22 @@ final class LiveDeparture extends Departure {
   private String lastEvent = "";
   private volatile String digestAtStop = "";
 
-  /** The domain's job must be open on this client. */
+  /**
+   * @param xml the live definition that the destination has
+   * @param isBegun whether the domain's job is open on this client. See {@link UnbegunMigration}
+   */
   LiveDeparture(
       Libvirt libvirt,
       Domain domain,
       long attempt,
       String xml,
+      boolean isBegun,
       byte[] cookie,
       Attachment attachment,
       Pacing pacing)
       throws IOException {
     super(libvirt, domain, attempt, attachment);
+    unguardedDigest = isBegun ? null : Description.liveDigest(xml);
     preservesCrash = Xml.text(Xml.parse(xml), "on_crash").equals("preserve");
 
     reboot = new StalledReboot(libvirt, domain);
@@ -71,7 +81,7 @@ final class LiveDeparture extends Departure {
             Capabilities.add(libvirt.monitor(domain), Outgoing.HOLD);
             var _ =
                 new Phases(libvirt)
-                    .perform(domain, cookie, socket, mayThrottle)
+                    .perform(domain, cookie, socket, mayThrottle, isBegun)
                     .thenApply(performed::complete)
                     .exceptionally(performed::completeExceptionally);
           }
@@ -153,6 +163,9 @@ final class LiveDeparture extends Departure {
   @Override
   void stopAndFinish() throws IOException {
     digestAtStop = liveDigest();
+    if (unguardedDigest != null && !unguardedDigest.equals(digestAtStop)) {
+      throw new IOException(domain.name() + " was changed as its copy began");
+    }
     requireRunning();
     keeper.end(false); // From now on a stop is the agent's, which libvirt may undo.
     // The job keeps others out only until the final copy is over.

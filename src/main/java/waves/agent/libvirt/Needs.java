@@ -13,12 +13,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.w3c.dom.Element;
+import waves.agent.disk.Belonging;
 import waves.agent.disk.Folders;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volume;
 
-/** Finds all that a running guest needs of a destination. */
-record Needs(Need.Host source, Domain domain) {
+/**
+ * Finds all that a guest needs of a destination.
+ *
+ * @param carried the files that go with it byte for byte, and that a destination so need not have
+ */
+record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
   /**
    * What a destination cannot read from the definitions, since only the source knows it.
    *
@@ -41,6 +46,7 @@ record Needs(Need.Host source, Domain domain) {
     }
     if (offered.isEmpty()) {
       needs.addAll(ofNextBoot(definitions));
+      needs.addAll(ofStayingImages(leftBehind));
     }
     return needs.stream()
         .map(need ->
@@ -64,6 +70,7 @@ record Needs(Need.Host source, Domain domain) {
             chain -> chain.isIn(diskFolders));
     // These are the guest's own obstacle, which no destination could remove.
     movable.addAll(Relocation.unopened(domain, source.libvirt(), diskFolders));
+    movable.removeIf(this::isCarried);
     for (Element definition : definitions) {
       DomainDisks.elements(definition).stream()
           .filter(disk -> !Collections.disjoint(DomainDisks.imagesOf(disk), movable))
@@ -107,7 +114,8 @@ record Needs(Need.Host source, Domain domain) {
     Element live = Xml.parse(libvirt.xml(domain, 0));
     List<Need> needs = new ArrayList<>(KvmFeature.stated(live, source.abilities()));
     NoNewerCpu.of(live, source.abilities()).ifPresent(needs::add);
-    if (!libvirt.hasJob(domain)) { // A question to QEMU could lengthen a migration's downtime.
+    if (domain.isActive()
+        && !libvirt.hasJob(domain)) { // A question to QEMU could lengthen a migration's downtime.
       needs.addAll(Firmware.of(live, libvirt.monitor(domain)));
       KvmFeature.addressWidth(live, libvirt.monitor(domain)).ifPresent(needs::add);
     }
@@ -126,6 +134,32 @@ record Needs(Need.Host source, Domain domain) {
     return present;
   }
 
+  /** What only its snapshots name, or only the headers of the images that go with it. */
+  private Set<Need> ofStayingImages(Set<Disk> leftBehind) throws IOException {
+    Set<Disk> images = new LinkedHashSet<>();
+    for (Element record : Snapshots.read(source.libvirt(), domain).parsed()) {
+      FileReference.all(record).forEach(reference -> images.add(reference.file()));
+    }
+    carried.stream()
+        .filter(file -> !file.backing().isEmpty())
+        .forEach(file -> images.add(Disk.file(file.backing(), true)));
+    Set<Need> needs = new LinkedHashSet<>();
+    for (Disk image : images) {
+      if (!isCarried(image) && !leftBehind.contains(image)) {
+        SameVolume need = SameVolume.of(image, source);
+        // A snapshot may name a file that has gone since.
+        if (!need.volume().ids().isEmpty()) {
+          needs.add(need);
+        }
+      }
+    }
+    return needs;
+  }
+
+  private boolean isCarried(Disk image) {
+    return carried.stream().anyMatch(file -> file.isNamed(image.words()));
+  }
+
   private List<Need> known(List<Element> definitions, boolean byFolder, Set<Disk> skipped)
       throws IOException {
     Set<Need> needs = new LinkedHashSet<>();
@@ -135,6 +169,9 @@ record Needs(Need.Host source, Domain domain) {
         Sets.difference(
             Sets.newLinkedHashSet(Iterables.concat(open, DomainDisks.of(definitions.getLast()))),
             skipped)) {
+      if (isCarried(disk)) {
+        continue;
+      }
       SameVolume need = SameVolume.of(byFolder ? widened(disk) : disk, source);
       // A disk that only the next boot would open need not exist yet.
       if (open.contains(disk) || !need.volume().ids().isEmpty()) {
@@ -147,13 +184,20 @@ record Needs(Need.Host source, Domain domain) {
     return List.copyOf(needs);
   }
 
-  /** The live definition, and then the stored one if there is one. */
+  /**
+   * The live definition, and then the stored one if there is one, less the files that it brings.
+   */
   private List<Element> definitions() throws IOException {
     Libvirt libvirt = source.libvirt();
     List<Element> found = new ArrayList<>();
     found.add(Xml.parse(libvirt.xml(domain, Libvirt.XML_MIGRATABLE)));
     if (libvirt.isStored(domain)) {
       found.add(Xml.parse(libvirt.xml(domain, Libvirt.XML_MIGRATABLE | Libvirt.XML_INACTIVE)));
+    }
+    for (Element definition : found) {
+      FileReference.all(definition).stream()
+          .filter(reference -> isCarried(reference.file()))
+          .forEach(FileReference::clear);
     }
     return found;
   }

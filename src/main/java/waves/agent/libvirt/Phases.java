@@ -38,7 +38,9 @@ record Phases(Libvirt libvirt) {
    * @param offered the definition that the destination is to have instead, or empty
    */
   Begun dryRun(Domain domain, boolean unshared, String offered) throws IOException {
-    return begin(domain, LIVE | (unshared ? UNSAFE : 0), offered);
+    return offered.isEmpty() && Snapshots.exist(libvirt, domain)
+        ? new UnbegunMigration(libvirt, domain).describe()
+        : begin(domain, LIVE | (unshared ? UNSAFE : 0), offered);
   }
 
   /** Opens the job, which keeps others from changing the domain until its client hangs up. */
@@ -70,9 +72,11 @@ record Phases(Libvirt libvirt) {
    *
    * <p>The job is not kept for Confirm. libvirt saves a job whose client hangs up as cancelled, and
    * a daemon that finds that when it starts resumes the guest. With no job it never does.
+   *
+   * @param isBegun whether {@link #begin} has opened the job. Otherwise this opens it
    */
   CompletableFuture<Packet> perform(
-      Domain domain, byte[] cookie, Path socket, boolean mayThrottle) {
+      Domain domain, byte[] cookie, Path socket, boolean mayThrottle, boolean isBegun) {
     return libvirt
         .connection
         .send(
@@ -81,7 +85,7 @@ record Phases(Libvirt libvirt) {
                 .optional(null)
                 .parameters(Map.of("migrate_uri", uri(socket)))
                 .opaque(withHold(cookie))
-                .integer(JOB | (mayThrottle ? AUTO_CONVERGE : 0)))
+                .integer((isBegun ? JOB : LIVE) | (mayThrottle ? AUTO_CONVERGE : 0)))
         .thenCompose(performed ->
             performed.isOk()
                 ? endJob(domain).thenApply(ended -> ended.isOk() ? performed : ended)
@@ -169,6 +173,7 @@ record Phases(Libvirt libvirt) {
   /** Kills a stopped copy of a guest that runs elsewhere, in the way that its files make safe. */
   void discard(Domain domain, SharedFiles files) throws IOException {
     if (files.haveLock()) {
+      Snapshots.forget(libvirt, domain); // They are with the guest, and Begin would refuse them.
       var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION, ""); // So it asks QEMU nothing.
       libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
     } else {

@@ -46,6 +46,7 @@ final class Reception {
   private final Tokens tokens;
   final Element live;
   private final Path storedIn;
+  private final Path snapshotsIn;
   private final Domain expected;
   private final boolean found;
   private Definition described;
@@ -72,6 +73,7 @@ final class Reception {
     notes = attachment.notes;
     nvramFiles = attachment.nvramFiles;
     storedIn = Places.root(attachment.folder).resolve("etc/libvirt/qemu");
+    snapshotsIn = Places.root(attachment.folder).resolve("var/lib/libvirt/qemu/snapshot");
     Need.Host host = attachment.host(libvirt);
     check = new DefinitionCheck(vm, host.places(), libvirt::pool);
     definitions = new Definitions(libvirt);
@@ -87,6 +89,12 @@ final class Reception {
     live = relocation.admit(description.begun().xml(), check);
     expected = new Domain(vm, Xml.uuid(live), -1);
     Element next = admit(definition.xml());
+    for (String record : definition.snapshotsOrNone().records()) {
+      var _ = admitSnapshot(record);
+    }
+    for (String backing : relocation.stayingBeneath()) {
+      check.admitToRead(backing);
+    }
     requireAllThatItNeeds(live, host);
     Domain present = libvirt.find(vm).orElse(null);
     if (present != null) {
@@ -122,6 +130,7 @@ final class Reception {
       keep(described);
     }
     new Checkpoints(libvirt).store(expected, described.checkpoints());
+    storeSnapshots();
     Element arriving = admit("");
     var abilities = new Abilities(libvirt);
     for (OptionRom rom : roms) {
@@ -139,6 +148,23 @@ final class Reception {
       notes.change(vm, attempt, note -> note.of(started));
     }
     return cookie;
+  }
+
+  /** libvirt syncs each record, but not the folder that names it. */
+  private void storeSnapshots() throws IOException {
+    if (described.snapshots() instanceof Snapshots snapshots) {
+      snapshots.store(libvirt, expected, this::admitSnapshot);
+      BootFiles.syncFolder(snapshotsIn.resolve(vm));
+      BootFiles.syncFolder(snapshotsIn);
+    }
+  }
+
+  private Element admitSnapshot(String record) throws IOException {
+    Element snapshot = relocation.admitSnapshot(record, check);
+    for (Element definition : Snapshots.definitionsOf(snapshot)) {
+      fitting.apply(definition);
+    }
+    return snapshot;
   }
 
   /** Follows {@link #prepare}. libvirt lets nobody ask a QEMU that is receiving. */
@@ -251,6 +277,8 @@ final class Reception {
   synchronized void keep(Definition definition) throws IOException {
     if (!definition.checkpoints().equals(described.checkpoints())) {
       throw new IOException("the checkpoints of " + vm + " were changed during its copy");
+    } else if (!definition.snapshotsOrNone().equals(described.snapshotsOrNone())) {
+      throw new IOException("the snapshots of " + vm + " were changed during its copy");
     }
     definition.autostart().requireKnownTo(libvirt, expected);
     boolean isTransient = definition.xml().isEmpty();
@@ -307,6 +335,11 @@ final class Reception {
           "this host has a saved image of %s, whose old memory its next start would restore: run"
                   .formatted(vm)
               + " `virsh managedsave-remove` here");
+    } else if (described.snapshots() instanceof Snapshots coming
+        && Snapshots.read(libvirt, present).anyNotIn(coming).orElse(null) instanceof String name) {
+      throw new GuestRefusedException(
+          "this host has a snapshot %s of %s that its source has not: run `virsh snapshot-delete --metadata` here"
+              .formatted(name, vm));
     }
   }
 }

@@ -11,6 +11,7 @@ final class Refused extends IOException {
   static final int NO_DOMAIN = 42;
   static final int NO_POOL = 49;
   static final int NO_VOLUME = 50;
+  static final int OPERATION_INVALID = 55;
   static final int TIMED_OUT = 68;
   static final int NO_METADATA = 80;
 
@@ -22,6 +23,11 @@ final class Refused extends IOException {
   private Refused(int code, String words) {
     super("libvirt says \"%s\"".formatted(words));
     this.code = code;
+  }
+
+  /** As libvirt would refuse a call that the agent makes in its place. */
+  static Refused asLibvirtWould(String words) {
+    return new Refused(OPERATION_INVALID, words);
   }
 
   /** Its message may hold all that a QEMU printed, and the cause comes last. */

@@ -1,7 +1,6 @@
 package waves.agent.libvirt;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,21 +10,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.disk.Folders;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
+import waves.control.proto.OfferedFile;
 
 /**
  * Points an arriving guest's definitions at the copies of its disks.
  *
- * @param copies by the top image, as the source's definitions name it, but writable
+ * @param copies the flattened ones, by the top image as the source's definitions name it, but
+ *     writable
+ * @param files those that were copied byte for byte, by each name that those definitions give them
  */
-record Relocation(Map<Disk, MovedDisk> copies) {
-  static final Relocation NONE = new Relocation(Map.of());
+record Relocation(Map<Disk, MovedDisk> copies, Map<String, MovedDisk> files) {
+  static final Relocation NONE = new Relocation(Map.of(), Map.of());
 
   /**
    * One disk of a running guest.
@@ -82,17 +83,26 @@ record Relocation(Map<Disk, MovedDisk> copies) {
   }
 
   static Relocation of(List<Chain> chains, List<MovedDisk> moved) throws IOException {
-    Map<String, MovedDisk> byPath = Maps.uniqueIndex(moved, MovedDisk::from);
+    Map<String, MovedDisk> byPath = new HashMap<>();
+    Map<String, MovedDisk> files = new HashMap<>();
+    for (MovedDisk copy : moved) {
+      if (copy.file() instanceof OfferedFile file) {
+        file.getNamesList().forEach(name -> files.put(name, copy));
+        files.put(copy.from(), copy);
+      } else {
+        byPath.put(copy.from(), copy);
+      }
+    }
     Map<Disk, MovedDisk> copies = new HashMap<>();
     for (Chain chain : chains) {
       if (byPath.get(chain.path) instanceof MovedDisk copy) {
         copies.put(chain.images.getFirst().writable(), copy);
       }
     }
-    if (Set.copyOf(copies.values()).size() != moved.size()) {
+    if (Set.copyOf(copies.values()).size() != byPath.size()) {
       throw new GuestRefusedException("the guest's disks were changed as its move began");
     }
-    return new Relocation(copies);
+    return new Relocation(copies, files);
   }
 
   /** The images that the chosen disks rest on, and no other does. */
@@ -153,39 +163,80 @@ record Relocation(Map<Disk, MovedDisk> copies) {
         .toList();
   }
 
-  /** The paths of the copies are this host's own choice, so the check does not see them. */
+  boolean isEmpty() {
+    return copies.isEmpty() && files.isEmpty();
+  }
+
+  /** One of the ways of a {@link DefinitionCheck}. */
+  private interface Admission {
+    Element admit(String xml) throws IOException;
+  }
+
   Element admit(String definition, DefinitionCheck check) throws IOException {
-    if (copies.isEmpty()) {
-      return check.admit(definition);
+    return relocate(definition, check::admit);
+  }
+
+  Element admitSnapshot(String record, DefinitionCheck check) throws IOException {
+    return relocate(record, check::admitSnapshot);
+  }
+
+  /** The paths of the copies are this host's own choice, so the check does not see them. */
+  private Element relocate(String xml, Admission check) throws IOException {
+    if (isEmpty()) {
+      return check.admit(xml);
     }
-    Element domain = Xml.parse(definition);
-    if (Offer.isNeededFor(domain)) {
+    Element root = Xml.parse(xml);
+    if (Offer.isNeededFor(root)) {
       requireSamePaths();
     }
-    List<@Nullable MovedDisk> inOrder = new ArrayList<>();
-    for (Element disk : DomainDisks.elements(domain)) {
-      inOrder.add(
-          DomainDisks.imagesOf(disk).stream()
-              .findFirst()
-              .map(Disk::writable)
-              .map(copies::get)
-              .orElse(null));
-      if (inOrder.getLast() != null) {
-        DiskSources.clear(disk);
+    Map<FileReference, MovedDisk> relocated = new HashMap<>();
+    for (List<FileReference> chain : FileReference.chains(root)) {
+      FileReference top = chain.getFirst();
+      if (top.isImage() && copies.get(top.file().writable()) instanceof MovedDisk copy) {
+        relocated.put(top, copy);
+        DiskSources.clear(top.element());
+        continue;
+      }
+      for (FileReference reference : chain) {
+        if (files.get(reference.file().words()) instanceof MovedDisk copy) {
+          relocated.put(reference, copy);
+          reference.clear();
+        }
       }
     }
-    Element admitted = check.admit(Xml.print(domain));
-    for (Element disk : DomainDisks.elements(admitted)) {
-      if (inOrder.removeFirst() instanceof MovedDisk copy) {
-        if (!Xml.attribute(disk, "driver", "type").equals(copy.format())) {
-          throw new GuestRefusedException(
-              "the guest's definition does not give %s the format %s"
-                  .formatted(copy.from(), copy.format()));
-        }
-        DiskSources.set(disk, copy.address());
+    // The check works on a document of its own, which has the same elements in the same order.
+    List<Element> before = Xml.descendants(root);
+    Element admitted = check.admit(Xml.print(root));
+    List<Element> after = Xml.descendants(admitted);
+    for (var each : relocated.entrySet()) {
+      FileReference reference = each.getKey();
+      MovedDisk copy = each.getValue();
+      if (!reference.format().equals(copy.format())) {
+        throw new GuestRefusedException(
+            "the guest's definition does not give %s the format %s"
+                .formatted(copy.from(), copy.format()));
+      }
+      Element element = after.get(before.indexOf(reference.element()));
+      if (copy.file() == null) {
+        DiskSources.set(element, copy.address());
+      } else {
+        FileReference.point(element, copy.to().toString());
       }
     }
     return admitted;
+  }
+
+  /** The backing images that stay where they are, beneath files that were copied. */
+  Set<String> stayingBeneath() {
+    Set<String> staying = new HashSet<>();
+    for (MovedDisk copy : files.values()) {
+      if (copy.file() instanceof OfferedFile file
+          && !file.getBacking().isEmpty()
+          && !files.containsKey(file.getBacking())) {
+        staying.add(file.getBacking());
+      }
+    }
+    return staying;
   }
 
   /** Nova writes a new definition at every hard reboot, with the paths that the old one had. */
@@ -200,6 +251,9 @@ record Relocation(Map<Disk, MovedDisk> copies) {
   }
 
   boolean isCopy(Disk image) {
-    return copies.values().stream().anyMatch(copy -> image.equals(copy.address().disk()));
+    return copies.values().stream()
+            .anyMatch(copy -> image.equals(copy.address().disk()))
+        || files.values().stream()
+            .anyMatch(copy -> image.writable().equals(copy.address().disk()));
   }
 }

@@ -21,6 +21,13 @@ public final class Libc {
         name, FunctionDescriptor.of(result, arguments), Linker.Option.firstVariadicArg(fixed));
   }
 
+  /** The function takes one more argument at the start, in which it leaves {@code errno}. */
+  public static MethodHandle withErrno(
+      String name, MemoryLayout result, MemoryLayout... arguments) {
+    return link(
+        name, FunctionDescriptor.of(result, arguments), Linker.Option.captureCallState("errno"));
+  }
+
   public static Object call(MethodHandle function, Object... arguments) throws IOException {
     try {
       return function.invokeWithArguments(arguments);

@@ -32,6 +32,10 @@ public record Disk(
     return new Disk(protocol, servers, name, config, false);
   }
 
+  public Disk onlyRead() {
+    return new Disk(protocol, servers, name, config, true);
+  }
+
   public boolean hasPath() {
     return protocol.equals(FILE);
   }

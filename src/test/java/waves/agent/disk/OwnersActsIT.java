@@ -45,7 +45,7 @@ final class OwnersActsIT {
   @Test
   void aGuestOutlivesAPivotInARound() throws IOException {
     QemuCommands qmp = pair.qmp();
-    List<Drive> drives = Drive.of(pair.transfer, qmp, pair.source.folders);
+    List<Drive> drives = pair.source.manifest(pair.transfer, qmp).drives();
     Exports exports = Exports.open(qmp, folder.resolve("nbd"));
     try (var _ =
         exports.serve(0, drives.getFirst(), Bitmaps.begin(exports, drives).rotate(), () -> {})) {
@@ -62,7 +62,7 @@ final class OwnersActsIT {
 
   @Test
   void aDumpThatEndsAtAnyStepOfASeedsStartHarmsNoGuestAndIsNamed() throws IOException {
-    List<Drive> drives = Drive.of(pair.transfer, pair.qmp(), pair.source.folders).subList(0, 1);
+    List<Drive> drives = pair.source.manifest(pair.transfer, pair.qmp()).drives().subList(0, 1);
     List<String> failures = new ArrayList<>();
     var callsLeft = new AtomicInteger();
     for (int step = 1; callsLeft.get() <= 0; step++) {

@@ -241,10 +241,10 @@ final class SeedHazardsIT {
           @Override
           public void close() {}
         };
-    assertThat(Drive.of(pair.transfer, old, pair.source.folders)).hasSize(2);
+    assertThat(pair.source.manifest(pair.transfer, old).drives()).hasSize(2);
     pair.qmp().call("object-add", Map.of("qom-type", "iothread", "id", "io"));
     assertThatIOException()
-        .isThrownBy(() -> Drive.of(pair.transfer, old, pair.source.folders))
+        .isThrownBy(() -> pair.source.manifest(pair.transfer, old).drives())
         .withMessageContaining("8.2.3");
     pair.seed();
   }
@@ -365,9 +365,9 @@ final class SeedHazardsIT {
     Bitmaps bitmaps =
         Bitmaps.begin(
             Exports.open(pair.qmp(), folder.resolve("nbd")),
-            Drive.of(pair.transfer, pair.qmp(), pair.source.folders));
+            pair.source.manifest(pair.transfer, pair.qmp()).drives());
     pair.qmp().human("qemu-io stalled \"aio_read 0 512\"");
-    var point = new Checkpoint(1, 1, bitmaps.rotate(), 0, 0);
+    var point = new Checkpoint(1, 1, bitmaps.rotate(), 0, 0, 0);
     bitmaps.add(point);
     bitmaps.keepOnly(List.of());
     assertThat(bitmaps.dirtyBytes()).isZero();

@@ -44,7 +44,8 @@ class RelocationTest {
     String from = root + "/instances/disk";
     var relocation =
         new Relocation(
-            Map.of(Disk.file(from, false), new MovedDisk(from, root.resolve(to), "raw", 1)));
+            Map.of(Disk.file(from, false), new MovedDisk(from, root.resolve(to), "raw", 1)),
+            Map.of());
     var check =
         new DefinitionCheck(
             "web",

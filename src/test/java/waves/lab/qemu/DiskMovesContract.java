@@ -6,6 +6,7 @@ import static waves.lab.qemu.ScriptedLeader.until;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -53,7 +54,7 @@ import waves.site.Json;
 abstract class DiskMovesContract {
   static final int MIB = 1 << 20;
   static final long MEMORY_BYTES = 16 * MIB;
-  private static final double FAST = 200 * MIB;
+  static final double FAST = 200 * MIB;
   private static final double SLOW = 2 * MIB;
   private static final int DATA_MIB = 25;
 
@@ -65,7 +66,7 @@ abstract class DiskMovesContract {
   String vm = "";
   private long lastId;
   private int pattern;
-  private Transfer transfer = Transfer.getDefaultInstance();
+  Transfer transfer = Transfer.getDefaultInstance();
 
   /** Makes a host, and returns its URI without the options that all drivers share. */
   abstract String makeHost(String host) throws IOException;
@@ -284,17 +285,6 @@ abstract class DiskMovesContract {
   }
 
   @Test
-  void anIdleSeedTellsOfAFileInItsWay() throws IOException {
-    var _ = seed();
-    Files.createDirectory(image("b", "raw").getParent());
-    Files.createFile(image("b", "raw"));
-    until(
-        () -> leader.transfer("a", transfer.getId()),
-        seed -> seed.getFailure().contains("already has a file") && seed.getDestinationFailed());
-    endTransfer();
-  }
-
-  @Test
   void aCheckByHashesReadsNoFasterThanItsOrderAllows() throws IOException {
     var _ = seed();
     leader.forget(transfer);
@@ -335,29 +325,6 @@ abstract class DiskMovesContract {
 
     land(ready());
     assertWhole("b");
-  }
-
-  @Test
-  void aFileInTheWayIsLeftAloneAndAnEndedTransferLeavesNothing() throws IOException {
-    var _ = seed();
-    Files.createDirectory(image("b", "raw").getParent());
-    Files.writeString(image("b", "raw"), "somebody's");
-    Attempt attempt = admit();
-    AttemptReport refusal = awaitStep("b", attempt, Step.FAILED);
-    assertThat(refusal.getFailure()).contains("already has a file " + image("b", "raw"));
-    assertThat(refusal.getRefusedGuest()).isTrue();
-    end(attempt, Outcome.ABORTED);
-    leader.order(transfer.getId(), FAST, Order.newBuilder());
-    until(
-        () -> leader.transfer("a", transfer.getId()),
-        seed -> seed.getFailure().contains("already has a file"));
-
-    endTransfer();
-    assertThat(image("b", "raw")).hasContent("somebody's");
-    assertThat(seedFiles()).isEmpty();
-    assertThat(human("a", "nbd_server_stop")).contains("not running");
-    write("a");
-    assertWhole("a");
   }
 
   /** A limit on the size of files has the kernel refuse the writes. */
@@ -435,7 +402,7 @@ abstract class DiskMovesContract {
     return figures.getReferredBytes() - figures.getMissedBytes();
   }
 
-  void begin(String source, String destination, String store) {
+  void begin(String source, String destination, String store, String... files) {
     Transfer.Builder begun =
         Transfer.newBuilder()
             .setId(++lastId)
@@ -453,7 +420,7 @@ abstract class DiskMovesContract {
                     .setSizeBytes(disk.getSizeBytes())));
     assertThat(begun.getDisksList())
         .map(DiskCopy::getName)
-        .containsExactly("virtio-disk0", "virtio-disk1");
+        .containsExactlyElementsOf(Lists.asList("virtio-disk0", "virtio-disk1", files));
     transfer = begun.build();
     leader.log(transfer);
   }
@@ -464,7 +431,7 @@ abstract class DiskMovesContract {
     until(() -> note().path("filled_to").asLong(), flushed -> flushed >= 2 * MIB);
   }
 
-  private TransferReport seed() {
+  TransferReport seed() {
     leader.order(transfer.getId(), FAST, Order.newBuilder());
     return awaitSeeded();
   }
@@ -535,7 +502,7 @@ abstract class DiskMovesContract {
   }
 
   @CanIgnoreReturnValue
-  private AttemptReport awaitStep(String host, Attempt attempt, Step step) {
+  AttemptReport awaitStep(String host, Attempt attempt, Step step) {
     AttemptReport report =
         until(
             () -> leader.attempt(host, attempt.getId()),
@@ -544,7 +511,7 @@ abstract class DiskMovesContract {
     return report;
   }
 
-  private void write(String host) throws IOException {
+  void write(String host) throws IOException {
     pattern++;
     for (String format : FORMATS) {
       for (String write :
@@ -568,7 +535,7 @@ abstract class DiskMovesContract {
     io("raw", reference(format), write);
   }
 
-  private void assertWhole(String host) throws IOException {
+  void assertWhole(String host) throws IOException {
     for (String format : FORMATS) {
       assertWhole(format, image(host, format));
     }
@@ -585,7 +552,7 @@ abstract class DiskMovesContract {
         .toList();
   }
 
-  private List<Path> seedFiles() throws IOException {
+  List<Path> seedFiles() throws IOException {
     Path hidden = folder.resolve("b/disks/.waves");
     List<Path> files = new ArrayList<>();
     for (Path own : Files.exists(hidden) ? MoreFiles.listFiles(hidden) : List.<Path>of()) {

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.libvirt.Domain;
@@ -135,12 +137,34 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   @Test
-  void aLocalDiskThatIsOnlyInTheStoredDefinitionIsNamed() throws IOException {
-    run(virsh(), "attach-disk", vm, Files.createFile(image("a", "later")), "vdc", "--config");
-    assertThat(obstacle()).contains(image("a", "later") + " is only in its stored definition");
-    run(virsh(), "detach-disk", vm, "vdc", "--config");
-    assertThat(obstacle()).isEmpty();
+  void aLocalDiskThatIsOnlyInTheStoredDefinitionGoesAlong() throws IOException {
+    Files.writeString(image("a", "later"), "for the next boot");
+    run(virsh(), "attach-disk", vm, image("a", "later"), "vdc", "--config");
+    beginAgain("file " + image("a", "later"));
+    var _ = seed();
+    land(ready());
+    assertThat(image("b", "later")).hasContent("for the next boot");
+    assertThat(image("a", "later")).doesNotExist();
+    assertThat(storedXml("b")).contains(image("b", "later") + "'");
+  }
+
+  @Test
+  void aDiskWhoseNameIsTakenGetsAnother() throws IOException {
+    var _ = seed();
+    Files.createDirectory(image("b", "raw").getParent());
+    Files.writeString(image("b", "raw"), "somebody's");
+    land(ready());
+    assertThat(image("b", "raw")).hasContent("somebody's");
+    Matcher named = Pattern.compile(image("b", "raw") + "-\\w{8}").matcher(storedXml("b"));
+    assertThat(named.find()).isTrue();
+    kill("b");
+    assertWhole("raw", Path.of(named.group()));
+  }
+
+  /** Ends the transfer, and begins one that also has these files. */
+  private void beginAgain(String... files) {
     endTransfer();
+    begin("a", "b", "", files);
   }
 
   /** A virtio disk leaves once its guest agrees, as the write to the ACPI eject port says here. */

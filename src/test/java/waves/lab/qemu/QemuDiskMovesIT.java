@@ -1,6 +1,8 @@
 package waves.lab.qemu;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static waves.lab.qemu.ScriptedLeader.until;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -14,6 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.Qmp;
+import waves.control.proto.Attempt;
+import waves.control.proto.AttemptReport;
+import waves.control.proto.Order;
+import waves.control.proto.Outcome;
+import waves.control.proto.Step;
 
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
 class QemuDiskMovesIT extends DiskMovesContract {
@@ -84,5 +91,40 @@ class QemuDiskMovesIT extends DiskMovesContract {
     }
     assertThatThrownBy(this::ready)
         .hasMessageContaining("must give QEMU " + folder.resolve("b/store", vm, "qcow2"));
+  }
+
+  /** The start program names the files, so a bare QEMU's disk cannot get another name. */
+  @Test
+  void anIdleSeedTellsOfAFileInItsWay() throws IOException {
+    var _ = seed();
+    Files.createDirectory(image("b", "raw").getParent());
+    Files.createFile(image("b", "raw"));
+    until(
+        () -> leader.transfer("a", transfer.getId()),
+        seed -> seed.getFailure().contains("already has a file") && seed.getDestinationFailed());
+    endTransfer();
+  }
+
+  @Test
+  void aFileInTheWayIsLeftAloneAndAnEndedTransferLeavesNothing() throws IOException {
+    var _ = seed();
+    Files.createDirectory(image("b", "raw").getParent());
+    Files.writeString(image("b", "raw"), "somebody's");
+    Attempt attempt = admit();
+    AttemptReport refusal = awaitStep("b", attempt, Step.FAILED);
+    assertThat(refusal.getFailure()).contains("already has a file " + image("b", "raw"));
+    assertThat(refusal.getRefusedGuest()).isTrue();
+    end(attempt, Outcome.ABORTED);
+    leader.order(transfer.getId(), FAST, Order.newBuilder());
+    until(
+        () -> leader.transfer("a", transfer.getId()),
+        seed -> seed.getFailure().contains("already has a file"));
+
+    endTransfer();
+    assertThat(image("b", "raw")).hasContent("somebody's");
+    assertThat(seedFiles()).isEmpty();
+    assertThat(human("a", "nbd_server_stop")).contains("not running");
+    write("a");
+    assertWhole("a");
   }
 }

@@ -586,6 +586,9 @@ public final class Indexer {
 
   /** The log keeps no paths, so these come from the owner's listing. */
   private List<GuestDisk> listedDisks(VmState vm) {
-    return listed(vm).flatMap(guest -> guest.getDisksList().stream()).toList();
+    return listed(vm)
+        .flatMap(guest -> guest.getDisksList().stream())
+        .filter(disk -> !disk.getAsFile())
+        .toList();
   }
 }

@@ -150,6 +150,7 @@ public final class DiskDependents {
               && store.hall().equals(hall)
               && !store.movesTo().isEmpty()
               && !disk.getPathInFolder().isEmpty()
+              && !disk.getMayBeRenamed()
               && !places.add(List.of(store.movesTo(), disk.getPathInFolder()))) {
             found.put(
                 guest.getVm(),

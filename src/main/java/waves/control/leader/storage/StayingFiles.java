@@ -60,7 +60,7 @@ public final class StayingFiles {
         .distinct()
         .forEach(file -> files.add(file.getStore()));
     for (GuestDisk disk : vm.observed().getDisksList()) {
-      files.remove(disk.getStore(), filesOf(disk));
+      files.remove(disk.getStore(), filesOf(disk) + disk.getReadOnlyFiles());
     }
     return files.elementSet().stream()
         .map(ledger.diskRules().stores()::get)

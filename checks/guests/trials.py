@@ -1,0 +1,139 @@
+"""Moves of one guest each, with one fault or one act of its owner at one step of the move."""
+from __future__ import annotations
+
+import argparse
+import json
+import random
+import signal
+import sys
+import threading
+from abc import ABC, abstractmethod
+from typing import Callable, NoReturn, Sequence
+
+from .guest import Guest, domains
+from .hosts import WAVES, Fault, Hall, Host, run, send, until
+from .movers import records, write_site
+from .probes import Tap, Witness
+from .zoo import Kind, Zoo, each, note
+
+SOURCE, DESTINATION = "a1", "b1"
+OUTAGE_S = 3
+OUTAGES = [f"{verb}-{victim}" for verb in ("kill", "freeze")
+           for victim in ("source-agent", "destination-agent", "source-daemon", "destination-daemon", "leader")]
+
+
+class Trial(ABC):
+    def __init__(self, zoo: Zoo, number: int, kind: str, step: str, fault: str) -> None:
+        self.zoo, self.hall, self.kind, self.step, self.fault = zoo, zoo.hall, kind, step, fault
+        self.source, self.destination = zoo.hosts[SOURCE], zoo.hosts[DESTINATION]
+        zoo.kinds.append(Kind(zoo, f"{number}-{kind}", SOURCE))
+        self.guest: Guest = zoo.kinds[-1].guest()
+        self.witness = Witness(f"{zoo.shared}/witness-{number}")
+        self.sprung = threading.Event()
+        self.mend: Callable[[], object] = lambda: None
+
+    @abstractmethod
+    def build(self) -> None:
+        """Makes the guest, and records it."""
+
+    @abstractmethod
+    def act_as_owner(self) -> None:
+        """Carries out a fault whose name begins with "owner"."""
+
+    @abstractmethod
+    def play(self, taps: dict[str, Tap]) -> list[str]:
+        """Returns what went wrong."""
+
+    def waves(self, *words: str) -> str:
+        status, text = run([WAVES, *words, "--cluster", self.hall.cluster], 30)
+        self.zoo.log(["waves", *words], status, text)
+        return text
+
+    def row(self) -> dict[str, object]:
+        try:
+            rows = records(json.loads(self.waves("why", self.guest.name, "--json")))
+            return next(row for row in rows if row.get("vm") == self.guest.name and "state" in row)
+        except (ValueError, StopIteration):
+            return {}
+
+    def strike(self) -> None:
+        """Runs while the trapped call is held up."""
+        verb, _, victim = self.fault.partition("-")
+        host = self.source if victim.startswith("source") else self.destination
+        if verb == "owner":
+            self.act_as_owner()
+        elif verb == "cut":
+            host.power_off()
+            self.mend = lambda: (host.power_on(), host.await_daemon(), host.start_agent())
+        elif verb == "freeze":
+            pids = self.processes(host, victim)
+            send(pids, signal.SIGSTOP)
+            # nsenter stops itself when the agent under it stops, and would then never reap it.
+            self.mend = lambda: send([*pids, *([host.agent.pid] if host.agent else [])], signal.SIGCONT)
+        else:
+            send(self.processes(host, victim), signal.SIGKILL)
+            self.mend = (host.start_daemon if victim.endswith("daemon") else
+                         host.start_agent if victim.endswith("agent") else lambda: self.hall.start_scheduler("s0"))
+        self.sprung.set()
+
+    def processes(self, host: Host, victim: str) -> list[int]:
+        if victim == "leader":
+            return [self.hall.schedulers["s0"].pid]
+        return host.daemons() if victim.endswith("daemon") else host.agent_jvm()
+
+    def has_left(self) -> bool:
+        if until(lambda: self.guest.uuid not in domains(self.source), OUTAGE_S):
+            return True
+        if self.row().get("state") == "IN_DOUBT":
+            note("  in doubt; " + " ".join(self.waves("resolve", self.guest.name).split()))
+        return False
+
+    def end(self) -> None:
+        for host in self.zoo.hosts.values():
+            run(host.client() + ["autostart", "--disable", self.guest.uuid])  # A later trial may reboot its host.
+            run(host.client() + ["destroy", self.guest.uuid])
+
+
+def main(about: str | None, make: Callable[[Zoo, int, str, str, str], Trial], kinds: Sequence[str],
+         steps: Sequence[str], faults: Sequence[str], is_fair: Callable[[str, str], bool]) -> NoReturn:
+    """`is_fair` says whether a guest must survive a fault at a step."""
+    parser = argparse.ArgumentParser(description=about, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--kind", action="append", choices=kinds, help="default: all, in turn")
+    parser.add_argument("--step", action="append", choices=steps, help="default: all")
+    parser.add_argument("--fault", action="append", choices=faults, help="default: all")
+    parser.add_argument("--trials", type=int, help="draw so many; default: every fault at every step")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the order, and each trial's kind")
+    options = parser.parse_args()
+    cases = [(step, fault) for step in options.step or steps for fault in options.fault or faults
+             if is_fair(step, fault)]
+    random.Random(options.seed).shuffle(cases)
+    chosen = options.kind or kinds
+    try:
+        zoo = Zoo(Hall((SOURCE, DESTINATION)))
+        failures = play_all(zoo, [make(zoo, i, chosen[i % len(chosen)], *case)
+                                  for i, case in enumerate(cases[:options.trials])])
+    except Fault as trouble:
+        print(f"SET-UP FAILED: {trouble}")
+        sys.exit(2)
+    sys.exit(1 if failures else 0)
+
+
+def play_all(zoo: Zoo, trials: list[Trial]) -> int:
+    """Returns how many have failed."""
+    taps = {name: Tap(host) for name, host in zoo.hosts.items()}
+    zoo.start()
+    each(lambda trial: trial.build(), trials)
+    for host in zoo.hosts.values():
+        host.start_agent()
+    trials[0].waves("survey", write_site(zoo), "--for", "5s")
+    failures = 0
+    for trial in trials:
+        try:
+            wrong = trial.play(taps)
+        except Fault as fault:
+            wrong = [str(fault)]
+        trial.end()
+        failures += bool(wrong)
+        note(f"{trial.guest.name:<22}{trial.step:<15}{trial.fault:<28}{'FAILED: ' + wrong[0] if wrong else 'ok'}")
+    print(f"{len(trials) - failures} of {len(trials)} trials passed")
+    return failures

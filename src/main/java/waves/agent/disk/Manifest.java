@@ -1,0 +1,256 @@
+package waves.agent.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.QemuCommands;
+import waves.agent.storage.RealPath;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.OfferedDisk;
+import waves.control.proto.Transfer;
+
+/**
+ * All that could be copied of one guest, or all that one transfer copies.
+ *
+ * <p>A transfer ends when its guest's list of disks changes. So read-only files are not listed by
+ * themselves, but ride with a disk of their store, and a change of CD costs no seed.
+ *
+ * @param stamps of each file when it was looked at, by its path
+ */
+record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
+  /** The name of the empty disk that the read-only files ride with if the guest has no other. */
+  static final String STAND_IN = "read-only files";
+
+  /**
+   * One disk of a listing. It is a flattened disk if it has only a drive, and the stand-in if it
+   * has neither a drive nor a file.
+   *
+   * @param drive set if a QEMU writes it, and so can track those writes
+   * @param file set if it is copied byte for byte
+   */
+  record Part(
+      GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file, List<Belonging> readOnly) {
+    /** How many of a stream's positions it takes up. */
+    long spanBytes() {
+      return file == null ? disk.getSizeBytes() : FileCopy.SPAN_BYTES;
+    }
+
+    /** Describes it for the destination. It may take long, since it hashes the read-only files. */
+    OfferedDisk offer(Folders folders, FileDigests digests) throws IOException {
+      ImageStore images = folders.images(disk.getStore());
+      OfferedDisk.Builder offer = OfferedDisk.newBuilder().setDisk(disk);
+      images.describe(offer);
+      if (disk.getAsFile()) {
+        offer.getDiskBuilder().setFormat(FileCopy.FORMAT).setSizeBytes(spanBytes());
+      }
+      if (file != null) {
+        offer.setFile(file.offer()).setPathInFolder(nameInFolder(file, folders));
+      } else if (drive != null) {
+        offer.setPathInFolder(images.nameOf(Path.of(disk.getPath()).normalize().toString()));
+        Optional.ofNullable(drive.qcow2()).ifPresent(offer::setQcow2);
+      }
+      for (Belonging each : readOnly) {
+        Path path = RealPath.parse(each.path());
+        offer.addReadOnlyFiles(
+            each.offer()
+                .setPathInFolder(nameInFolder(each, folders))
+                .setLengthBytes(Files.size(path))
+                .setDigest(digests.of(path, each.format())));
+      }
+      return offer.build();
+    }
+
+    /** The files whose content must not change while they are copied. */
+    Stream<Belonging> stillFiles() {
+      return Stream.concat(Stream.ofNullable(drive == null ? file : null), readOnly.stream());
+    }
+  }
+
+  /** Finds a guest's belongings, given the paths of its disks that cannot be flattened. */
+  interface Finder {
+    List<Belonging> find(Set<String> unflattenable) throws IOException;
+  }
+
+  /** {@code renamable} says that the guest's definitions will follow a change of name. */
+  static Manifest of(
+      List<Drive> drives, Finder finder, boolean renamable, Folders folders, FileDigests known)
+      throws IOException {
+    List<Belonging> files =
+        finder.find(
+            drives.stream()
+                .filter(drive -> !drive.flatteningObstacle().isEmpty())
+                .map(drive -> drive.disk().getPath())
+                .collect(toSet()));
+    Map<String, Belonging> own = new HashMap<>();
+    files.stream().filter(file -> !file.readOnly()).forEach(file -> own.put(file.path(), file));
+    List<Part> parts = new ArrayList<>();
+    for (Drive drive : drives) {
+      Belonging file = own.remove(drive.disk().getPath());
+      Drive copied = file == null ? drive : drive.asFile(file.obstacle());
+      parts.add(new Part(copied.disk(), copied, file, List.of()));
+    }
+    for (Belonging file : files) {
+      if (own.containsKey(file.path())) {
+        GuestDisk disk =
+            fileDisk("file " + file.path(), file.store())
+                .setPath(file.path())
+                .setDataBytes(dataBytes(file, known))
+                .setObstacle(file.obstacle())
+                .build();
+        parts.add(new Part(disk, null, file, List.of()));
+      }
+    }
+    if (files.stream().anyMatch(file -> file.store().isEmpty())
+        && parts.stream().noneMatch(part -> part.disk.getStore().isEmpty())) {
+      parts.add(new Part(fileDisk(STAND_IN, "").build(), null, null, List.of()));
+    }
+    List<Belonging> riders = new ArrayList<>(files.stream().filter(Belonging::readOnly).toList());
+    List<Part> loaded = new ArrayList<>();
+    for (Part part : parts) {
+      GuestDisk.Builder disk = part.disk.toBuilder();
+      List<Belonging> its =
+          riders.stream().filter(file -> file.store().equals(disk.getStore())).toList();
+      riders.removeAll(its);
+      for (Belonging file : its) {
+        disk.setDataBytes(disk.getDataBytes() + dataBytes(file, known));
+        if (disk.getObstacle().isEmpty() && !file.obstacle().isEmpty()) {
+          disk.setObstacle("it needs %s, and %s".formatted(file.path(), file.obstacle()));
+        }
+      }
+      disk.setReadOnlyFiles(its.size())
+          .setMayBeRenamed(
+              renamable && (disk.getAsFile() || folders.storeOf(disk.getPath()).isPresent()));
+      loaded.add(new Part(disk.build(), part.drive, part.file, its));
+    }
+    return new Manifest(loaded, Map.of());
+  }
+
+  private static GuestDisk.Builder fileDisk(String name, String store) {
+    return GuestDisk.newBuilder().setName(name).setStore(store).setAsFile(true);
+  }
+
+  private static long dataBytes(Belonging file, FileDigests known) throws IOException {
+    return file.obstacle().isEmpty() ? known.dataBytes(RealPath.parse(file.path())) : 0;
+  }
+
+  List<GuestDisk> disks() {
+    return parts.stream().map(Part::disk).toList();
+  }
+
+  /**
+   * The parts that a transfer copies, in its order, with their files' stamps.
+   *
+   * @param qmp null for a guest that has no QEMU
+   */
+  Manifest of(Transfer transfer, @Nullable QemuCommands qmp) throws IOException {
+    Map<String, Part> byName = Maps.uniqueIndex(parts, part -> part.disk.getName());
+    List<Part> chosen = new ArrayList<>();
+    for (DiskCopy copy : transfer.getDisksList()) {
+      Part part = byName.get(copy.getName());
+      String obstacle = part == null ? "it is not in a disk folder" : part.disk.getObstacle();
+      if (part == null || !obstacle.isEmpty()) {
+        if (qmp != null) {
+          Bitmaps.removeFromSnapshotted(qmp);
+        }
+        throw new IOException(
+            "its disk %s cannot be copied: %s".formatted(copy.getName(), obstacle));
+      }
+      if (!part.disk.getStore().equals(copy.getFromStore())) {
+        throw new IOException("its disk %s is now on other storage".formatted(copy.getName()));
+      }
+      chosen.add(part);
+    }
+    return new Manifest(chosen, stampsOf(chosen));
+  }
+
+  private static Map<String, FileStamp> stampsOf(List<Part> parts) throws IOException {
+    Map<String, FileStamp> stamps = new HashMap<>();
+    for (Part part : parts) {
+      if (part.file != null && part.drive != null) {
+        stamps.put(part.file.path(), FileStamp.of(RealPath.parse(part.file.path())).identity());
+      }
+      for (Belonging file : part.stillFiles().toList()) {
+        stamps.put(file.path(), FileStamp.of(RealPath.parse(file.path())));
+      }
+    }
+    return stamps;
+  }
+
+  /** Throws if a file has been replaced, or has been written where no QEMU tracks that. */
+  void requireUnchanged() throws IOException {
+    for (String path : Maps.difference(stamps, stampsOf(parts)).entriesDiffering().keySet()) {
+      throw new IOException("its file %s was changed during its copy".formatted(path));
+    }
+  }
+
+  List<Drive> drives() {
+    return parts.stream().map(Part::drive).filter(Objects::nonNull).toList();
+  }
+
+  List<Belonging> ownFiles() {
+    return parts.stream().map(Part::file).filter(Objects::nonNull).toList();
+  }
+
+  List<Belonging> readOnlyFiles() {
+    return parts.stream().flatMap(part -> part.readOnly.stream()).toList();
+  }
+
+  long dataBytes() {
+    return parts.stream().mapToLong(part -> part.disk.getDataBytes()).sum();
+  }
+
+  /**
+   * Stands for the guest's own files as they were stamped, and for their places in the stream. It
+   * is 0 if there are none. See {@link Checkpoint#files}.
+   */
+  long fingerprint() {
+    return ownFiles().isEmpty()
+        ? 0
+        : hash(
+            parts.stream()
+                .map(part ->
+                    part.file == null
+                        ? part.spanBytes()
+                        : List.of(part.file.path(), part.file.backing(), stampOf(part.file))));
+  }
+
+  /** As {@link #fingerprint}, but of the read-only files too. */
+  long fingerprintOfAll() {
+    return stamps.isEmpty()
+        ? 0
+        : hash(
+            Stream.concat(Stream.of(fingerprint()), readOnlyFiles().stream().map(this::stampOf)));
+  }
+
+  /** A reboot may give a device another number. */
+  private String stampOf(Belonging file) {
+    FileStamp stamp = Objects.requireNonNull(stamps.get(file.path()));
+    return stamp.inode() + " " + stamp.lengthBytes() + " " + stamp.written();
+  }
+
+  private static long hash(Stream<?> facts) {
+    return Hashing.sha256().hashString(facts.toList().toString(), UTF_8).asLong() >>> 1 | 1;
+  }
+
+  /** The name that a file should get below a disk folder. One from outside keeps only its last. */
+  private static String nameInFolder(Belonging file, Folders folders) throws IOException {
+    return folders.storeOf(file.path()).isPresent()
+        ? folders.pathIn(file.store(), file.path())
+        : String.valueOf(Path.of(file.path()).getFileName());
+  }
+}

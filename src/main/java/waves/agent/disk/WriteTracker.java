@@ -1,0 +1,39 @@
+package waves.agent.disk;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Records what a guest writes during one stream, for the rounds that follow the first pass. */
+interface WriteTracker {
+  /** For a stream that has no disk which a QEMU writes. */
+  WriteTracker NONE =
+      new WriteTracker() {
+        @Override
+        public long dirtyBytes() {
+          return 0;
+        }
+
+        @Override
+        public long rotate() {
+          return Checkpoint.newId();
+        }
+
+        @Override
+        public void add(Checkpoint point) {}
+
+        @Override
+        public void keepOnly(List<Checkpoint> points) {}
+      };
+
+  /** What the next round has so far. It throws if some writes may have been missed. */
+  long dirtyBytes() throws IOException;
+
+  /** Ends the recording of a round, begins the next, and returns the one that has ended. */
+  long rotate() throws IOException;
+
+  /** Begins to record for a checkpoint, with the writes that no round has taken yet. */
+  void add(Checkpoint point) throws IOException;
+
+  /** Drops all that neither these checkpoints nor the next round need. */
+  void keepOnly(List<Checkpoint> points) throws IOException;
+}
