@@ -5,6 +5,7 @@ import hashlib
 import os
 import re
 import struct
+import time
 import uuid
 from dataclasses import dataclass
 from pathlib import Path
@@ -438,6 +439,7 @@ class Guest:
 
     def revert(self) -> list[str]:
         for name, contents in self.snapshots.items():
+            time.sleep(1)  # libvirt names a revert's new overlays by the second.
             self.do("snapshot-revert", name)
             if self.contents() != contents:
                 return [f"snapshot {name} has other contents"]

@@ -82,6 +82,7 @@ final class DiskSender implements Outflow {
 
   final long transfer;
   private final boolean moves;
+  private final Runnable onChainsWanted;
   private final Duration roundEvery;
   private final Multiplexer stream = new Multiplexer();
   private final CompletableFuture<List<OfferedDisk>> offered = new CompletableFuture<>();
@@ -96,7 +97,10 @@ final class DiskSender implements Outflow {
   private volatile boolean carrying;
   private volatile boolean memoryEnded;
 
-  DiskSender(Transfer transfer, boolean moves, Workers.Call<Opened> opening) {
+  /** {@code onChainsWanted} runs if the destination asks for another offer. See {@link Chains}. */
+  DiskSender(
+      Transfer transfer, boolean moves, Workers.Call<Opened> opening, Runnable onChainsWanted) {
+    this.onChainsWanted = onChainsWanted;
     this.transfer = transfer.getId();
     this.moves = moves;
     roundEvery = moves ? MOVE_ROUND_EVERY : SEED_ROUND_EVERY;
@@ -522,6 +526,10 @@ final class DiskSender implements Outflow {
 
   @Override
   public void heard(CopyState latest) {
+    if (latest.getWantsChains()) {
+      onChainsWanted.run();
+      return; // The destination closes the stream.
+    }
     state = latest;
     news.release();
   }

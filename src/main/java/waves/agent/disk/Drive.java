@@ -34,6 +34,7 @@ record Drive(
     String top,
     String node,
     boolean hasDataFile,
+    boolean hasBacking,
     boolean mayCopyOnRead,
     @Nullable Qcow2Options qcow2,
     FileNode file,
@@ -102,6 +103,7 @@ record Drive(
                 top,
                 node,
                 graph.child(node, "data-file") != null,
+                graph.child(node, "backing") != null,
                 !device.path("device").asText().isEmpty() && graph.child(node, "backing") != null,
                 format.equals("qcow2") ? optionsOf(image.path("image")) : null,
                 new FileNode(
@@ -179,7 +181,7 @@ record Drive(
             .clearBacking()
             .setObstacle(isBarred ? disk.getObstacle() : obstacle)
             .build();
-    return new Drive(whole, top, node, hasDataFile, false, null, file, "");
+    return new Drive(whole, top, node, hasDataFile, hasBacking, false, null, file, "");
   }
 
   /** The node on which the writes are tracked that the copy needs. */

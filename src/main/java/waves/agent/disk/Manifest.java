@@ -86,14 +86,23 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
     List<Belonging> find(Set<String> unflattenable) throws IOException;
   }
 
-  /** {@code renamable} says that the guest's definitions will follow a change of name. */
+  /**
+   * @param keepsChains says to copy every disk that has a backing image byte for byte
+   * @param renamable says that the guest's definitions will follow a change of name
+   */
   static Manifest of(
-      List<Drive> drives, Finder finder, boolean renamable, Folders folders, FileDigests known)
+      List<Drive> drives,
+      Finder finder,
+      boolean keepsChains,
+      boolean renamable,
+      Folders folders,
+      FileDigests known)
       throws IOException {
     List<Belonging> files =
         finder.find(
             drives.stream()
-                .filter(drive -> !drive.flatteningObstacle().isEmpty())
+                .filter(drive ->
+                    !drive.flatteningObstacle().isEmpty() || (keepsChains && drive.hasBacking()))
                 .map(drive -> drive.disk().getPath())
                 .collect(toSet()));
     Map<String, Belonging> own = new HashMap<>();
@@ -198,6 +207,15 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
     }
   }
 
+  /** Whether every disk of the transfer is here, and could be copied. */
+  boolean covers(Transfer transfer) {
+    return disks().stream()
+        .filter(disk -> disk.getObstacle().isEmpty())
+        .map(GuestDisk::getName)
+        .toList()
+        .containsAll(transfer.getDisksList().stream().map(DiskCopy::getName).toList());
+  }
+
   List<Drive> drives() {
     return parts.stream().map(Part::drive).filter(Objects::nonNull).toList();
   }
@@ -248,7 +266,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
   }
 
   /** The name that a file should get below a disk folder. One from outside keeps only its last. */
-  private static String nameInFolder(Belonging file, Folders folders) throws IOException {
+  static String nameInFolder(Belonging file, Folders folders) throws IOException {
     return folders.storeOf(file.path()).isPresent()
         ? folders.pathIn(file.store(), file.path())
         : String.valueOf(Path.of(file.path()).getFileName());

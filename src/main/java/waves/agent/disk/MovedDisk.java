@@ -14,14 +14,20 @@ import waves.control.proto.OfferedFile;
  *     and no backing image
  */
 public record MovedDisk(
-    String from, Path to, String format, long sizeBytes, DiskAddress address, @Nullable OfferedFile file) {
+    String from,
+    Path to,
+    String format,
+    long sizeBytes,
+    DiskAddress address,
+    @Nullable OfferedFile file) {
   /** A flattened copy that is a file. */
   public MovedDisk(String from, Path to, String format, long sizeBytes) {
     this(from, to, format, sizeBytes, DiskAddress.ofPath(to.toString()), null);
   }
 
   static MovedDisk of(OfferedFile file, Path to) {
-    return new MovedDisk(file.getPath(), to, file.getFormat(), 0, DiskAddress.ofPath(to.toString()), file);
+    return new MovedDisk(
+        file.getPath(), to, file.getFormat(), 0, DiskAddress.ofPath(to.toString()), file);
   }
 
   /** Makes the header of this disk's copy name its backing image as it lies on this host. */

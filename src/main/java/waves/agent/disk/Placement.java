@@ -54,7 +54,12 @@ final class Placement {
           disk.hasFile()
               ? MovedDisk.of(disk.getFile(), place)
               : new MovedDisk(
-                  original.getPath(), place, original.getFormat(), original.getSizeBytes(), images.addressOf(place.toString()), null));
+                  original.getPath(),
+                  place,
+                  original.getFormat(),
+                  original.getSizeBytes(),
+                  images.addressOf(place.toString()),
+                  null));
     }
     return moved;
   }
@@ -96,7 +101,8 @@ final class Placement {
   }
 
   private static String isTaken(String place) {
-    return "it already has %s %s, which is not replaced".formatted(place.startsWith("/") ? "a file" : "an image", place);
+    return "it already has %s %s, which is not replaced"
+        .formatted(place.startsWith("/") ? "a file" : "an image", place);
   }
 
   /** Throws if an image has taken the name that a VM's disk must have. */

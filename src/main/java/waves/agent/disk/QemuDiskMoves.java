@@ -111,6 +111,11 @@ public final class QemuDiskMoves implements DiskMoves {
       return List.of();
     }
 
+    /** Whether the paths of a running guest's backing images lead to the files that it has open. */
+    default boolean hasItsBackingImages(String vm) throws IOException {
+      return false;
+    }
+
     /** Whether an arriving guest may read this file, which is outside the disk folders. */
     default boolean mayRead(String vm, String path) {
       return false;
@@ -150,6 +155,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
   private final Deletions deletions;
   private final Placement placement;
+  private final Chains chains = new Chains();
   private final FileDigests digests = new FileDigests();
   private final Set<String> lookedAt = ConcurrentHashMap.newKeySet();
   private volatile Known known = (_, _) -> true;
@@ -227,18 +233,18 @@ public final class QemuDiskMoves implements DiskMoves {
   private Manifest manifest(String vm) throws IOException {
     QemuCommands qmp = monitorUnlessShutOff(vm);
     ImageDescriptions images = qemus.images(vm);
+    boolean hasDrives = qmp != null && Drive.anyIsIn(folders, images.layout(qmp));
     return manifest(
-        vm, qmp != null && Drive.anyIsIn(folders, images.layout(qmp)) ? images.recent(qmp) : null);
+        vm, qmp != null && hasDrives ? Drive.read(images.recent(qmp), folders) : List.of(), false);
   }
 
-  /** {@code qmp} is null for a guest that has no disk open which could move. */
-  private Manifest manifest(String vm, @Nullable QemuCommands qmp) throws IOException {
-    List<Drive> drives = qmp == null ? List.of() : Drive.read(qmp, folders);
+  private Manifest manifest(String vm, List<Drive> drives, boolean keepsChains) throws IOException {
     return Workers.await(
         Workers.begin(() ->
             Manifest.of(
                 drives,
                 unflattenable -> qemus.belongings(vm, unflattenable),
+                keepsChains,
                 qemus.mayRename(vm),
                 folders,
                 digests)));
@@ -246,8 +252,39 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /** What a transfer copies. {@code qmp} is null for a guest that is shut off. */
   Manifest manifest(Transfer transfer, @Nullable QemuCommands qmp) throws IOException {
-    Manifest all = manifest(transfer.getVm(), qmp);
+    List<Drive> drives = qmp == null ? List.of() : Drive.read(qmp, folders);
+    Manifest kept = chains.areAskedFor(transfer) ? withChains(transfer, drives) : null;
+    Manifest all = kept != null ? kept : manifest(transfer.getVm(), drives, false);
     return Workers.await(Workers.begin(() -> all.of(transfer, qmp)));
+  }
+
+  /** Null unless the guest has a chain that could be kept. */
+  private @Nullable Manifest withChains(Transfer transfer, List<Drive> drives) throws IOException {
+    if (drives.stream().noneMatch(Drive::hasBacking)
+        || !qemus.hasItsBackingImages(transfer.getVm())) {
+      return null;
+    }
+    Manifest kept = manifest(transfer.getVm(), drives, true);
+    return kept.covers(transfer) ? kept : null;
+  }
+
+  /** Tells the destination which chains it could ask for. */
+  private void sketchChains(
+      Transfer transfer, Manifest flattened, QemuCommands qmp, List<OfferedDisk> offered)
+      throws IOException {
+    if (flattened.drives().stream().anyMatch(Drive::hasBacking)
+        && withChains(transfer, Drive.read(qmp, folders)) instanceof Manifest all) {
+      List<Manifest.Part> kept = all.of(transfer, qmp).parts();
+      var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
+      for (int i = 0; i < offered.size(); i++) {
+        offered.set(
+            i,
+            offered.get(i).toBuilder()
+                .addAllCouldRestOn(
+                    Chains.sketch(flattened.parts().get(i), kept.get(i), others, folders))
+                .build());
+      }
+    }
   }
 
   private @Nullable QemuCommands monitorUnlessShutOff(String vm) throws IOException {
@@ -318,7 +355,8 @@ public final class QemuDiskMoves implements DiskMoves {
                 earlier.end();
               }
               return openDisks(transfer, attempt);
-            });
+            },
+            () -> chains.askedFor(transfer));
     senders.put(transfer.getVm(), sender);
     sentAttempts.put(transfer.getVm(), attempt);
     return sender;
@@ -344,6 +382,9 @@ public final class QemuDiskMoves implements DiskMoves {
         shelf.expect(vm, attempt, offered.size(), store, image, part.disk().getDataBytes());
       }
       offered.add(part.offer(folders, digests));
+    }
+    if (qmp != null && attempt == NO_ATTEMPT) {
+      sketchChains(transfer, manifest, qmp, offered);
     }
     var indexer = new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus);
     var pulse = new Pulse();
@@ -473,6 +514,10 @@ public final class QemuDiskMoves implements DiskMoves {
     if (earlier != null) {
       var _ = closeCopies(earlier);
       earlier.noteFailure(file); // Its storage may have failed that note too.
+    }
+    if (Chains.areWanted(transfer, offered, folders)) {
+      onState.accept(CopyState.newBuilder().setSeq(1).setWantsChains(true).build());
+      throw new IOException("it asks for the backing chains of the disks, which come next");
     }
     boolean hadCopies =
         transfer.getWireBytes() > 0 || (earlier != null && earlier.transfer == transfer.getId());
@@ -742,6 +787,7 @@ public final class QemuDiskMoves implements DiskMoves {
             return;
           }
           endSending(transfer);
+          chains.forget(transfer);
           if (qemus.monitor(vm).orElse(null) instanceof QemuCommands qmp
               && !senders.containsKey(vm)) {
             release(vm, qmp);

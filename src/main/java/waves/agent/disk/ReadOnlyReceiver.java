@@ -309,7 +309,7 @@ final class ReadOnlyReceiver implements Closeable {
       if (find(file, 0).orElse(null) instanceof Path found) { // Another attempt may be faster.
         return found;
       } else if (!Folders.exists(place)
-          && host.others.writing(place.toString(), host.folders).isEmpty()
+          && host.others.naming(place.toString(), host.folders).isEmpty()
           && tryToPublish(file, place, backing)) {
         return place;
       }

@@ -324,6 +324,7 @@ final class LibvirtGuest implements DrivenGuest {
       standing = standing.isPresent() ? standing : objection(domain).map("it is under "::concat);
       standing = standing.isPresent() ? standing : button.obstacle(domain);
       standing = standing.isPresent() ? standing : memoryRisk(domain);
+      standing = standing.isPresent() ? standing : snapshotObstacle(domain);
       standing =
           standing.isPresent()
               ? standing
@@ -432,6 +433,7 @@ final class LibvirtGuest implements DrivenGuest {
     }
     List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
     files.addAll(DomainDisks.filesToStart(next));
+    files.addAll(Snapshots.read(client(), domain).writtenFiles());
     if (domain.isActive() && Xml.child(xml, "memoryBacking") != null) {
       files.addAll(memoryPaths(domain));
     }
@@ -482,6 +484,7 @@ final class LibvirtGuest implements DrivenGuest {
     describedSizes = diskSizes(domain);
     requireNone(button.obstacle(domain));
     requireNone(memoryRisk(domain));
+    requireNone(snapshotObstacle(domain));
     carried = diskMoves.leavingFiles(vm);
     SharedFiles files =
         sharedFiles(domain, path -> diskMoves.isBeingFlattened(vm, path) || isCarried(path));
@@ -524,6 +527,10 @@ final class LibvirtGuest implements DrivenGuest {
     return risk.isPresent() ? risk : attachment.emulated.obstacle(qmp);
   }
 
+  private Optional<String> snapshotObstacle(Domain domain) throws IOException {
+    return Snapshots.read(client(), domain).obstacle(attachment.host(client()).places()::isShared);
+  }
+
   private SharedFiles sharedFiles(Domain domain, Predicate<String> copied) throws IOException {
     return SharedFiles.of(attachment.host(client()), domain, copied);
   }
@@ -560,6 +567,11 @@ final class LibvirtGuest implements DrivenGuest {
   boolean mayRename() throws IOException {
     return client().find(vm).orElse(null) instanceof Domain domain
         && !Offer.isNeededFor(Xml.parse(client().xml(domain, 0)));
+  }
+
+  boolean hasItsBackingImages() throws IOException {
+    return active() instanceof Domain domain
+        && openImages.obstacleOnceIdle(images.layout(client().monitor(domain))).isEmpty();
   }
 
   List<Belonging> belongings(Set<String> unflattenable) throws IOException {

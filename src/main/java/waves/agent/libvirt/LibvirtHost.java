@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Element;
@@ -519,10 +520,20 @@ final class LibvirtHost extends DrivenHost
                   name,
                   definitions.stream()
                       .flatMap(xml -> DomainDisks.asFarAsKnown(xml, libvirt).stream())
+                      .flatMap(LibvirtHost::chainAsFarAsKnown)
                       .distinct()
                       .toList()));
     }
     return disks;
+  }
+
+  /** A stored definition need not name backing images, and its guest still rests on them. */
+  private static Stream<Disk> chainAsFarAsKnown(Disk top) {
+    try {
+      return BackingFiles.chainOf(top).stream();
+    } catch (IOException storageIsAway) {
+      return Stream.of(top);
+    }
   }
 
   @Override
@@ -538,6 +549,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public List<Belonging> belongings(String vm, Set<String> unflattenable) throws IOException {
     return of(vm).belongings(unflattenable);
+  }
+
+  @Override
+  public boolean hasItsBackingImages(String vm) throws IOException {
+    return of(vm).hasItsBackingImages();
   }
 
   @Override

@@ -251,9 +251,7 @@ record Relocation(Map<Disk, MovedDisk> copies, Map<String, MovedDisk> files) {
   }
 
   boolean isCopy(Disk image) {
-    return copies.values().stream()
-            .anyMatch(copy -> image.equals(copy.address().disk()))
-        || files.values().stream()
-            .anyMatch(copy -> image.writable().equals(copy.address().disk()));
+    return copies.values().stream().anyMatch(copy -> image.equals(copy.address().disk()))
+        || files.values().stream().anyMatch(copy -> image.writable().equals(copy.address().disk()));
   }
 }

@@ -14,10 +14,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.w3c.dom.Element;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.storage.Disk;
 import waves.site.Json;
 
 /**
@@ -106,6 +108,33 @@ record Snapshots(List<String> records, String current) {
       parsed.add(Xml.parse(record));
     }
     return parsed;
+  }
+
+  /** The paths of the images and memory files that a revert would need, beside backing images. */
+  List<String> writtenFiles() throws IOException {
+    return parsed().stream()
+        .flatMap(snapshot -> FileReference.all(snapshot).stream())
+        .map(FileReference::file)
+        .filter(file -> file.hasPath() && !file.readOnly())
+        .map(Disk::name)
+        .toList();
+  }
+
+  /**
+   * Why one of them could not be reverted to on another host, if so. An internal snapshot has a
+   * part in the guest's NVRAM file, of which only the present variables move.
+   */
+  Optional<String> obstacle(Predicate<String> isShared) throws IOException {
+    return parsed().stream()
+        .filter(snapshot -> disksOf(snapshot).isEmpty())
+        .filter(snapshot ->
+            definitionsOf(snapshot).stream()
+                .map(DomainDisks::nvram)
+                .anyMatch(nvram -> nvram.format().equals("qcow2") && !isShared.test(nvram.name())))
+        .findFirst()
+        .map(snapshot ->
+            "its internal snapshot %1$s is partly in its local NVRAM file, which does not move as it is. Run `virsh snapshot-delete` on %1$s, and take an external one in its place"
+                .formatted(Xml.text(snapshot, "name")));
   }
 
   /** The name of one of these snapshots that the others lack, or that is not the same there. */

@@ -87,6 +87,16 @@ public final class OpenImages {
     }
   }
 
+  /** As {@link #obstacle} for every image, but it waits for a move's check to end. */
+  public Optional<String> obstacleOnceIdle(QemuCommands qmp) throws IOException {
+    busy.lock();
+    try {
+      return obstacle(qmp, _ -> false);
+    } finally {
+      busy.unlock();
+    }
+  }
+
   /** As {@link #obstacle}, for the start of a move, with a {@link LockProof} of each file. */
   public Optional<String> obstacleAtStart(QemuCommands qmp, Predicate<String> isCopied)
       throws IOException {
