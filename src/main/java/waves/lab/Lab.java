@@ -16,6 +16,7 @@ import waves.lab.cluster.Layout;
 import waves.lab.cluster.Watcher;
 import waves.simulation.ScriptedCommand;
 import waves.site.BadInput;
+import waves.site.Vm;
 
 /** Runs a lab in this process, which its other processes cannot outlive. */
 public final class Lab {
@@ -44,6 +45,11 @@ public final class Lab {
     if (!plan.world().script().churn().isEmpty()
         && (settings.qemu() != null || settings.machines() != null)) {
       throw new BadInput("lab/churn.csv needs stand-in guests, on one machine");
+    }
+    if (settings.qemu() != null && plan.world().site().vms().stream().anyMatch(Vm::isShutOff)) {
+      throw new BadInput(
+          "a lab boots all its real guests; empty the state column of vms.csv, or use stand-in"
+              + " guests");
     }
     plan.folder().claim(false);
     with(

@@ -40,7 +40,12 @@ final class ScriptedHall implements ScriptPlayer.Effects {
     this.client = client;
     World world = cluster.plan().world();
     player = new ScriptPlayer(world, commands, this, watcher::note);
-    world.site().vms().forEach(vm -> player.saw(new Event.Running(0, vm.name(), vm.host(), 0, 0)));
+    for (Vm vm : world.site().vms()) {
+      player.saw(new Event.Running(0, vm.name(), vm.host(), 0, 0));
+      if (vm.isShutOff()) {
+        player.saw(new Event.ShutOff(0, vm.name(), vm.host()));
+      }
+    }
     observer.listener = player::saw;
   }
 

@@ -284,10 +284,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
       virtualSwitch.deliverDrawn(agent);
       agent.listed(
           hypervisor.list(),
-          halls.images.facts(listed).toBuilder()
-              .addAllShutOff(hypervisor.shutOff())
-              .setTakesShutOff(true)
-              .build(),
+          halls.images.facts(listed).toBuilder().setTakesShutOff(true).build(),
           node.nowS());
     });
   }

@@ -103,6 +103,29 @@ class LabIT {
   }
 
   @Test
+  void movesShutOffVmsWhileTheirOwnersStartAndStopThem() throws Exception {
+    Files.write(
+        site().resolve("vms.csv"),
+        List.of(
+            "vm,host,memory_gib,vcpus,affinity_group,disk_gib,state",
+            "mate,a,0.5,1,pair,,",
+            "off,a,0.5,1,pair,0.5,shut-off",
+            "saved,a,0.5,1,,,saved",
+            "started,a,0.5,1,,4,shut-off",
+            "stopped,a,8,1,,,"));
+    Files.write(
+        site().resolve("lab/churn.csv"),
+        List.of("at_s,action,vm", "1,start,started", "1,stop,stopped"));
+    succeed("lab", "run", site(), "--out", out());
+
+    assertThat(summary().get("moved").asInt()).isEqualTo(5);
+    assertThat(events(Event.Running.class))
+        .filteredOn(run -> run.host().equals("b") && run.paused())
+        .extracting(Event.Running::vm)
+        .containsExactlyInAnyOrder("off", "saved", "stopped");
+  }
+
+  @Test
   void movesDisksThatWerePartlySeededAhead() throws Exception {
     Files.write(
         site().resolve("vms.csv"),

@@ -16,8 +16,8 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.EventRecord;
+import waves.control.proto.Guest;
 import waves.control.proto.Leave;
-import waves.control.proto.Listing;
 import waves.scheduler.api.VmStatus;
 import waves.site.Power;
 import waves.site.Site;
@@ -93,6 +93,48 @@ class ColdMovesTest {
     assertThat(kinds(drill))
         .contains(EventRecord.Kind.SHUT_OFF)
         .doesNotContain(EventRecord.Kind.GONE);
+  }
+
+  @Test
+  void aGuestThatCannotMoveLiveMovesOnceItIsShutOff() {
+    World world =
+        Drill.hall(
+            3,
+            vm ->
+                vm.withLimits(0.3, 0).withColdMoveReason(vm.name().equals("vm0") ? "a GPU" : null));
+    var drill = new Drill(Drill.writing(world, 5000, "vm1")).evacuate().pass(300);
+    assertThat(safeRacks(drill)).doesNotContain("r0", "r1");
+
+    host(drill, "a0").turnAsOwner("vm0", Power.SHUT_OFF);
+    host(drill, "a1").turnAsOwner("vm1", Power.SHUT_OFF);
+
+    assertThat(safeRacks(drill.pass(10))).contains("r0", "r1");
+  }
+
+  @Test
+  void aDefinitionThatAFailedLiveMoveLeftAtItsDestinationDoesNotHoldUpResolve() {
+    var drill =
+        new Drill(
+            Drill.hall(1),
+            Spoilt.listings((host, listing) -> {
+              if (host.startsWith("b")
+                  && listing.getGuestsCount() == 0
+                  && listing.getIncarnation() > 1) {
+                listing
+                    .addShutOff("vm0")
+                    .addShutOffGuests(Guest.newBuilder().setVm("vm0").setShutOff(true));
+              }
+            }));
+    drill
+        .evacuate()
+        .at(
+            Fault.Step.RESUME,
+            attempt -> {
+              host(drill, attempt.getDestination()).crash(attempt);
+              drill.fault(Fault.Action.KILL, attempt.getDestination(), 1);
+            });
+    // The drill's operator resolves a guest whose copy never ran.
+    assertThat(kinds(drill.pass(30))).contains(EventRecord.Kind.REVERTED);
   }
 
   @Test
@@ -194,7 +236,11 @@ class ColdMovesTest {
     var drill =
         new Drill(
             Drill.hall(2, vm -> vm.withPower(Power.SHUT_OFF)),
-            Spoilt.listings((host, listing) -> asOlder(listing, older.contains(host))));
+            Spoilt.listings((host, listing) -> {
+              if (older.contains(host)) {
+                listing.clearShutOffGuests().clearTakesShutOff();
+              }
+            }));
 
     assertThat(safeRacks(drill.evacuate().pass(30))).containsExactly("r2");
     assertThat(drill.lookAtRacks().racks().getFirst().reasons().getFirst()).contains("upgrade it");
@@ -220,10 +266,6 @@ class ColdMovesTest {
   void promisesHoldUnderFaults(long seed) {
     assertThat(new Ordeal(Ordeal.Kind.COLD, seed, Policies.waves(Order.GRAPH)).run().failures())
         .isEmpty();
-  }
-
-  private static Listing.Builder asOlder(Listing.Builder listing, boolean older) {
-    return older ? listing.clearShutOffGuests().clearTakesShutOff() : listing;
   }
 
   private static Vm firstOff(Vm vm) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.PausedGuests;
 import waves.control.proto.Grant;
@@ -143,6 +144,12 @@ final class Census {
               .setAnswered(guests != null)
               .addAllGuests(known)
               .addAllShutOffGuests(shutOff)
+              .clearShutOff()
+              .addAllShutOff(
+                  Stream.concat(facts.getShutOffList().stream(), shutOff.stream().map(Guest::getVm))
+                      .distinct()
+                      .sorted()
+                      .toList())
               .addAllWithheld(withheld)
               .addAllPrograms(programs.results())
               .build();

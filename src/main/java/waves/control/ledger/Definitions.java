@@ -44,11 +44,24 @@ public record Definitions(Ledger ledger) {
     Predicate<String> left = new ShutOffVms(ledger).leftOn(host);
     Listing.Builder read = listing.toBuilder();
     for (Guest guest : listing.getShutOffGuestsList()) {
-      if (!left.test(guest.getVm()) && doubt(host, guest.getVm(), definers) == null) {
+      if (!left.test(guest.getVm())
+          && !isOfLiveMoveTo(host, guest.getVm())
+          && doubt(host, guest.getVm(), definers) == null) {
         read.addGuests(guest.toBuilder().setState(GuestState.RUNNING));
       }
     }
     return read.build();
+  }
+
+  /**
+   * A live migration stores the definition at its destination, where it may outlast the process.
+   */
+  private boolean isOfLiveMoveTo(String host, String vm) {
+    return ledger.attempts().ofVm(vm).stream()
+        .anyMatch(attempt ->
+            !attempt.getShutOff()
+                && attempt.getDestination().equals(host)
+                && Attempts.awaits(attempt, host));
   }
 
   /** Why a VM that {@link #staying stays} does, with what the operator can do about it. */

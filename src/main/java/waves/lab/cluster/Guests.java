@@ -30,6 +30,7 @@ public final class Guests implements AutoCloseable {
 
   private record Tail(InputStream file, ByteArrayOutputStream line) {}
 
+  private final Set<String> shutOff = new HashSet<>();
   private final List<Tail> tails = new ArrayList<>();
   private final Map<String, String> hostByVm = new HashMap<>();
   private final Map<String, Copy> copies = new LinkedHashMap<>();
@@ -48,7 +49,10 @@ public final class Guests implements AutoCloseable {
     }
   }
 
-  /** Returns what is new, and reports each VM that has begun to run on another host. */
+  /**
+   * Returns what is new, and reports each VM that has switched over, with the host that runs it, if
+   * any.
+   */
   public synchronized List<Event> follow(BiConsumer<String, String> onSwitchover)
       throws IOException {
     List<Event> events = new ArrayList<>();
@@ -115,9 +119,11 @@ public final class Guests implements AutoCloseable {
         if (before != null && !before.equals(host)) {
           dropped(vm, host);
           leftBehind.put(vm, before);
-          onSwitchover.accept(vm, host);
+          onSwitchover.accept(vm, shutOff.contains(vm) ? "" : host);
         }
       }
+      case Event.ShutOff off -> shutOff.add(off.vm());
+      case Event.Resumed start -> shutOff.remove(start.vm());
       case Event.Destroyed(_, String vm, String host) -> dropped(vm, host);
       case Event.Created(_, String vm, String host, _, _, _) -> hostByVm.put(vm, host);
       case Event.Deleted(_, String vm, String host) -> {

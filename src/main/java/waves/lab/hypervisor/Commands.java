@@ -83,7 +83,8 @@ record Commands(
           CACHE,
           BLOCKS_READ -> {
         machine.requireAttached(attachment);
-        return requireNonNull(disks).carryOut(request);
+        return requireNonNull(disks)
+            .carryOut(request, name -> machine.find(name) instanceof Copy copy && copy.isShutOff());
       }
       case AWAIT_FULL_STATE -> awaitFullState(vm);
       default -> {
@@ -116,6 +117,9 @@ record Commands(
       switch (request.verb()) {
         case LIST -> {
           return new Reply(request.id(), "", List.of(), machine.guests());
+        }
+        case LIST_SHUT_OFF -> {
+          return new Reply(request.id(), "", List.of(), machine.shutOff());
         }
         case PROGRESS -> {
           return Reply.of(request.id(), machine.copy(request.vm()).progress());

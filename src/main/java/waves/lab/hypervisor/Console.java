@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import waves.agent.hypervisor.Guest;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
+import waves.site.Power;
 import waves.world.GuestLoad;
 import waves.world.Steps;
 
@@ -43,6 +44,8 @@ record Console(StandIn standIn, Consumer<List<String>> tellLab) {
               first, words.get(2), words.stream().skip(3).mapToDouble(Console::amount).toArray());
       case "delete/1" -> standIn.machines().forEach(machine -> machine.delete(first));
       case "shutdown/1" -> standIn.machines().forEach(machine -> machine.shutDown(first));
+      case "turn/2" ->
+          standIn.machines().forEach(machine -> machine.turn(first, Power.valueOf(words.get(2))));
       case "busy/0" -> {
         tellHosts("busy-sources", Copy::isSending);
         tellHosts(

@@ -15,17 +15,22 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
 import waves.control.Timing;
+import waves.site.Power;
 import waves.world.GuestMemory;
 
 /** One host's copy of a guest, and the evidence of what it does. Its host's lock guards it. */
 final class Copy {
   /** A stream that is being given out. */
   record Sending(Outgoing pages, Writer writer, Wire wire) {}
+
+  /** Stands for a definition with its NVRAM. */
+  private static final long DEFINITION_BYTES = 1 << 20;
 
   final String vm;
   final Paging paging;
@@ -41,6 +46,9 @@ final class Copy {
 
   /** Its owner has paused it. A move's stop and resume leave that as it is. */
   private boolean paused;
+
+  /** Whether its owner has shut it off. It then moves as a paused guest does, with less to send. */
+  private Power power = Power.ON;
 
   private double throttle;
   private double askedThrottle;
@@ -71,7 +79,13 @@ final class Copy {
     String obstacle = workloads.has(UNMIGRATABLE, vm) ? UNMIGRATABLE.words : "";
     return new Guest(
         vm,
-        isPausedInService() ? Guest.State.PAUSED : state,
+        !is(Guest.State.RUNNING)
+            ? state
+            : switch (power) {
+              case ON -> paused ? Guest.State.PAUSED : state;
+              case SHUT_OFF -> Guest.State.SHUT_OFF;
+              case SAVED -> Guest.State.SAVED;
+            },
         memoryBytes,
         0,
         workloads.vcpus(vm),
@@ -110,14 +124,41 @@ final class Copy {
     }
   }
 
-  void boot() {
+  void boot(Power first) {
     checksum = HashCommon.murmurHash3((long) vm.hashCode());
-    paused = workloads.has(PAUSED, vm);
+    power = first;
+    paused = isShutOff() || workloads.has(PAUSED, vm);
     run();
+    if (isShutOff()) {
+      evidence.accept(new Event.ShutOff(EvidenceWriter.nowS(), vm, host));
+    }
+  }
+
+  /** Whether it is only a definition, barred or not. */
+  boolean isShutOff() {
+    return power != Power.ON;
+  }
+
+  /** Its owner starts it or shuts it off, unless a move has stopped it. Its copy then fails. */
+  void turn(Power next) {
+    if (is(Guest.State.RUNNING) && isShutOff() == (next == Power.ON)) {
+      endSending();
+      catchUp();
+      power = next;
+      paused = isShutOff();
+      double nowS = EvidenceWriter.nowS();
+      evidence.accept(
+          paused ? new Event.ShutOff(nowS, vm, host) : new Event.Resumed(nowS, vm, host));
+    }
+  }
+
+  /** The pages that a move of it in this state sends. */
+  Paging pagingAs(Power sent) {
+    return sent == Power.SHUT_OFF ? Paging.of(DEFINITION_BYTES, paging.scale()) : paging;
   }
 
   private boolean isPausedInService() {
-    return paused && is(Guest.State.RUNNING);
+    return paused && !isShutOff() && is(Guest.State.RUNNING);
   }
 
   /** Its owner resumes it once that is due, unless a move has fenced it. Its copy then fails. */
@@ -169,14 +210,18 @@ final class Copy {
     writers.remove(writer);
   }
 
-  void startSending(Wire wire) throws IOException {
-    if (sending != null) {
+  void startSending(Wire wire, boolean shutOff) throws IOException {
+    if (shutOff != isShutOff()) {
+      throw new OwnerActedException(shutOff ? "its owner started it" : "the guest was shut off");
+    } else if (sending != null) {
       throw new IOException(vm + " is already being sent");
     }
     workloads.requireFreeOf(UNMIGRATABLE, vm);
-    var pages = new Outgoing(paging, run, checksum, workloads.nowS());
+    var pages = new Outgoing(pagingAs(power), run, checksum, workloads.nowS());
     pages.paused = paused;
-    if (memory().onDisk().share() > 0) {
+    if (isShutOff()) {
+      pages.beginWith(power);
+    } else if (memory().onDisk().share() > 0) {
       pages.beginWith(new PageCache(vm, paging, memory().packed(), memory().onDisk()));
     }
     sending = new Sending(pages, watch(pages::write), wire);
@@ -253,13 +298,15 @@ final class Copy {
     }
   }
 
-  void startReceiving(Wire wire) {
+  void startReceiving(Wire wire, boolean shutOff) {
     receiving = wire;
-    evidence.accept(new Event.Receiving(EvidenceWriter.nowS(), vm, host));
+    power = shutOff ? Power.SHUT_OFF : Power.ON;
+    evidence.accept(new Event.Receiving(EvidenceWriter.nowS(), vm, host, shutOff));
   }
 
-  void received(Incoming arrived) throws IOException {
+  void received(Incoming arrived, Power sent) throws IOException {
     workloads.requireFreeOf(MISMATCHED, vm);
+    power = sent;
     receiving = null;
     run = arrived.run();
     checksum = arrived.checksum();

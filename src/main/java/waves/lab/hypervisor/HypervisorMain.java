@@ -64,7 +64,8 @@ public final class HypervisorMain implements Callable<Integer> {
       standIn.disks = new StandInDisks(world, scale, standIn.workloads, evidence);
     }
     for (Vm vm : world.site().vms()) {
-      standIn.create(vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()));
+      standIn.create(
+          vm.name(), vm.host(), vm.memoryBytes(), vm.vcpus(), world.guest(vm.name()), vm.power());
     }
     if (world.site().vms().stream().anyMatch(vm -> world.defects().pausedUntilS(vm.name()) > 0)) {
       Thread.startVirtualThread(standIn::playOwners);

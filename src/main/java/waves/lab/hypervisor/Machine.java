@@ -1,5 +1,6 @@
 package waves.lab.hypervisor;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Guest;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
+import waves.site.Power;
 import waves.world.Defects;
 
 /**
@@ -68,13 +70,23 @@ final class Machine {
     }
   }
 
+  /** The copies that have a process. */
   synchronized List<Guest> guests() {
-    return copies.values().stream().map(Copy::describe).toList();
+    return processes().values().stream().map(Copy::describe).toList();
+  }
+
+  /** The others, barred or not. */
+  synchronized List<Guest> shutOff() {
+    return copies.values().stream().filter(Copy::isShutOff).map(Copy::describe).toList();
+  }
+
+  private Map<String, Copy> processes() {
+    return Maps.filterValues(copies, copy -> !copy.isShutOff());
   }
 
   synchronized void awaitGuestsOtherThan(long namesHash, long number)
       throws IOException, InterruptedException {
-    while (number == attachment && copies.keySet().hashCode() == namesHash) {
+    while (number == attachment && processes().keySet().hashCode() == namesHash) {
       wait();
     }
     requireAttached(number);
@@ -113,8 +125,16 @@ final class Machine {
     return copy;
   }
 
-  synchronized void boot(String vm, long memoryBytes) throws IOException {
-    add(vm, memoryBytes).boot();
+  synchronized void boot(String vm, long memoryBytes, Power power) throws IOException {
+    add(vm, memoryBytes).boot(power);
+  }
+
+  /** The owner starts the guest or shuts it off, if it is here and no move has stopped it. */
+  synchronized void turn(String vm, Power power) {
+    if (copies.get(vm) instanceof Copy copy && workloads.nowS() >= downUntilS) {
+      copy.turn(power);
+      notifyAll();
+    }
   }
 
   synchronized void resumeThoseDue() {
@@ -143,13 +163,14 @@ final class Machine {
     }
   }
 
+  /** A definition has no process that could die. */
   synchronized void crash(String vm) {
-    if (drop(vm)) {
+    if (processes().containsKey(vm) && drop(vm)) {
       evidence.accept(new Event.Crashed(EvidenceWriter.nowS(), vm, name));
     }
   }
 
-  /** Loses every copy, and refuses agents for a time. Returns the VMs that it had. */
+  /** Loses every process, and refuses agents for a time. Returns the VMs that it had. */
   synchronized List<String> die(double forS) {
     downUntilS = workloads.nowS() + forS;
     List<String> lost = List.copyOf(copies.keySet());

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Progress;
+import waves.site.Power;
 
 /** The pre-copy of one guest: its pages' versions, the dirty bitmap, the rounds and the stream. */
 final class Outgoing {
@@ -51,6 +52,11 @@ final class Outgoing {
   /** Round one will give these pages. One that is written meanwhile is sent again anyway. */
   void beginWith(PageCache pages) {
     cache = pages;
+  }
+
+  /** The stream of a shut-off guest begins with a byte that tells whether it is saved. */
+  void beginWith(Power power) {
+    record.clear().put((byte) power.ordinal()).flip();
   }
 
   /** The guest writes to a page. */

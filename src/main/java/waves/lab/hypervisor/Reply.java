@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.ResumeRefusedException;
 
@@ -23,6 +24,7 @@ import waves.agent.hypervisor.ResumeRefusedException;
 record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, ByteString body) {
   private static final List<Double> FOREIGN = List.of(1.0);
   private static final List<Double> NOT_RESUMED = List.of(2.0);
+  private static final List<Double> OWNER_ACTED = List.of(3.0);
 
   Reply(long id, String refusal, List<Double> numbers, List<Guest> guests) {
     this(id, refusal, numbers, guests, ByteString.EMPTY);
@@ -41,6 +43,7 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
         switch (why) {
           case ForeignCopyException _ -> FOREIGN;
           case ResumeRefusedException _ -> NOT_RESUMED;
+          case OwnerActedException _ -> OWNER_ACTED;
           default -> List.of();
         };
     return new Reply(
@@ -70,6 +73,8 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
       return this;
     } else if (numbers.equals(FOREIGN)) {
       throw new ForeignCopyException(refusal);
+    } else if (numbers.equals(OWNER_ACTED)) {
+      throw new OwnerActedException(refusal);
     }
     throw numbers.equals(NOT_RESUMED)
         ? new ResumeRefusedException(refusal)

@@ -24,7 +24,10 @@ record Request(
     ATTACH,
     SEND,
     RECEIVE,
+    SEND_SHUT_OFF,
+    RECEIVE_SHUT_OFF,
     LIST,
+    LIST_SHUT_OFF,
     AWAIT_OTHER_GUESTS,
     SAMPLE,
     MEMORY,
@@ -46,7 +49,11 @@ record Request(
     END_TRANSFER,
     CACHE,
     BLOCKS_READ,
-    DELETE_DISKS
+    DELETE_DISKS;
+
+    boolean sends() {
+      return this == SEND || this == SEND_SHUT_OFF;
+    }
   }
 
   static Request read(DataInput in) throws IOException {

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import waves.audit.evidence.Event;
+import waves.site.Power;
 import waves.world.GuestLoad;
 import waves.world.Steps;
 
@@ -63,9 +64,16 @@ final class StandIn implements Closeable {
   /** Learns how a VM writes, wherever it is, and boots it if its host is one of these. */
   void create(String vm, String host, long memoryBytes, double vcpus, Steps<GuestLoad> load)
       throws IOException {
+    create(vm, host, memoryBytes, vcpus, load, Power.ON);
+  }
+
+  /** The same for one that may be only defined there. */
+  void create(
+      String vm, String host, long memoryBytes, double vcpus, Steps<GuestLoad> load, Power power)
+      throws IOException {
     workloads.set(vm, vcpus, load);
     if (machines.containsKey(host)) {
-      machine(host).boot(vm, memoryBytes);
+      machine(host).boot(vm, memoryBytes, power);
     }
   }
 

@@ -31,10 +31,11 @@ import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ShutOffGuests;
 import waves.world.VirtualSwitches;
 
 /** One attachment to one host. Commands share a connection, and each stream has its own. */
-final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
+final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery, ShutOffGuests {
   private record Opened(Wire wire, Reply reply) {}
 
   private final UnixDomainSocketAddress address;
@@ -66,6 +67,11 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
     return kind == DiskMoves.class && hasDisks
         ? Optional.of(kind.cast(new StandInDiskMoves(this, flushedTo)))
         : Hypervisor.super.capability(kind);
+  }
+
+  @Override
+  public Hypervisor mover() {
+    return new StandInMover(this);
   }
 
   /** The indexes lie beside the socket, which all hosts reach. */
@@ -123,8 +129,11 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
 
   @Override
   public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return new StreamEnd.Source(
-        open(new Request(attachment, Request.Verb.SEND, host, vm, attempt, 0)).wire());
+    return new StreamEnd.Source(openStream(Request.Verb.SEND, vm, attempt, 0));
+  }
+
+  Wire openStream(Request.Verb verb, String vm, long attempt, long memoryBytes) throws IOException {
+    return open(new Request(attachment, verb, host, vm, attempt, memoryBytes)).wire();
   }
 
   @Override
@@ -150,8 +159,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
   @Override
   public WritableByteChannel startReceiving(String vm, long attempt, long memoryBytes)
       throws IOException {
-    return new StreamEnd.Destination(
-        open(new Request(attachment, Request.Verb.RECEIVE, host, vm, attempt, memoryBytes)).wire());
+    return new StreamEnd.Destination(openStream(Request.Verb.RECEIVE, vm, attempt, memoryBytes));
   }
 
   @Override
@@ -230,7 +238,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery {
     }
   }
 
-  private Reply call(Request.Verb verb, String vm, double value) throws IOException {
+  Reply call(Request.Verb verb, String vm, double value) throws IOException {
     return call(verb, vm, 0, value);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
@@ -76,7 +77,7 @@ final class StandInDisks {
     hosts = Maps.uniqueIndex(world.site().hosts(), Host::name);
   }
 
-  synchronized Reply carryOut(Request request) throws IOException {
+  synchronized Reply carryOut(Request request, Predicate<String> isShutOff) throws IOException {
     String host = request.host();
     switch (request.verb()) {
       case DISKS -> {
@@ -95,7 +96,7 @@ final class StandInDisks {
         return Reply.holding(request.id(), images.facts(requireNonNull(hosts.get(host))));
       }
       case READ_DISK -> {
-        return read(request);
+        return read(request, isShutOff);
       }
       case FLUSH_COPY -> {
         workloads.requireFreeOf(Defects.Kind.BAD_DISK, host);
@@ -174,7 +175,7 @@ final class StandInDisks {
   /**
    * Reads up to the request's value in real bytes. An attempt is named once its guest is stopped.
    */
-  private Reply read(Request request) throws IOException {
+  private Reply read(Request request, Predicate<String> isShutOff) throws IOException {
     Transfer transfer = Transfer.parseFrom(request.body());
     images.track(transfer);
     lastSent.put(List.of(transfer.getVm(), request.host()), transfer);
@@ -188,6 +189,7 @@ final class StandInDisks {
     double nowS = workloads.nowS();
     double spanS = Math.clamp(nowS - source.readAtS, 1e-9, LONGEST_READ_S);
     flow.setStopped(request.attempt() != 0);
+    flow.setShutOff(isShutOff.test(transfer.getVm()));
     source.readBytes += flow.advance(nowS - spanS, nowS, request.value() * scale / spanS);
     source.readAtS = nowS;
     if (source.readBytes > source.recordedBytes

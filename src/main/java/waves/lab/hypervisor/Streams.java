@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import waves.agent.stream.StreamThreads;
+import waves.site.Power;
 
 /** Serves one migration stream, in or out, on the thread that calls it. */
 record Streams(Machine machine, Wire wire, Traps traps) {
@@ -13,7 +14,7 @@ record Streams(Machine machine, Wire wire, Traps traps) {
     String why = "its stream was closed early";
     try {
       wire.send(Reply.done(request.id())::write);
-      if (request.verb() == Request.Verb.SEND) {
+      if (request.verb().sends()) {
         send(copy);
       } else {
         receive(copy);
@@ -34,12 +35,12 @@ record Streams(Machine machine, Wire wire, Traps traps) {
     synchronized (machine) {
       machine.requireAttached(request.id());
       Copy copy;
-      if (request.verb() == Request.Verb.SEND) {
+      if (request.verb().sends()) {
         copy = machine.copy(request.vm());
-        copy.startSending(wire);
+        copy.startSending(wire, request.verb() == Request.Verb.SEND_SHUT_OFF);
       } else {
         copy = machine.addIncoming(request.vm(), (long) request.value());
-        copy.startReceiving(wire);
+        copy.startReceiving(wire, request.verb() == Request.Verb.RECEIVE_SHUT_OFF);
       }
       copy.belongTo(request.attempt());
       return copy;
@@ -70,11 +71,15 @@ record Streams(Machine machine, Wire wire, Traps traps) {
   }
 
   private void receive(Copy copy) throws IOException, InterruptedException {
-    Incoming arrived = Incoming.read(machine.brake.new Grip().on(wire.in), copy.paging);
+    Power power =
+        !copy.isShutOff()
+            ? Power.ON
+            : wire.in.readByte() == Power.SAVED.ordinal() ? Power.SAVED : Power.SHUT_OFF;
+    Incoming arrived = Incoming.read(machine.brake.new Grip().on(wire.in), copy.pagingAs(power));
     traps.pass(Traps.Step.RECEIVED, copy.vm, machine.name);
     synchronized (machine) {
       if (copy.uses(wire)) {
-        copy.received(arrived);
+        copy.received(arrived, power);
         machine.notifyAll();
       }
     }

@@ -362,8 +362,10 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     if (cloud.follow()) {
       changed();
     }
-    if (shutOff.follow(fleet.shutOff())) {
-      changed();
+    // A guest's failures in one kind of move say nothing of the other, and nor do its needs.
+    for (String vm : shutOff.follow(fleet.shutOff())) {
+      refitted(vm);
+      misfits.review();
     }
     Predicate<String> gone =
         vm -> {

@@ -1,6 +1,7 @@
 package waves.control.leader.impediments;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,13 +20,14 @@ final class ShutOffRefusals {
     return (takesShutOff ? hosts.remove(host) : hosts.add(host)) && !vms.isEmpty();
   }
 
-  /** Takes the VMs that are shut off now, and returns whether that changes any refusal. */
-  boolean follow(Set<String> shutOff) {
+  /** Takes the VMs that are shut off now, and returns those that have begun or ceased to be. */
+  Set<String> follow(Set<String> shutOff) {
     if (vms.equals(shutOff)) {
-      return false;
+      return Set.of();
     }
+    Set<String> before = vms;
     vms = ImmutableSet.copyOf(shutOff);
-    return !hosts.isEmpty();
+    return Sets.symmetricDifference(before, vms);
   }
 
   boolean bars(String vm, String host) {
