@@ -9,15 +9,26 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.tables.Table;
 import waves.control.proto.Membership;
 import waves.control.proto.RequestedVm;
 import waves.control.replica.StoredLedger;
@@ -139,6 +150,48 @@ class LayersTest {
             resideInAPackage("waves..")
                 .and(resideOutsideOfPackages("waves.audit..", "waves.world..", "waves.site..")))
         .allowEmptyShould(true)
+        .check(PRODUCT);
+  }
+
+  /**
+   * Every change of a row ends in {@link Table#put}, so this finds all the ledger's methods that
+   * can lead there, and then who calls them from outside. A change that went round the log would
+   * make one scheduler differ from the others.
+   */
+  @Test
+  void onlyTheLogChangesASchedulersLedger() {
+    Set<String> outside = new TreeSet<>();
+    Set<JavaCodeUnit> writers = new HashSet<>();
+    Queue<JavaCodeUnit> toFollow =
+        new ArrayDeque<>(
+            List.of(PRODUCT.get(Table.class).getMethod("put", Object.class, Object.class)));
+    while (toFollow.poll() instanceof JavaCodeUnit writer) {
+      for (JavaAccess<?> call : writer.getAccessesToSelf()) {
+        JavaClass caller = call.getOriginOwner();
+        if (!caller.getPackageName().startsWith(Ledger.class.getPackageName())) {
+          outside.add(
+              "%s calls %s.%s"
+                  .formatted(
+                      caller.getName(), writer.getOwner().getSimpleName(), writer.getName()));
+        } else if (writers.add(call.getOrigin())) {
+          toFollow.add(call.getOrigin());
+        }
+      }
+    }
+    String ofTheLog = "waves\\.control\\.replica\\.\\w+ calls LedgerReplica\\..*";
+    String ofANewLedger = ".* calls (Snapshots\\.restore|Archive\\.open|CloudRows\\.of)";
+    String ofAPreviewsCopy = "waves\\.scheduler\\.api\\.WhatIf\\S* calls Ledger\\.apply";
+    assertThat(outside)
+        .anyMatch(call -> call.matches(ofTheLog))
+        .allMatch(call -> call.matches(String.join("|", ofTheLog, ofANewLedger, ofAPreviewsCopy)));
+  }
+
+  @Test
+  void onlyTheLedgerHasItsTables() {
+    noClasses()
+        .that(resideOutsideOfPackages("waves.control.ledger.."))
+        .should()
+        .dependOnClassesThat(resideInAPackage("waves.control.ledger.tables"))
         .check(PRODUCT);
   }
 

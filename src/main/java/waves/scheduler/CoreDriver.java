@@ -193,8 +193,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Reply> command(Command given, @Nullable Intake intake, Veto veto) {
     var reply = new CompletableFuture<Reply>();
-    Command command = intake == null ? given : intakes.prepare(given, intake, reply);
-    loop.post(() -> core.command(command, veto, result -> answer(reply, result), clock.nowS()));
+    Entry.Builder asked =
+        intake == null
+            ? Entry.newBuilder().setCommand(given)
+            : intakes.prepare(given, intake, reply).toBuilder();
+    loop.post(() -> core.command(asked, veto, result -> answer(reply, result), clock.nowS()));
     return reply;
   }
 
@@ -397,9 +400,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final class Effects implements SchedulerEffects {
     @Override
     public void submit(long term, Entry entry) {
-      byte[] bytes = intakes.encode(entry);
-      // No other entry relies on a command that is still unanswered.
-      var _ = entry.hasCommand() ? log.submitAside(term, bytes) : log.submit(term, bytes);
+      // Each decision rests on the one before it. Nothing rests on a command that is only held.
+      var _ =
+          entry.hasDecision()
+              ? log.submit(term, entry.toByteArray())
+              : log.submitAside(term, intakes.encode(entry));
     }
 
     /**

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.proto.Command;
@@ -52,10 +52,10 @@ final class Intakes {
   }
 
   /**
-   * On the caller's thread. Returns the command to log. What is prepared is kept until it has been
+   * On the caller's thread. Returns the entry to log. What is prepared is kept until it has been
    * answered.
    */
-  Command prepare(Command command, Intake whole, CompletableFuture<?> answered) {
+  Entry prepare(Command command, Intake whole, CompletableFuture<?> answered) {
     SiteIndex known = files.get();
     Entry abridged = whole.abridge(command, known);
     Intake intake = abridged.hasEdit() ? requireNonNull(Intake.of(abridged, known)) : whole;
@@ -63,7 +63,7 @@ final class Intakes {
     var one = new Awaited(abridged, intake);
     awaited.add(one);
     answered.whenComplete((_, _) -> awaited.remove(one));
-    return abridged.getCommand();
+    return abridged;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -71,11 +71,8 @@ final class Intakes {
     for (Awaited one : awaited) {
       if (one.abridged.getCommand() == entry.getCommand()) {
         // Protobuf reads two messages in a row as one with the fields of both.
-        Entry rest = entry.toBuilder().clearCommand().build();
-        var logged =
-            new Logged(
-                Bytes.concat(rest.toByteArray(), one.commandField),
-                one.abridged.toBuilder().mergeFrom(rest).build());
+        Entry rest = entry.toBuilder().clearCommand().clearEdit().build();
+        var logged = new Logged(Bytes.concat(rest.toByteArray(), one.commandField), entry);
         one.logged = logged;
         return logged.bytes;
       }
@@ -92,7 +89,7 @@ final class Intakes {
     }
     Entry entry = StoredLedger.parse(bytes);
     try {
-      if (entry.getVersion() != Ledger.FORMAT_VERSION
+      if (!LedgerReplica.isToHold(entry)
           || !(entry.getCommand().hasSurvey() || entry.getCommand().getEvacuate().hasInventory())) {
         return new Ready(entry, null);
       }
@@ -103,7 +100,7 @@ final class Intakes {
       }
       return new Ready(entry, intake);
     } catch (RuntimeException unsound) {
-      // The ledger meets the same fault, reports it and goes on.
+      // The leader meets the same fault when it decides the command, and refuses it.
       return new Ready(entry, null);
     }
   }

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import waves.control.ledger.LedgerReplica;
+import waves.control.proto.Snapshot;
 import waves.control.replica.SchedulerCore;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
@@ -96,7 +98,7 @@ final class LogFeed implements LogListener {
       Intakes.Ready ready = intakes.decode(bytes);
       loop.post(() -> {
         agents.speakUp();
-        if (leading) {
+        if (leading && !LedgerReplica.isToHold(ready.entry())) {
           entries.record(ready.entry(), core.ledger());
         }
         core.applied(term, ready.entry(), ready.intake(), clock.nowS());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ import waves.control.proto.Inventory;
 import waves.control.proto.Snapshot;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
+import waves.control.replica.Replicas;
 import waves.control.replica.SchedulerCore;
 import waves.planner.api.Directives;
 import waves.site.Units;
@@ -204,16 +206,13 @@ class BrokenVariantsTest {
   }
 
   private static Parts rewritingCommands(Consumer<Entry.Builder> change) {
-    Tap rewriting =
+    return Spoilt.schedulers(replica ->
         (method, args, passOn) -> {
           if (method.equals("submit") && args.get(1) instanceof Entry entry && entry.hasCommand()) {
-            Entry.Builder changed = entry.toBuilder();
-            change.accept(changed);
-            args.set(1, changed.build());
+            args.set(1, Replicas.rewritten(requireNonNull(replica.core()), entry, change));
           }
           return passOn.get();
-        };
-    return Spoilt.schedulers(_ -> rewriting);
+        });
   }
 
   @Test
@@ -232,13 +231,13 @@ class BrokenVariantsTest {
         .hasMessageContaining("has it on a0, and the ledger on b1");
   }
 
-  /** Applies such entries at once, on the leader alone. */
+  /** Has the leader take such entries for committed at once, though the log never gets them. */
   private static Tap skippingTheLog(Replica replica, Predicate<Entry> which) {
     return (method, args, passOn) -> {
       if (method.equals("submit") && args.get(1) instanceof Entry entry && which.test(entry)) {
         long term = (Long) args.getFirst();
-        replica.node.after(
-            0, () -> requireNonNull(replica.core()).applied(term, entry, replica.node.nowS()));
+        DoubleConsumer committed = Replicas.dropped(requireNonNull(replica.core()), term, entry);
+        replica.node.after(0, () -> committed.accept(replica.node.nowS()));
         return null;
       }
       return passOn.get();

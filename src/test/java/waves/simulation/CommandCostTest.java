@@ -45,7 +45,9 @@ class CommandCostTest {
             world,
             Spoilt.schedulers(_ ->
                 (method, args, passOn) -> {
-                  if (method.equals("submit") && args.get(1) instanceof Entry entry) {
+                  if (method.equals("submit")
+                      && args.get(1) instanceof Entry entry
+                      && !entry.getDecision().getOfHeld()) {
                     logged.add(entry.getBodyCase());
                   }
                   return passOn.get();

@@ -1,11 +1,15 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Command;
+import waves.control.proto.Entry;
 import waves.control.proto.SetVmLimits;
+import waves.control.replica.Replicas;
 
 /** A block ends 4 s before the events are compared with status. */
 class EventFollowerTest {
@@ -21,16 +25,23 @@ class EventFollowerTest {
   }
 
   private static List<String> errors(boolean lost) {
-    Tap losing =
-        (method, args, passOn) ->
-            lost && method.equals("submit") && Transcript.brief(args).contains("UNBLOCKED")
-                ? null
-                : passOn.get();
+    Function<Replica, Tap> losing =
+        replica ->
+            (_, args, passOn) -> {
+              if (lost
+                  && args.size() == 2
+                  && args.getLast() instanceof Entry entry
+                  && Transcript.brief(entry.getFindings()).contains("UNBLOCKED")) {
+                var _ = Replicas.dropped(requireNonNull(replica.core()), replica.leadsIn, entry);
+                return null;
+              }
+              return passOn.get();
+            };
     var drill =
         new Drill(
             Drill.writing(
                 Drill.hall(1, vm -> vm.withMemory(60L << 30).withLimits(0.3, 0)), 5000, "vm0"),
-            Spoilt.schedulers(_ -> losing));
+            Spoilt.schedulers(losing));
     var follower = new EventFollower(drill.evacuate().pass(30).simulation);
     Command.Builder loosen =
         Command.newBuilder()

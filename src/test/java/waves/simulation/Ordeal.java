@@ -47,6 +47,15 @@ final class Ordeal {
   private static final double SECOND_THOUGHTS_PER_S = 0.5;
   private static final int RETRY_S = 60;
   private static final double MOST_ROUND_TRIP_S = 0.05;
+
+  /**
+   * A {@link ShadowLedger} checks every scheduler's ledger after each entry. That makes a trial
+   * several times slower, so only some seeds have one. Give {@code -Dshadow=true} for all, after a
+   * change to the ledger's tables or to what it derives (journal/decided-rows.md).
+   */
+  private static final boolean SHADOWED = Boolean.getBoolean("shadow");
+
+  private static final int SHADOWED_EVERY = 16;
   private static final List<Double> MEAN_FAULT_GAPS_S = List.of(1.5, 4.0, 10.0);
   private static final List<Double> UPSETS_PER_S = List.of(0.0, 0.3, 1.0, 2.0);
 
@@ -125,6 +134,9 @@ final class Ordeal {
             : List.of();
     simulation.script(drains, _ -> {});
     costs = new LoggedCosts(simulation);
+    if (SHADOWED || seed % SHADOWED_EVERY == 0) {
+      new ShadowLedger(simulation).watch();
+    }
     if (hasSeveralDisks(kind, seed)) {
       new StorageDraw(random).attachDisks(simulation.halls);
       simulation.pass(DISK_IS_SEEN_S);

@@ -10,7 +10,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.DoubleFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ import waves.control.proto.SetBudget;
 import waves.control.proto.SteerDrain;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
+import waves.control.replica.Replicas;
 import waves.planner.assessment.Answer;
 import waves.planner.assessment.Assessment;
 import waves.planner.work.Blocked;
@@ -294,19 +297,22 @@ final class SeedsFollowThePlanTest {
   void norAreTheSeedsOfItsGroupLeftInTwoHalls() {
     Site site =
         site(2, vm -> withDisk(Drill.inGroup(vm), 40), host("b0", 64, 25), host("c0", 64, 25));
-    Tap parting =
-        (_, args, passOn) -> {
-          if (args.size() == 2
-              && args.getLast() instanceof Entry entry
-              && entry.getSeeding().getOpensCount() == 2) {
-            Entry.Builder parted = entry.toBuilder();
-            parted.getSeedingBuilder().getOpensBuilder(0).setDestination("b0");
-            parted.getSeedingBuilder().getOpensBuilder(1).setDestination("c0");
-            args.set(1, parted.build());
-          }
-          return passOn.get();
+    Consumer<Entry.Builder> part =
+        entry -> {
+          entry.getSeedingBuilder().getOpensBuilder(0).setDestination("b0");
+          entry.getSeedingBuilder().getOpensBuilder(1).setDestination("c0");
         };
-    Drill drill = new Drill(World.asGuessed(site), Spoilt.schedulers(_ -> parting)).evacuate();
+    Function<Replica, Tap> parting =
+        replica ->
+            (_, args, passOn) -> {
+              if (args.size() == 2
+                  && args.getLast() instanceof Entry entry
+                  && entry.getSeeding().getOpensCount() == 2) {
+                args.set(1, Replicas.rewritten(requireNonNull(replica.core()), entry, part));
+              }
+              return passOn.get();
+            };
+    Drill drill = new Drill(World.asGuessed(site), Spoilt.schedulers(parting)).evacuate();
 
     assertThat(seeds(drill.pass(20))).containsExactly("c0", "c0");
   }

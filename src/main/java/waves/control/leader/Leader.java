@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
@@ -144,9 +145,14 @@ public final class Leader {
   private boolean steerDue;
   private double wakeAtS = Flight.NEVER;
 
+  /**
+   * @param ledger has what the log has committed
+   * @param draft decides an entry that this leader proposes, and returns what must be logged
+   */
   public Leader(
       long term,
       Ledger ledger,
+      UnaryOperator<Entry> draft,
       Tuning tuning,
       Function<ClusterView, Dispatcher> dispatchers,
       SchedulerEffects effects,
@@ -156,7 +162,7 @@ public final class Leader {
     this.ledger = ledger;
     this.effects = effects;
     var inherited = new InheritedMoves();
-    outbox = new Outbox(term, effects, inherited::unconfirmed);
+    outbox = new Outbox(term, draft, effects, inherited::unconfirmed);
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
@@ -220,9 +226,9 @@ public final class Leader {
             || entry.hasReconcile()
             || entry.hasCommit());
     applied.attempts().forEach(attempt -> follow(attempt, nowS));
-    seeder.seeds().follow(ledger.transfers().changed(), nowS);
+    seeder.seeds().follow(applied.transfers(), nowS);
     bookings.follow(nowS);
-    seeder.indexer().follow(ledger.transfers().changed());
+    seeder.indexer().follow(applied.transfers());
     if (entry.hasJoined() || entry.getCommand().hasResolveHostOff()) {
       String host =
           entry.hasJoined() ? entry.getJoined().getHost() : entry.getCommand().getResolveHostOff();
@@ -416,14 +422,11 @@ public final class Leader {
     planner.tell(dispatcher -> dispatcher.counted(reading.scaled(clock.pace()), nowS));
   }
 
-  public void command(Command command, Veto veto, Consumer<Reply> replyTo, double nowS) {
+  public void command(Entry.Builder entry, Veto veto, Consumer<Reply> replyTo, double nowS) {
+    Command command = entry.getCommand();
     Runnable giveUp = () -> replyTo.accept(Reply.getDefaultInstance());
     unanswered.add(giveUp);
-    Entry.Builder entry =
-        Entry.newBuilder()
-            .setCommand(command)
-            .setVeto(veto.reason())
-            .setDoesNotFit(veto.doesNotFit());
+    entry.setVeto(veto.reason()).setDoesNotFit(veto.doesNotFit());
     Consumer<Reply> done =
         reply -> {
           unanswered.remove(giveUp);

@@ -1,11 +1,21 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
+
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Action;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Snapshot;
+import waves.control.proto.TableName;
 
 /** The records of the latest evacuations that are over. One is over when the halls change. */
 public final class Archive {
@@ -14,11 +24,31 @@ public final class Archive {
   /** The latest record is kept whatever its size. */
   private static final long MOST_BYTES = 16 << 20;
 
-  private final List<PastEvacuation> records = new ArrayList<>();
+  private final Ledger ledger;
+
+  /** By number. */
+  private final Table<Long, PastEvacuation> records;
+
+  /** The ledger as it was before the entry at hand, if that entry may close an evacuation. */
+  @NotLogged(LOCAL)
+  private @Nullable Supplier<Snapshot> beforeEntry;
+
+  /**
+   * A record is as large as the ledger, so the log has only its number and time. Each replica adds
+   * its own ledger as it was before that entry, which is why this must be the first of the tables.
+   */
+  Archive(Tables tables, Ledger ledger) {
+    this.ledger = ledger;
+    Codec<PastEvacuation> codec =
+        Codec.of(
+            record -> record.toBuilder().clearLedger().build().toByteString(),
+            logged -> completed(PastEvacuation.parseFrom(logged), Snapshots.take(ledger)));
+    records = tables.logged(TableName.PAST_EVACUATIONS, new TreeMap<>(), Codec.LONG, codec);
+  }
 
   /** Oldest first. A copy, for any thread. */
   public List<PastEvacuation> records() {
-    return List.copyOf(records);
+    return List.copyOf(records.values());
   }
 
   /** The ledger as it was when that evacuation was closed. Any thread may ask. */
@@ -30,45 +60,50 @@ public final class Archive {
     }
   }
 
-  /** Keeps the ledger's present evacuation, with the commands that were given during it. */
-  void close(Ledger ledger, long epochMs) {
-    Snapshot.Builder record =
-        Snapshots.take(ledger).toBuilder()
+  /** Call it before the rules run, and with false afterwards. */
+  void mayClose(boolean may) {
+    beforeEntry = may ? Snapshots.begin(ledger) : null;
+  }
+
+  /** Keeps the present evacuation, as it stood before the entry at hand. */
+  void close(long epochMs) {
+    int number = ledger.settings().getEarlierEvacuations() + 1;
+    ledger.changeSettings(next -> next.setEarlierEvacuations(number).setOpenedEpochMs(epochMs));
+    var heading = PastEvacuation.newBuilder().setNumber(number).setClosedEpochMs(epochMs).build();
+    add(completed(heading, requireNonNull(beforeEntry).get()));
+    while (records.size() > MOST_RECORDS || (records.size() > 1 && bytes() > MOST_BYTES)) {
+      records.remove(records.keys().iterator().next());
+    }
+  }
+
+  /** Gives a record what its report needs of that ledger, with the commands given during it. */
+  private static PastEvacuation completed(PastEvacuation heading, Snapshot whole) {
+    Snapshot.Builder kept =
+        whole.toBuilder()
             .clearPast()
             .clearDiskTable()
             .clearRetiredIds()
             .clearEvents()
             .clearActions();
-    record
-        .getDeclaredBuilder()
+    kept.getDeclaredBuilder()
         .getInventoryBuilder()
         .clearFlowFrom()
         .clearFlowTo()
         .clearFlowBytesPerS();
-    FinishedTimes.restore(record.getRequestedBuilder().getSettingsBuilder());
-    for (Action action : ledger.history().actions()) {
-      if (action.getReply().getEpochMs() >= ledger.settings().getOpenedEpochMs()) {
-        record.addActions(action);
+    FinishedTimes.restore(kept.getRequestedBuilder().getSettingsBuilder());
+    for (Action action : whole.getActionsList()) {
+      if (action.getReply().getEpochMs() >= whole.getRequested().getSettings().getOpenedEpochMs()) {
+        kept.addActions(action);
       }
     }
-    int number = ledger.settings().getEarlierEvacuations() + 1;
-    ledger.changeSettings(next -> next.setEarlierEvacuations(number).setOpenedEpochMs(epochMs));
-    add(
-        PastEvacuation.newBuilder()
-            .setNumber(number)
-            .setClosedEpochMs(epochMs)
-            .setLedger(record.build().toByteString())
-            .build());
+    return heading.toBuilder().setLedger(kept.build().toByteString()).build();
   }
 
   void add(PastEvacuation record) {
-    records.add(record);
-    while (records.size() > MOST_RECORDS || (records.size() > 1 && bytes() > MOST_BYTES)) {
-      records.removeFirst();
-    }
+    records.put((long) record.getNumber(), record);
   }
 
   private long bytes() {
-    return records.stream().mapToLong(record -> record.getLedger().size()).sum();
+    return records.values().stream().mapToLong(record -> record.getLedger().size()).sum();
   }
 }

@@ -1,31 +1,55 @@
 package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Table;
-import com.google.common.collect.TreeBasedTable;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.FleetIndex;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Allowance;
+import waves.control.proto.Allowances;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
+import waves.control.proto.TableName;
 
 /** The attempts that a host has yet to settle, and their streams' allowances. */
 public final class Attempts {
-  private final Map<Long, Attempt> byId = new LinkedHashMap<>();
+  private final Table<Long, Attempt> byId;
+  private final Cell<Long> lastId;
+
+  /** By attempt, one for each link, in the order of the links' names. */
+  private final Table<Long, Allowances> allowances;
+
+  @NotLogged(INDEX)
   private final SetMultimap<String, Long> byVm = MultimapBuilder.hashKeys().treeSetValues().build();
+
+  @NotLogged(INDEX)
   private final SetMultimap<String, Long> byHost =
       MultimapBuilder.hashKeys().treeSetValues().build();
-  private final Table<Long, String, Allowance> allowances = TreeBasedTable.create();
-  private long lastId;
+
+  Attempts(Tables tables) {
+    byId =
+        tables.logged(TableName.ATTEMPTS, new TreeMap<>(), Codec.LONG, Codec.of(Attempt.parser()));
+    lastId = tables.loggedCell(TableName.LAST_ATTEMPT_ID, 0L, Codec.LONG);
+    allowances =
+        tables.logged(
+            TableName.ALLOWANCES, new TreeMap<>(), Codec.LONG, Codec.of(Allowances.parser()));
+    byId.indexedBy(this::follow);
+  }
 
   public static boolean awaits(Attempt attempt, String host) {
     return attempt.getSource().equals(host)
@@ -39,12 +63,12 @@ public final class Attempts {
   }
 
   public @Nullable Attempt find(long id) {
-    return byId.get(id);
+    return byId.find(id);
   }
 
   /** Oldest first. */
   public Collection<Attempt> all() {
-    return Collections.unmodifiableCollection(byId.values());
+    return byId.values();
   }
 
   List<Attempt> undecided() {
@@ -70,23 +94,28 @@ public final class Attempts {
   }
 
   public long lastId() {
-    return lastId;
+    return lastId.get();
   }
 
   /** By link. */
   public Map<String, Long> allowances(long attempt) {
-    return Collections.unmodifiableMap(
-        Maps.transformValues(allowances.row(attempt), Allowance::getBytes));
+    return Maps.transformValues(lanes(attempt), Allowance::getBytes);
+  }
+
+  private Map<String, Allowance> lanes(long attempt) {
+    Map<String, Allowance> byLink = new TreeMap<>();
+    if (allowances.find(attempt) instanceof Allowances row) {
+      row.getLanesList().forEach(lane -> byLink.put(lane.getLink(), lane));
+    }
+    return byLink;
   }
 
   private List<Attempt> lookUp(SetMultimap<String, Long> index, String key) {
-    return index.containsKey(key)
-        ? index.get(key).stream().map(id -> requireNonNull(byId.get(id))).toList()
-        : List.of();
+    return index.containsKey(key) ? index.get(key).stream().map(byId::get).toList() : List.of();
   }
 
   void setLastId(long id) {
-    lastId = id;
+    lastId.set(id);
   }
 
   /** Whether an attempt that has had the first outcome can have the second, in the same era. */
@@ -96,32 +125,58 @@ public final class Attempts {
         || (earlier == Outcome.COMMITTED && (later == Outcome.LANDED || later == Outcome.REVERTED));
   }
 
+  /** An attempt that both its hosts have settled leaves the table. */
   void put(Attempt attempt) {
     long id = attempt.getId();
-    boolean open = !attempt.getSourceSettled() || !attempt.getDestinationSettled();
-    lastId = Math.max(lastId, id);
-    FleetIndex.list(byHost.get(attempt.getSource()), id, !attempt.getSourceSettled());
-    FleetIndex.list(byHost.get(attempt.getDestination()), id, !attempt.getDestinationSettled());
-    FleetIndex.list(byVm.get(attempt.getVm()), id, open);
-    byId.compute(id, (_, _) -> open ? attempt : null);
+    if (id > lastId()) {
+      lastId.set(id);
+    }
+    byId.put(id, attempt.getSourceSettled() && attempt.getDestinationSettled() ? null : attempt);
     if (attempt.getSourceSettled()) {
       freeAllowances(id);
     }
   }
 
-  void allow(Allowance lane) {
-    if (lane.getBytes() > 0) {
-      allowances.put(lane.getAttempt(), lane.getLink(), lane);
-    } else {
-      allowances.remove(lane.getAttempt(), lane.getLink());
+  private void follow(@Nullable Attempt old, @Nullable Attempt next) {
+    Attempt attempt = requireNonNull(next != null ? next : old);
+    long id = attempt.getId();
+    FleetIndex.list(byVm.get(attempt.getVm()), id, next != null);
+    FleetIndex.list(byHost.get(attempt.getSource()), id, next != null && !next.getSourceSettled());
+    FleetIndex.list(
+        byHost.get(attempt.getDestination()), id, next != null && !next.getDestinationSettled());
+  }
+
+  /** These attempts as they are now. One that the entry at hand has deleted is given as settled. */
+  List<Attempt> latest(List<Long> ids) {
+    Map<Long, Attempt> deleted = new HashMap<>();
+    for (RowChange<Long, Attempt> change : byId.changes()) {
+      if (change.next() == null) {
+        deleted.put(change.key(), settled(requireNonNull(change.old())));
+      }
     }
+    return ids.stream()
+        .map(id -> byId.has(id) ? byId.get(id) : deleted.get(id))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  static Attempt settled(Attempt attempt) {
+    return attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true).build();
+  }
+
+  void allow(Allowance lane) {
+    Map<String, Allowance> lanes = lanes(lane.getAttempt());
+    lanes.compute(lane.getLink(), (_, _) -> lane.getBytes() > 0 ? lane : null);
+    allowances.put(
+        lane.getAttempt(),
+        lanes.isEmpty() ? null : Allowances.newBuilder().addAllLanes(lanes.values()).build());
   }
 
   void freeAllowances(long attempt) {
-    allowances.rowMap().remove(attempt);
+    allowances.remove(attempt);
   }
 
-  Collection<Allowance> allAllowances() {
-    return allowances.values();
+  List<Allowance> allAllowances() {
+    return allowances.values().stream().flatMap(row -> row.getLanesList().stream()).toList();
   }
 }

@@ -1,29 +1,46 @@
 package waves.control.ledger;
 
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingTable;
+import waves.control.proto.TableName;
 import waves.site.Host;
 
 /** The bookings that are not settled. A VM has one at most. */
 public final class Bookings {
-  private final Map<Long, Booking> byId = new LinkedHashMap<>();
+  private final Table<Long, Booking> byId;
+  private final Cell<Long> version;
+
+  @NotLogged(INDEX)
   private final Map<String, Booking> byVm = new HashMap<>();
+
+  @NotLogged(INDEX)
   private final SetMultimap<String, Long> byHost =
       MultimapBuilder.hashKeys().treeSetValues().build();
-  private long version;
+
+  Bookings(Tables tables) {
+    byId =
+        tables.logged(TableName.BOOKINGS, new TreeMap<>(), Codec.LONG, Codec.of(Booking.parser()));
+    version = tables.loggedCell(TableName.BOOKINGS_VERSION, 0L, Codec.LONG);
+    byId.indexedBy(this::follow);
+  }
 
   /** Whether the host's guests leave it only under a booking. */
   public static boolean areNeededOn(Fleet fleet, Host host) {
@@ -36,11 +53,11 @@ public final class Bookings {
 
   /** Oldest first. */
   public Collection<Booking> all() {
-    return Collections.unmodifiableCollection(byId.values());
+    return byId.values();
   }
 
   public @Nullable Booking find(long id) {
-    return byId.get(id);
+    return byId.find(id);
   }
 
   public @Nullable Booking of(String vm) {
@@ -77,7 +94,7 @@ public final class Bookings {
   }
 
   private Stream<Booking> on(String host) {
-    return byHost.get(host).stream().map(id -> Objects.requireNonNull(byId.get(id)));
+    return byHost.get(host).stream().map(byId::get);
   }
 
   /** The sources and the destinations. */
@@ -87,31 +104,38 @@ public final class Bookings {
 
   /** Rises with each change. */
   public long version() {
-    return version;
+    return version.get();
   }
 
   void put(Booking booking) {
-    version = Math.max(version + 1, booking.getId());
+    version.set(Math.max(version() + 1, booking.getId()));
     byId.put(booking.getId(), booking);
-    byVm.put(booking.getVm(), booking);
-    byHost.put(booking.getSource(), booking.getId());
-    byHost.put(booking.getDestination(), booking.getId());
   }
 
   void remove(Booking booking) {
-    version++;
+    version.set(version() + 1);
     byId.remove(booking.getId());
-    byVm.remove(booking.getVm());
-    byHost.remove(booking.getSource(), booking.getId());
-    byHost.remove(booking.getDestination(), booking.getId());
+  }
+
+  private void follow(@Nullable Booking old, @Nullable Booking next) {
+    if (old != null) {
+      byVm.remove(old.getVm(), old);
+      byHost.remove(old.getSource(), old.getId());
+      byHost.remove(old.getDestination(), old.getId());
+    }
+    if (next != null) {
+      byVm.put(next.getVm(), next);
+      byHost.put(next.getSource(), next.getId());
+      byHost.put(next.getDestination(), next.getId());
+    }
   }
 
   BookingTable save() {
-    return BookingTable.newBuilder().addAllBookings(all()).setVersion(version).build();
+    return BookingTable.newBuilder().addAllBookings(all()).setVersion(version()).build();
   }
 
   void restore(BookingTable table) {
     table.getBookingsList().forEach(this::put);
-    version = table.getVersion();
+    version.set(table.getVersion());
   }
 }

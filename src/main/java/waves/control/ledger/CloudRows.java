@@ -1,24 +1,32 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.VmState;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudHost;
 import waves.control.proto.CloudVm;
+import waves.control.proto.TableName;
 import waves.control.proto.VmSpec;
 import waves.site.Host;
 import waves.site.Limits;
@@ -29,30 +37,68 @@ import waves.site.Vm;
  * from those of the files, and are laid over them, so that neither overwrites the other.
  */
 public final class CloudRows {
-  private final Map<String, CloudVm> vms = new LinkedHashMap<>();
-  private final Map<String, CloudHost> hosts = new LinkedHashMap<>();
+  private final Table<String, CloudVm> vms;
+  private final Table<String, CloudHost> hosts;
+
+  /** The names of the guests that were last deleted, oldest first. */
+  private final Table<String, Boolean> deleted;
+
+  @NotLogged(LOCAL)
+  private final Cell<CloudChanges> latest;
+
+  @NotLogged(LOCAL)
+  private final Cell<Long> revision;
+
+  @NotLogged(LOCAL)
+  private final Cell<Long> planRevision;
+
+  @NotLogged(INDEX)
   private final Multiset<String> uuids = HashMultiset.create();
-  private final SequencedSet<String> deleted = new LinkedHashSet<>();
+
+  @NotLogged(INDEX)
   private final Set<String> closed = new TreeSet<>();
+
+  @NotLogged(INDEX)
   private final Set<String> busy = new TreeSet<>();
-  private CloudChanges latest = CloudChanges.getDefaultInstance();
-  private long revision;
-  private long planRevision;
+
+  CloudRows(Tables tables) {
+    vms =
+        tables.logged(
+            TableName.CLOUD_VMS, new TreeMap<>(), Codec.STRING, Codec.of(CloudVm.parser()));
+    hosts =
+        tables.logged(
+            TableName.CLOUD_HOSTS, new TreeMap<>(), Codec.STRING, Codec.of(CloudHost.parser()));
+    deleted =
+        tables.logged(
+            TableName.CLOUD_DELETED_VMS, new LinkedHashMap<>(), Codec.STRING, Codec.BOOLEAN);
+    latest = tables.derivedCell(CloudChanges.getDefaultInstance());
+    revision = tables.derivedCell(0L);
+    planRevision = tables.derivedCell(0L);
+    vms.indexedBy(this::followVm);
+    hosts.indexedBy(this::followHost);
+  }
+
+  /** These rows, apart from any ledger. */
+  public static CloudRows of(CloudChanges all) {
+    var rows = new CloudRows(new Tables());
+    rows.apply(all);
+    return rows;
+  }
 
   public @Nullable CloudVm vm(String name) {
-    return vms.get(name);
+    return vms.find(name);
   }
 
   public Collection<CloudVm> vms() {
-    return Collections.unmodifiableCollection(vms.values());
+    return vms.values();
   }
 
   public @Nullable CloudHost host(String name) {
-    return hosts.get(name);
+    return hosts.find(name);
   }
 
   public boolean isEmpty() {
-    return hosts.isEmpty() && vms.isEmpty();
+    return hosts.size() + vms.size() == 0;
   }
 
   /** The hosts to which the control plane sends no guest. */
@@ -67,24 +113,24 @@ public final class CloudRows {
 
   /** Whether the VM needs a booking. Any guest on a host of the cloud may be one not listed yet. */
   public boolean manages(VmState vm) {
-    return vms.containsKey(vm.name()) || hosts.containsKey(vm.host().name());
+    return vms.has(vm.name()) || hosts.has(vm.host().name());
   }
 
   /** Counts the records that this replica has applied. */
   public long revision() {
-    return revision;
+    return revision.get();
   }
 
   /**
    * Counts those that may change a plan. Each move changes its guest's task and host, and no plan.
    */
   public long planRevision() {
-    return planRevision;
+    return planRevision.get();
   }
 
   /** The last record that may have changed a plan. */
   public CloudChanges latest() {
-    return latest;
+    return latest.get();
   }
 
   public static List<String> vmsOf(CloudChanges changes) {
@@ -99,7 +145,7 @@ public final class CloudRows {
    * win wherever else both speak. A row with another UUID is left for the operator to correct.
    */
   public Vm over(Vm own) {
-    CloudVm cloud = vms.get(own.name());
+    CloudVm cloud = vms.find(own.name());
     if (cloud == null || own.isOtherThan(cloud.getUuid())) {
       return own;
     }
@@ -121,7 +167,7 @@ public final class CloudRows {
 
   /** The host, with no more room than the cloud has there. */
   public Host over(Host own, Limits limits) {
-    return hosts.get(own.name()) instanceof CloudHost cloud
+    return hosts.find(own.name()) instanceof CloudHost cloud
         ? own.withMemory(Math.min(own.memoryBytes(), cloud.getMemoryBytes()))
             .withCores(Math.min(own.cores(), cloud.getVcpus() / limits.vcpusPerCore() + 1e-9))
         : own;
@@ -132,11 +178,11 @@ public final class CloudRows {
    * or deleted since its files were written, which only its UUID can tell from a mistyped name.
    */
   boolean explainsAbsence(VmState vm) {
-    if (vms.get(vm.name()) instanceof CloudVm cloud) {
+    if (vms.find(vm.name()) instanceof CloudVm cloud) {
       return vm.missing() && cloud.getStopped();
     }
     String uuid = plain(vm.listed().uuid());
-    return deleted.contains(vm.name())
+    return deleted.has(vm.name())
         || (vm.missing() && manages(vm) && !uuid.isEmpty() && !uuids.contains(uuid));
   }
 
@@ -144,41 +190,53 @@ public final class CloudRows {
   public void apply(CloudChanges changes) {
     if (changes.getDeletedVmsCount() + changes.getHostsCount() + changes.getDeletedHostsCount() > 0
         || !changes.getVmsList().stream().allMatch(this::changesNoPlan)) {
-      latest = changes;
-      planRevision++;
+      latest.set(changes);
+      planRevision.set(planRevision() + 1);
     }
     for (String name : changes.getDeletedVmsList()) {
-      forget(vms.remove(name));
-      if (deleted.add(name) && deleted.size() > LeftOut.SPARE_VMS) {
-        deleted.removeFirst();
+      vms.remove(name);
+      deleted.put(name, true);
+      if (deleted.size() > LeftOut.SPARE_VMS) {
+        deleted.remove(deleted.keys().iterator().next());
       }
     }
-    for (CloudVm vm : changes.getVmsList()) {
-      forget(vms.put(vm.getName(), vm));
-      uuids.add(plain(vm.getUuid()));
-      FleetIndex.list(busy, vm.getName(), !vm.getTask().isEmpty());
+    changes.getVmsList().forEach(vm -> vms.put(vm.getName(), vm));
+    changes.getDeletedHostsList().forEach(hosts::remove);
+    changes.getHostsList().forEach(host -> hosts.put(host.getName(), host));
+    revision.set(revision() + 1);
+  }
+
+  /**
+   * Counts the rows that a logged entry has stored, and returns the guests that they name. No
+   * {@link #latest} record has them, so the plan's revision skips a number.
+   */
+  List<String> followStored() {
+    if (!vms.changes().isEmpty() || !hosts.changes().isEmpty() || !deleted.changes().isEmpty()) {
+      revision.set(revision() + 1);
+      planRevision.set(planRevision() + 2);
     }
-    for (String name : changes.getDeletedHostsList()) {
-      hosts.remove(name);
-      closed.remove(name);
-    }
-    for (CloudHost host : changes.getHostsList()) {
-      hosts.put(host.getName(), host);
-      FleetIndex.list(closed, host.getName(), !host.getClosed().isEmpty());
-    }
-    revision++;
+    return vms.changes().stream().map(RowChange::key).toList();
   }
 
   private boolean changesNoPlan(CloudVm vm) {
-    return vms.get(vm.getName()) instanceof CloudVm old
+    return vms.find(vm.getName()) instanceof CloudVm old
         && old.toBuilder().setTask(vm.getTask()).setHost(vm.getHost()).build().equals(vm);
   }
 
-  private void forget(@Nullable CloudVm old) {
+  private void followVm(@Nullable CloudVm old, @Nullable CloudVm next) {
     if (old != null) {
       uuids.remove(plain(old.getUuid()));
       busy.remove(old.getName());
     }
+    if (next != null) {
+      uuids.add(plain(next.getUuid()));
+      FleetIndex.list(busy, next.getName(), !next.getTask().isEmpty());
+    }
+  }
+
+  private void followHost(@Nullable CloudHost old, @Nullable CloudHost next) {
+    String name = requireNonNull(next != null ? next : old).getName();
+    FleetIndex.list(closed, name, next != null && !next.getClosed().isEmpty());
   }
 
   private static String plain(String uuid) {
@@ -188,7 +246,7 @@ public final class CloudRows {
   public CloudChanges all() {
     return CloudChanges.newBuilder()
         .addAllVms(vms.values())
-        .addAllDeletedVms(deleted)
+        .addAllDeletedVms(deleted.keys())
         .addAllHosts(hosts.values())
         .build();
   }

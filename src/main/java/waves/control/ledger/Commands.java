@@ -64,7 +64,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           Command.BodyCase.LEAVE,
           Command.BodyCase.REVOKE);
 
-  Reply apply(Entry entry, @Nullable Intake prepared) {
+  Reply apply(Entry entry, @Nullable Intake intake) {
     Command command = entry.getCommand();
     String sender = "operator:" + command.getUser();
     long revokedMs = ledger.settings().getRevokedEpochMsOrDefault(sender, Long.MIN_VALUE);
@@ -76,7 +76,6 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       // As after a change of leader, its id stays free and its sender repeats it.
       return Reply.getDefaultInstance();
     }
-    Intake intake = prepared != null ? prepared : Intake.of(entry, ledger.fleet().files());
     long fingerprint = Details.fingerprint(command);
     String kind = command.getBodyCase().name().toLowerCase(Locale.ROOT);
     Action earlier = ledger.history().action(command.getId());

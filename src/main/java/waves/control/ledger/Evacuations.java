@@ -156,7 +156,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
    */
   private void interruptReturn() {
     Fleet fleet = ledger.fleet();
-    ledger.archive().close(ledger, epochMs);
+    ledger.archive().close(epochMs);
     fleet.copyOfAll().forEach(vm -> fleet.changeJourney(vm.name(), Costs::clear));
     ledger.history().clearUsage();
     ledger.endStaging();

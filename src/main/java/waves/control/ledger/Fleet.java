@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.inventory.FilesCodec;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationScopes;
@@ -25,6 +27,12 @@ import waves.control.ledger.rows.Requests;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmTable;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.DeclaredVm;
@@ -34,6 +42,7 @@ import waves.control.proto.Membership;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.RequestedVm;
 import waves.control.proto.SplitState;
+import waves.control.proto.TableName;
 import waves.planner.work.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
@@ -45,25 +54,46 @@ import waves.site.Vm;
  * VM's state again, and no other's.
  */
 public final class Fleet {
-  private final Requests requests = new Requests();
-  private final EvacuationScopes scopes = requests.scopes();
-  private final HostDrains hostDrains = requests.named();
-  private final CloudRows cloud = new CloudRows();
-  private final Splits splits = new Splits(this);
-  private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
-  private final Map<String, VmState> byName = new HashMap<>();
-
-  private final VmTable vms = new VmTable();
-
-  private SiteIndex files = SiteIndex.NONE;
-  private long lastId;
+  private final FilesCodec filesCodec = new FilesCodec();
+  private final Cell<SiteIndex> files;
+  private final CloudRows cloud;
+  private final Requests requests;
+  private final EvacuationScopes scopes;
+  private final HostDrains hostDrains;
+  private final Splits splits;
+  private final Table<String, VmState> byName;
+  private final Cell<Long> lastId;
 
   /** The closed hosts of the target halls, as the VMs' states were last derived with them. */
-  private List<String> closedTargets = List.of();
+  private final Cell<List<String>> closedTargets;
+
+  @NotLogged(INDEX)
+  private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
+
+  @NotLogged(INDEX)
+  private final VmTable vms = new VmTable();
+
+  /** The VMs' table follows the files' and the cloud's, since its codec and its index read them. */
+  Fleet(Tables tables) {
+    files = tables.loggedCell(TableName.FILES, SiteIndex.NONE, filesCodec);
+    cloud = new CloudRows(tables);
+    requests = new Requests(tables);
+    scopes = requests.scopes();
+    hostDrains = requests.named();
+    splits = new Splits(tables, this);
+    byName = tables.logged(TableName.VMS, new HashMap<>(), Codec.STRING, new VmCodec(this));
+    lastId = tables.loggedCell(TableName.LAST_VM_ID, 0L, Codec.LONG);
+    closedTargets = tables.derivedCell(List.of());
+    byName.indexedBy(this::follow);
+  }
+
+  FilesCodec filesCodec() {
+    return filesCodec;
+  }
 
   /** The latest files. New files make a new one. */
   public SiteIndex files() {
-    return files;
+    return files.get();
   }
 
   public CloudRows cloud() {
@@ -72,32 +102,36 @@ public final class Fleet {
 
   /** The VM's declared row, without what the cloud lays over it. */
   Vm ownRow(VmState vm) {
-    return vm.declared().hasRow()
-        ? Inventories.decode(vm.declared().getRow())
-        : requireNonNull(files.row(vm.name()));
+    return ownRow(vm.declared());
+  }
+
+  Vm ownRow(DeclaredVm declared) {
+    return declared.hasRow()
+        ? Inventories.decode(declared.getRow())
+        : requireNonNull(files().row(declared.getName()), declared.getName());
   }
 
   /** The inventory as it was given. */
   public Site site() {
-    return files.site();
+    return files().site();
   }
 
   public @Nullable Host findHost(String name) {
-    return files.findHost(name);
+    return files().findHost(name);
   }
 
   public Host host(String name) {
-    return files.host(name);
+    return files().host(name);
   }
 
   /** The hosts of the hall that is being emptied, by rack. */
   public ListMultimap<String, Host> racksToEmpty() {
-    return files.racksToEmpty();
+    return files().racksToEmpty();
   }
 
   /** Whether a host that the files lack was last in the hall being emptied, or was never listed. */
   public boolean mayStandInHall(AgentState outsider) {
-    return outsider.getLastHall().isEmpty() || outsider.getLastHall().equals(files.fromHall());
+    return outsider.getLastHall().isEmpty() || outsider.getLastHall().equals(files().fromHall());
   }
 
   /** What a host may spend on compression: nothing, if the inventory lacks it. */
@@ -106,7 +140,7 @@ public final class Fleet {
   }
 
   public @Nullable VmState find(String vm) {
-    return byName.get(vm);
+    return byName.find(vm);
   }
 
   public VmState get(String vm) {
@@ -173,12 +207,12 @@ public final class Fleet {
 
   /** Whether it is a way back from several halls, which cannot be swapped with one. */
   public boolean returnsUnswapped() {
-    return isReturning() && files.toHalls().size() > 1;
+    return isReturning() && files().toHalls().size() > 1;
   }
 
   /** The first hall to which the present evacuation takes its VMs. */
   String evacuationHall() {
-    return returnsUnswapped() ? files.fromHall() : files.toHall();
+    return returnsUnswapped() ? files().fromHall() : files().toHall();
   }
 
   public List<String> members(String group) {
@@ -371,12 +405,12 @@ public final class Fleet {
   }
 
   long lastId() {
-    return lastId;
+    return lastId.get();
   }
 
   /** The caller then declares again each VM whose row or host these files change. */
   void setFiles(SiteIndex next) {
-    files = next;
+    files.set(next);
   }
 
   /** Adds a VM, or gives it another row. Then have {@link Splits} review its groups. */
@@ -384,8 +418,9 @@ public final class Fleet {
     if (find(row.name()) instanceof VmState old) {
       declare(old.id(), row, source, old.observed(), old.request());
     } else {
+      setLastId(lastId() + 1);
       declare(
-          ++lastId, row, source, ObservedVm.getDefaultInstance(), RequestedVm.getDefaultInstance());
+          lastId(), row, source, ObservedVm.getDefaultInstance(), RequestedVm.getDefaultInstance());
     }
   }
 
@@ -399,7 +434,7 @@ public final class Fleet {
   }
 
   void setLastId(long id) {
-    lastId = id;
+    lastId.set(id);
   }
 
   /** After a change of owner or presence, have {@link Splits} review the VM's group. */
@@ -450,14 +485,22 @@ public final class Fleet {
 
   /** The hosts of the evacuation's target halls that take no guests until a command opens them. */
   List<String> closedTargets() {
-    return closedTargets;
+    return closedTargets.get();
+  }
+
+  /** Says whether the {@link #closedTargets} have changed, which concerns every VM. */
+  boolean followClosedTargets() {
+    List<String> closed = scopes.closedIn(files().toHalls(), files());
+    boolean changed = !closed.equals(closedTargets());
+    if (changed) {
+      closedTargets.set(closed);
+    }
+    return changed;
   }
 
   /** After a change of the hosts that the evacuation empties, which other moves keep off. */
   void followScopes() {
-    List<String> closed = scopes.closedIn(files.toHalls(), files);
-    if (!closed.equals(closedTargets)) {
-      closedTargets = closed;
+    if (followClosedTargets()) {
       copyOfAll().forEach(this::refresh);
     }
     get(index.askedBack).forEach(this::refresh);
@@ -472,7 +515,7 @@ public final class Fleet {
    */
   void keepEmptied() {
     scopes.keepEmpty(
-        scopes.emptiedAfter(0, files).stream()
+        scopes.emptiedAfter(0, files()).stream()
             .filter(host -> mayBeEmpty(host) && scopes.isEvacuating(host(host)))
             .toList());
   }
@@ -507,13 +550,13 @@ public final class Fleet {
 
   /** Holds the evacuation's moves out of the hall for this reason, or with none lets them go on. */
   void pauseEvacuation(String why) {
-    scopes.paused = why;
+    scopes.paused.set(why);
     copyOfAll().stream().filter(VmState::due).forEach(this::refresh);
   }
 
   /** Why the evacuation alone is paused, or nothing. */
   public String evacuationPaused() {
-    return scopes.paused;
+    return scopes.paused.get();
   }
 
   /** After a change of the drains that have these hosts out. */
@@ -527,15 +570,15 @@ public final class Fleet {
   /** Says whether that may have changed a goal. */
   boolean setBeforeStart(boolean isBefore) {
     boolean before = isBefore && !hostDrains.out().isEmpty();
-    boolean closes = scopes.isOpenUntilStart() && (!isBefore || !hostDrains.needsOpenHall(files));
+    boolean closes = scopes.isOpenUntilStart() && (!isBefore || !hostDrains.needsOpenHall(files()));
     if (closes) {
       scopes.setOpenUntilStart(0);
       followScopes();
     }
-    if (hostDrains.beforeStart == before) {
+    if (hostDrains.beforeStart.get() == before) {
       return closes;
     }
-    hostDrains.beforeStart = before;
+    hostDrains.beforeStart.set(before);
     refreshOn(hostDrains.out());
     return true;
   }
@@ -545,29 +588,43 @@ public final class Fleet {
     return VmStates.derive(declared, listed, observed, request, this, group);
   }
 
-  private void replace(VmState next) {
-    VmState old = byName.put(next.name(), next);
-    if (old == null) {
-      vms.append(next);
-    } else {
-      vms.replace(next);
-    }
-    index.follow(old, next, files.fromHall());
-    splits.noteChanged(old);
+  VmState bare(DeclaredVm declared, ObservedVm observed, RequestedVm request) {
+    return VmStates.bare(declared, cloud.over(ownRow(declared)), observed, request, files());
+  }
+
+  /** The VMs whose rows or states the entry at hand has changed. */
+  List<RowChange<String, VmState>> changes() {
+    return byName.changes();
+  }
+
+  void replace(VmState next) {
+    splits.noteChanged(byName.put(next.name(), next));
     splits.noteChanged(next);
-    requests.followMembers(
-        old == null ? RequestedVm.getDefaultInstance() : old.request(), next.request());
   }
 
   /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
   public void remove(List<VmState> leaving) {
+    leaving.forEach(vm -> splits.noteChanged(requireNonNull(byName.remove(vm.name()))));
+  }
 
-    for (VmState vm : leaving) {
-      VmState old = requireNonNull(byName.remove(vm.name()));
-      index.follow(old, null, files.fromHall());
-      splits.noteChanged(old);
-      requests.followMembers(old.request(), RequestedVm.getDefaultInstance());
-      vms.delete(old);
+  private void follow(@Nullable VmState old, @Nullable VmState next) {
+    if (old != null && next != null && old.id() != next.id()) {
+      // One entry has forgotten a VM, and given its name to another.
+      follow(old, null);
+      follow(null, next);
+      return;
+    } else if (next == null) {
+      vms.delete(requireNonNull(old));
+    } else if (old == null) {
+      vms.insert(next);
+    } else {
+      vms.replace(next);
     }
+    index.follow(old, next, files().fromHall());
+    requests.followMembers(requestOf(old), requestOf(next));
+  }
+
+  private static RequestedVm requestOf(@Nullable VmState vm) {
+    return vm == null ? RequestedVm.getDefaultInstance() : vm.request();
   }
 }

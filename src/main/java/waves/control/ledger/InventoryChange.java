@@ -125,7 +125,7 @@ final class InventoryChange {
   /** The next evacuation has a record and a clock of its own. */
   private void closeEvacuation() {
     if (fleet.all().stream().anyMatch(vm -> vm.journey().getAttempts() > 0)) {
-      ledger.archive().close(ledger, epochMs);
+      ledger.archive().close(epochMs);
     }
     ledger.history().clearUsage();
     if (!next.fromHall().equals(change.old().fromHall())) {

@@ -1,8 +1,10 @@
 package waves.control.ledger;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
+
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,11 @@ import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.HostKeys;
 import waves.control.ledger.rows.Transfers;
 import waves.control.ledger.rows.VmState;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
@@ -29,94 +36,130 @@ import waves.control.proto.Era;
 import waves.control.proto.Reply;
 import waves.control.proto.Scope;
 import waves.control.proto.Settings;
+import waves.control.proto.TableName;
+import waves.control.proto.Transfer;
 import waves.planner.cost.Backlog;
 import waves.planner.work.Controls;
 import waves.planner.work.Goal;
 import waves.site.Host;
 
 /**
- * All that outlives a leader. Only {@link #apply} changes it, and that checks each record against
- * the state that it finds, so the first decision stands whatever a leader believed.
+ * All that outlives a leader. Every part of it is a {@link Table} or a {@link Cell}, whose changes
+ * are noted. So the {@link Rules} run on one ledger alone, the leader's draft, and every other gets
+ * the rows that they changed: see {@link LedgerReplica}.
  */
 public final class Ledger {
   /**
-   * Of the log entries and snapshots that this release writes. Any change in what replay does needs
-   * a new one, which an older replica refuses, since it would otherwise differ from its peers.
+   * Of the log entries and snapshots that this release writes. A changed rule needs no new one. A
+   * new table or field does, since an older scheduler would drop it or decide without it.
    */
   public static final int FORMAT_VERSION = 6;
 
-  private Attempts attempts = new Attempts();
-  private Transfers transfers = new Transfers();
-  private Bookings bookings = new Bookings();
-  private HostKeys hostKeys = new HostKeys();
-  private History history = new History();
-  private Archive archive = new Archive();
-  private EventHistory events = new EventHistory();
-  private Map<String, AgentState> agents = new LinkedHashMap<>();
-  private Map<String, Long> excessBytes = new TreeMap<>();
-  private WithdrawnRows withdrawn = new WithdrawnRows();
-  private Fleet fleet = new Fleet();
+  private final Tables tables = new Tables();
+  private final Archive archive = new Archive(tables, this);
+  private final Fleet fleet = new Fleet(tables);
+  private final Attempts attempts = new Attempts(tables);
+  private final Transfers transfers = new Transfers(tables);
+  private final Bookings bookings = new Bookings(tables);
+  private final HostKeys hostKeys = new HostKeys(tables);
+  private final History history = new History(tables);
+  private final EventHistory events = new EventHistory(tables);
+  private final WithdrawnRows withdrawn = new WithdrawnRows(tables);
+  private final Table<String, AgentState> agents =
+      tables.logged(
+          TableName.AGENTS, new LinkedHashMap<>(), Codec.STRING, Codec.of(AgentState.parser()));
+  private final Table<String, Long> excessBytes =
+      tables.logged(TableName.EXCESS_BYTES, new TreeMap<>(), Codec.STRING, Codec.LONG);
+  private final Cell<Settings> settings =
+      tables.loggedCell(
+          TableName.SETTINGS, Settings.getDefaultInstance(), Codec.of(Settings.parser()));
+  private final Cell<Era> era =
+      tables.loggedCell(TableName.ERA, Era.getDefaultInstance(), Codec.of(Era.parser()));
+  private final Cell<Controls> controls = tables.derivedCell(Controls.NONE);
 
-  private @Nullable Checkpoint checkpoint;
+  /** The evacuation's deadline by which the drains in {@link #controls} were last ranked. */
+  @NotLogged(LOCAL)
+  private final Cell<Long> rankedForMs = tables.derivedCell(0L);
 
-  private Settings settings = Settings.getDefaultInstance();
-  private Era era = Era.getDefaultInstance();
-  private Controls controls = Controls.NONE;
+  @NotLogged(LOCAL)
+  private final Cell<Long> revision = tables.derivedCell(0L);
+
+  @NotLogged(LOCAL)
+  private final Cell<Long> workRevision = tables.derivedCell(0L);
+
+  @NotLogged(LOCAL)
+  private final Cell<Long> churnRevisions = tables.derivedCell(0L);
+
+  @NotLogged(LOCAL)
   private @Nullable Scope emptying;
+
+  @NotLogged(LOCAL)
   private @Nullable DiskRules diskRules;
+
+  @NotLogged(LOCAL)
   private @Nullable List<AgentState> outsiders;
-  private long revision;
-  private long workRevision;
-  private long churnRevisions;
-  private long rankedForMs;
+
+  /** The files for which {@link #outsiders} holds. */
+  @NotLogged(LOCAL)
+  private SiteIndex outsidersIn = SiteIndex.NONE;
+
+  @NotLogged(INDEX)
   private int assumingMtu;
 
   /**
    * What an entry did.
    *
    * @param attempts those that began or changed, as they are now
-   * @param reply for a command
+   * @param transfers the same for transfers of disks. Only the leader that decided it has them
+   * @param reply for a command, on that leader
    * @param faults bugs that it brought out, and that the ledger has outlived
    */
   public record Applied(
-      List<Attempt> attempts, @Nullable Reply reply, List<RuntimeException> faults) {}
+      List<Attempt> attempts,
+      List<Transfer> transfers,
+      @Nullable Reply reply,
+      List<RuntimeException> faults) {
+    /** As a replica sees an entry that another has decided. */
+    public static Applied elsewhere(List<Attempt> attempts, List<RuntimeException> faults) {
+      return new Applied(attempts, List.of(), null, faults);
+    }
+  }
 
+  public Ledger() {
+    agents.indexedBy(this::followAgent);
+    workRevision.onChange(() -> {
+      diskRules = null;
+      emptying = null;
+    });
+  }
+
+  /** Runs the rules here, and logs nothing. It is for a copy, as in a preview of a command. */
   public Applied apply(Entry entry) {
     return apply(entry, null);
   }
 
-  /**
-   * Throws only for an entry of another format. Any other would throw on every replica and at every
-   * replay, so it is undone, its fault is returned and the ledger is repaired.
-   *
-   * @param intake of the entry's command, if the caller has made it already
-   */
+  /** For a caller that has already made the {@link Intake} of the entry's command. */
   public Applied apply(Entry entry, @Nullable Intake intake) {
-    requireFormat(entry.getVersion(), "log entry");
-    Checkpoint undo = checkpoint != null ? checkpoint : new Checkpoint(this);
-    SiteIndex files = fleet.files();
-    List<Attempt> changed = new ArrayList<>();
-    List<RuntimeException> faults = new ArrayList<>(0);
-    Reply reply;
-    try {
-      reply = carryOut(entry, intake, changed);
-    } catch (RuntimeException e) {
-      faults.add(new IllegalStateException("a " + entry.getBodyCase() + " entry failed", e));
-      become(undo.replay());
-      changed.clear();
-      reply =
-          entry.hasCommand() ? Commands.refusal(Commands.FAILED, entry.getEpochMs()).build() : null;
-    }
-    boolean local = faults.isEmpty() && files.equals(fleet.files());
-    long epochMs = entry.getEpochMs();
-    Repairs.check(
-        this,
-        new MoveRecords(
-            this, epochMs, entry.getUnconfirmedList(), changed, new EventRecords(this, epochMs)),
-        local ? changed : attempts.all(),
-        breach -> faults.add(new IllegalStateException(breach)));
-    checkpoint = local && faults.isEmpty() && undo.extend(entry) ? undo : null;
-    return new Applied(changed, reply, faults);
+    return Rules.decide(this, entry, intake).applied();
+  }
+
+  Tables tables() {
+    return tables;
+  }
+
+  /** A ledger that shares every row with this one. */
+  Ledger copy() {
+    var copy = new Ledger();
+    tables.copyTo(copy.tables);
+    copy.forgetNotes();
+    return copy;
+  }
+
+  /** Drops the notes that rules leave for the end of an entry, after changes that no rule made. */
+  void forgetNotes() {
+    fleet.requests().forgetUnused();
+    fleet.groups().forgetOutdated();
+    transfers.takeChanged();
   }
 
   static void requireFormat(int version, String what) {
@@ -125,105 +168,6 @@ public final class Ledger {
           "a %s has format version %d, and this release reads up to version %d; upgrade this scheduler"
               .formatted(what, version, FORMAT_VERSION));
     }
-  }
-
-  /** Takes over all that a snapshot holds. */
-  private void become(Ledger other) {
-    attempts = other.attempts;
-    transfers = other.transfers;
-    bookings = other.bookings;
-    hostKeys = other.hostKeys;
-    history = other.history;
-    archive = other.archive;
-    events = other.events;
-    agents = other.agents;
-    outsiders = null;
-    excessBytes = other.excessBytes;
-    withdrawn = other.withdrawn;
-    fleet = other.fleet;
-
-    settings = other.settings;
-    era = other.era;
-    controls = other.controls;
-    assumingMtu = other.assumingMtu;
-    rankedForMs = other.rankedForMs;
-    revise();
-  }
-
-  private @Nullable Reply carryOut(Entry entry, @Nullable Intake intake, List<Attempt> changed) {
-    long epochMs = entry.getEpochMs();
-    long workBefore = workRevision;
-    boolean wasPreparing = transfers.isPreparing();
-    var told = new EventRecords(this, epochMs);
-    var presences = new Presences(this, told, epochMs);
-    var moves = new MoveRecords(this, epochMs, entry.getUnconfirmedList(), changed, told);
-    var hosts = new HostRecords(this, moves, presences);
-    var copies = new TransferRecords(this, epochMs);
-    var booked = new BookingRecords(this, epochMs);
-    transfers.forgetChanges();
-    presences.expire();
-    Reply reply = null;
-    switch (entry.getBodyCase()) {
-      case COMMAND -> reply = new Commands(this, moves, hosts, epochMs).apply(entry, intake);
-      case PROOF -> {
-        entry.getProof().getAllowancesList().forEach(moves::allow);
-        entry.getProof().getCostsList().forEach(moves::noteCost);
-      }
-      case JOINED -> hosts.join(entry.getJoined());
-      case ADMIT -> entry.getAdmit().getMovesList().forEach(moves::admit);
-      case COMMIT -> moves.commit(entry.getCommit());
-      case ABORT -> moves.abort(entry.getAbort());
-      case SETTLE -> moves.settle(entry.getSettle());
-      case REVERT -> moves.revert(entry.getRevert());
-      case DISKS -> Eras.apply(this, entry.getDisks(), moves, entry.getEpochMs());
-      case SEEDING -> copies.apply(entry.getSeeding(), moves);
-      case BOOKINGS -> booked.apply(entry.getBookings());
-      case HOST_KEY -> hostKeys.offered(entry.getHostKey(), settings);
-      case RULING -> moves.rule(entry.getRuling());
-      case RECONCILE -> hosts.reconcile(entry.getReconcile());
-      case RETREAT -> moves.retreat(entry.getRetreat(), entry.getWaysBackList());
-      case ADVANCE -> moves.advance(entry.getAdvance());
-      case CLOUD -> new CloudRecords(this, moves, presences).apply(entry.getCloud());
-      case USAGE -> history.add(entry.getUsage());
-      case FINDINGS -> {
-        told.ofFindings(entry.getFindings());
-        new DrainCommands(this, epochMs).noteEmptied(entry.getFindings().getEmptiedList());
-      }
-      case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");
-    }
-    told.ofPreparation(wasPreparing);
-    if (entry.hasCommand()) {
-      new ShutOffVms(this).releaseLeft(moves, presences);
-    }
-    boolean started = fleet.setBeforeStart(epochMs < settings.getStartEpochMs());
-    boolean mayChangeRoom =
-        (reply != null && reply.getResult() == Reply.Result.ACCEPTED)
-            || entry.hasFindings()
-            || entry.hasSettle()
-            || workRevision != workBefore;
-    if ((mayChangeRoom || entry.hasDisks() || entry.hasReconcile())
-        && new ProgramRuns(this).presumeLost()) {
-      followDrains();
-      moves.abortUnwanted("a program may be working on its destination");
-    }
-    boolean redirected = mayChangeRoom && new FullHalls(this).review();
-    if (fleet.groups().takeGoalsChanged() || started || redirected) {
-      revise();
-      moves.abortUnwanted("its group is no longer to move that way");
-    }
-    FinishedTimes.review(this);
-    if (rankedForMs != nightDeadlineEpochMs() && !controls.drains().isEmpty()) {
-      followDrains();
-    }
-    new DrainReturns(this, epochMs).endFinished();
-    changed.forEach(copies::follow);
-    changed.forEach(booked::follow);
-    fleet.requests().dropUnused();
-    if (entry.hasCommand() || entry.hasReconcile() || workRevision != workBefore) {
-      booked.reviewAll();
-      told.review();
-    }
-    return reply;
   }
 
   public boolean hasInventory() {
@@ -275,11 +219,11 @@ public final class Ledger {
   }
 
   public Era era() {
-    return era;
+    return era.get();
   }
 
   void setEra(Era next) {
-    era = next;
+    era.set(next);
   }
 
   public Archive archive() {
@@ -287,7 +231,7 @@ public final class Ledger {
   }
 
   public EvacuationClock clock() {
-    return EvacuationClock.of(settings);
+    return EvacuationClock.of(settings());
   }
 
   /** The host as the files have it. One that they have dropped stands where it stood. */
@@ -318,37 +262,38 @@ public final class Ledger {
 
   /** Whether leave that is given now is meant for the next evacuation. */
   boolean isBetweenEvacuations() {
-    return fleet.vmsLeft() == 0 || settings.getAcknowledgedEpochMs() == 0;
+    return fleet.vmsLeft() == 0 || settings().getAcknowledgedEpochMs() == 0;
   }
 
   /** Ends all leave to stage, but for what was given ahead of the evacuation that begins. */
   void endStaging() {
     changeSettings(next -> {
-      next.setStagingAll(settings.getStagingAhead());
-      next.clearStagingGroups().addAllStagingGroups(settings.getStagingGroupsAheadList());
+      next.setStagingAll(settings().getStagingAhead());
+      next.clearStagingGroups().addAllStagingGroups(settings().getStagingGroupsAheadList());
     });
   }
 
   public Settings settings() {
-    return settings;
+    return settings.get();
   }
 
   public Controls controls() {
-    return controls;
+    return controls.get();
   }
 
   /** Incarnation 0 for a host whose agent has never joined. */
   public AgentState agent(String host) {
-    return agents.getOrDefault(host, AgentState.getDefaultInstance());
+    return agents.asMap().getOrDefault(host, AgentState.getDefaultInstance());
   }
 
   public Collection<AgentState> agents() {
-    return Collections.unmodifiableCollection(agents.values());
+    return agents.values();
   }
 
   /** The agents whose hosts the files lack. */
   public List<AgentState> outsiders() {
-    if (outsiders == null) {
+    if (outsiders == null || !outsidersIn.equals(fleet.files())) {
+      outsidersIn = fleet.files();
       outsiders =
           agents.values().stream()
               .filter(agent -> fleet.findHost(agent.getHost()) == null)
@@ -359,17 +304,17 @@ public final class Ledger {
 
   /** Rises when the inventory, the goals or the settings change. It is local to this replica. */
   public long revision() {
-    return revision;
+    return revision.get();
   }
 
   /** As {@link #revision}, but not for a change of the settings alone. */
   public long workRevision() {
-    return workRevision;
+    return workRevision.get();
   }
 
   /** As {@link #revision}, but not for the coming and going of VMs. */
   public long rulesRevision() {
-    return revision - churnRevisions;
+    return revision() - churnRevisions.get();
   }
 
   /** Whether some agents pay for packet headers on the links that name no MTU. */
@@ -391,16 +336,16 @@ public final class Ledger {
   Host usable(Host listed) {
     Host host = fleet.cloud().over(listed, fleet.site().limits());
     return host.withMemory(
-        Math.max(0, host.memoryBytes() - excessBytes.getOrDefault(host.name(), 0L)));
+        Math.max(0, host.memoryBytes() - excessBytes().getOrDefault(host.name(), 0L)));
   }
 
   /** By host, the memory of strays, and of guests as far as they are larger than listed. */
   public Map<String, Long> excessBytes() {
-    return Collections.unmodifiableMap(excessBytes);
+    return excessBytes.asMap();
   }
 
   void setExcessBytes(String host, long bytes) {
-    excessBytes.compute(host, (_, _) -> bytes > 0 ? bytes : null);
+    excessBytes.put(host, bytes > 0 ? bytes : null);
     revise();
   }
 
@@ -418,18 +363,18 @@ public final class Ledger {
       return holdsWhole(vm, epochMs);
     }
     return !fleet.groups().of(vm.group()).mustGoOn()
-        && (epochMs < startEpochMs(vm) || (settings.getPaused() && !isSeenSplit(vm.group())));
+        && (epochMs < startEpochMs(vm) || (settings().getPaused() && !isSeenSplit(vm.group())));
   }
 
   /** The same, were its group whole. */
   public boolean holdsWhole(VmState vm, long epochMs) {
-    return epochMs < startEpochMs(vm) || settings.getPaused();
+    return epochMs < startEpochMs(vm) || settings().getPaused();
   }
 
   private long startEpochMs(VmState vm) {
     return vm.goal() instanceof Goal goal
-        ? controls.termsOf(goal).startEpochMs()
-        : settings.getStartEpochMs();
+        ? controls().termsOf(goal).startEpochMs()
+        : settings().getStartEpochMs();
   }
 
   /**
@@ -446,9 +391,9 @@ public final class Ledger {
 
   void setFiles(SiteIndex next) {
     fleet.setFiles(next);
-    outsiders = null;
-
-    excessBytes.keySet().removeIf(host -> next.findHost(host) == null);
+    List.copyOf(excessBytes.keys()).stream()
+        .filter(host -> next.findHost(host) == null)
+        .forEach(excessBytes::remove);
     revise();
   }
 
@@ -458,68 +403,96 @@ public final class Ledger {
 
   void putAgent(AgentState agent) {
     boolean assumed = assumesMtu();
-    if (outsiders != null && fleet.findHost(agent.getHost()) == null) {
-      outsiders = null;
-    }
-    AgentState before = agents.put(agent.getHost(), agent);
-    assumingMtu +=
-        (agent.getAssumesMtu() ? 1 : 0) - (before != null && before.getAssumesMtu() ? 1 : 0);
+    agents.put(agent.getHost(), agent);
     if (assumed != assumesMtu()) {
       revise();
     }
-    if (agent.getOff() != controls.off().contains(agent.getHost())) {
-      Set<String> off = new TreeSet<>(controls.off());
-      FleetIndex.list(off, agent.getHost(), agent.getOff());
-      controls = controls.withOff(off);
+    followOff(agent.getHost());
+  }
+
+  private void followAgent(@Nullable AgentState old, @Nullable AgentState next) {
+    if (outsidersIn.findHost(requireNonNull(next != null ? next : old).getHost()) == null) {
+      outsiders = null;
+    }
+    assumingMtu +=
+        (next != null && next.getAssumesMtu() ? 1 : 0)
+            - (old != null && old.getAssumesMtu() ? 1 : 0);
+  }
+
+  private void followOff(String host) {
+    boolean isOff = agent(host).getOff();
+    if (isOff != controls().off().contains(host)) {
+      Set<String> off = new TreeSet<>(controls().off());
+      FleetIndex.list(off, host, isOff);
+      controls.set(controls().withOff(off));
       revise();
     }
   }
 
   void changeSettings(Consumer<Settings.Builder> change) {
-    Settings.Builder next = settings.toBuilder();
+    Settings.Builder next = settings().toBuilder();
     change.accept(next);
-    settings = next.build();
-    controls =
+    settings.set(next.build());
+    followSettings();
+  }
+
+  private void followSettings() {
+    Settings now = settings();
+    Controls old = controls();
+    controls.set(
         new Controls(
-            settings.getPaused(),
-            settings.getStartEpochMs(),
-            settings.getDeadlineEpochMs(),
-            new TreeMap<>(settings.getBudgetsMap()),
-            new TreeSet<>(settings.getCordonedList()),
-            new TreeSet<>(settings.getStagingGroupsList()),
-            controls.off(),
-            settings.getStagingAll(),
-            settings.getAcknowledgedEpochMs(),
-            controls.drains(),
-            controls.emptied(),
-            controls.emptiedLater(),
-            controls.closed());
-    revision++;
+            now.getPaused(),
+            now.getStartEpochMs(),
+            now.getDeadlineEpochMs(),
+            new TreeMap<>(now.getBudgetsMap()),
+            new TreeSet<>(now.getCordonedList()),
+            new TreeSet<>(now.getStagingGroupsList()),
+            old.off(),
+            now.getStagingAll(),
+            now.getAcknowledgedEpochMs(),
+            old.drains(),
+            old.emptied(),
+            old.emptiedLater(),
+            old.closed()));
+    revision.set(revision() + 1);
+  }
+
+  /** Derives the controls again, as far as a logged entry has stored agents or settings. */
+  void followStored() {
+    agents.changes().forEach(change -> followOff(change.key()));
+    if (settings.isChanged()) {
+      followSettings();
+    }
+    followDeadline();
+    revise();
   }
 
   /** After any change of the requests or the files. */
   void followDrains() {
-    rankedForMs = nightDeadlineEpochMs();
-    controls = fleet.hostDrains().into(controls, rankedForMs);
+    rankedForMs.set(nightDeadlineEpochMs());
+    controls.set(fleet.hostDrains().into(controls(), rankedForMs.get()));
     revise();
   }
 
+  /** Ranks the drains again if the evacuation's deadline has changed, or has ceased to count. */
+  void followDeadline() {
+    if (rankedForMs.get() != nightDeadlineEpochMs() && !controls().drains().isEmpty()) {
+      followDrains();
+    }
+  }
+
   private long nightDeadlineEpochMs() {
-    return fleet.vmsLeft() > 0 ? settings.getDeadlineEpochMs() : 0;
+    return fleet.vmsLeft() > 0 ? settings().getDeadlineEpochMs() : 0;
   }
 
   /** A VM has come or gone, or takes more room than it was thought to. */
   void reviseForChurn() {
-    churnRevisions++;
-    revision++;
-    workRevision++;
-    diskRules = null;
+    churnRevisions.set(churnRevisions.get() + 1);
+    revise();
   }
 
   void revise() {
-    revision++;
-    workRevision++;
-    diskRules = null;
-    emptying = null;
+    revision.set(revision() + 1);
+    workRevision.set(workRevision() + 1);
   }
 }

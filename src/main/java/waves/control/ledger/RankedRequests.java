@@ -62,7 +62,7 @@ record RankedRequests(
    * needs a move back that outranks it.
    */
   boolean awaitsStart() {
-    return fleet.hostDrains().beforeStart
+    return fleet.hostDrains().beforeStart.get()
         && group.isFree()
         && claims.stream()
             .filter(claim -> claim.active() && claim.crosses())

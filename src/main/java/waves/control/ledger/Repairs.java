@@ -5,10 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import waves.control.proto.Attempt;
 
-/**
- * Keeps the ledger fit to lead from. Every replica repairs the same state in the same way, where
- * stopping would stop them all, and again at each replay.
- */
+/** Keeps the ledger fit to lead from when a rule has left an attempt that makes no sense. */
 final class Repairs {
   private Repairs() {}
 
@@ -27,8 +24,7 @@ final class Repairs {
       }
       breached.accept(breach);
       if (Invariants.unknownPart(ledger.fleet(), attempt) != null) {
-        var settled = attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true);
-        ledger.attempts().put(settled.build());
+        ledger.attempts().put(Attempts.settled(attempt));
       } else if (MoveRecords.undecided(attempt)) {
         moves.abort(attempt, "the schedulers' record of the move was inconsistent");
       }

@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -10,6 +9,7 @@ import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
+import waves.control.proto.CloudChanges;
 import waves.control.proto.DeclaredTable;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.ObservedTable;
@@ -34,10 +34,10 @@ public final class Snapshots {
         DeclaredTable.newBuilder()
             .addAllWithdrawn(ledger.withdrawn().all())
             .setLastVmId(fleet.lastId());
-    if (fleet.cloud().revision() > 0) {
-      declared.setCloud(fleet.cloud().all());
+    CloudChanges cloud = fleet.cloud().all();
+    if (!cloud.equals(CloudChanges.getDefaultInstance())) {
+      declared.setCloud(cloud);
     }
-
     var observed =
         ObservedTable.newBuilder()
             .addAllAgents(ledger.agents())
@@ -50,7 +50,7 @@ public final class Snapshots {
             .setEvacuationPaused(fleet.evacuationPaused())
             .addAllKeptEmpty(fleet.scopes().keptEmpty())
             .setOpenUntilStart(fleet.scopes().openUntilStart())
-            .setBeforeStart(fleet.hostDrains().beforeStart)
+            .setBeforeStart(fleet.hostDrains().beforeStart.get())
             .setSettings(ledger.settings());
     Snapshot rest =
         Snapshot.newBuilder()
@@ -68,7 +68,7 @@ public final class Snapshots {
             .addAllPast(ledger.archive().records())
             .setEvents(ledger.events().save())
             .setEra(ledger.era())
-            .putAllHostKeys(ledger.hostKeys().digests)
+            .putAllHostKeys(ledger.hostKeys().all())
             .setBookings(ledger.bookings().save())
             .build();
     SiteIndex files = fleet.files();
@@ -133,18 +133,19 @@ public final class Snapshots {
     in.getUsageList().forEach(ledger.history()::add);
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());
-    ledger.hostKeys().digests.putAll(in.getHostKeysMap());
+    in.getHostKeysMap().forEach(ledger.hostKeys()::shown);
     ledger.transfers().restore(in.getDiskTable());
     ledger.bookings().restore(in.getBookings());
     in.getPastList().forEach(ledger.archive()::add);
+    ledger.forgetNotes();
     return ledger;
   }
 
   private static void restoreVms(Snapshot in, Fleet fleet) {
     RequestedTable requests = in.getRequested();
     fleet.requests().restore(requests.getRequestsList(), requests.getLastRequestId());
-    fleet.hostDrains().beforeStart = requests.getBeforeStart();
-    fleet.scopes().paused = requests.getEvacuationPaused();
+    fleet.hostDrains().beforeStart.set(requests.getBeforeStart());
+    fleet.scopes().paused.set(requests.getEvacuationPaused());
     fleet.scopes().keepEmpty(requests.getKeptEmptyList());
     fleet.scopes().setOpenUntilStart(requests.getOpenUntilStart());
     fleet.followScopes();
@@ -154,9 +155,7 @@ public final class Snapshots {
     for (DeclaredVm vm : in.getDeclared().getVmsList()) {
       fleet.declare(
           vm.getId(),
-          vm.hasRow()
-              ? Inventories.decode(vm.getRow())
-              : requireNonNull(fleet.files().row(vm.getName()), vm.getName()),
+          fleet.ownRow(vm),
           vm.getSource(),
           requireNonNullElse(observed.get(vm.getId()), ObservedVm.getDefaultInstance()),
           requireNonNullElse(requested.get(vm.getId()), RequestedVm.getDefaultInstance()));

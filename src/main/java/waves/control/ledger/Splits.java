@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -11,7 +12,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -21,8 +21,14 @@ import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains.Claim;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
+import waves.control.proto.TableName;
 import waves.site.VmRules;
 
 /**
@@ -32,30 +38,38 @@ import waves.site.VmRules;
 final class Splits {
   private final Fleet fleet;
 
+  private final Table<String, SplitState> records;
+
   /** Without the groups that are {@link GroupState#WHOLE}. */
-  private final SortedMap<String, GroupState> states = new TreeMap<>();
+  private final Table<String, GroupState> states;
 
   /** The groups in which a move back within the hall may have begun or ended. */
+  @NotLogged(LOCAL)
   private final NavigableSet<String> outdated = new TreeSet<>();
 
+  @NotLogged(LOCAL)
   private boolean goalsChanged;
 
-  Splits(Fleet fleet) {
+  Splits(Tables tables, Fleet fleet) {
     this.fleet = fleet;
+    records =
+        tables.logged(
+            TableName.SPLITS, new TreeMap<>(), Codec.STRING, Codec.of(SplitState.parser()));
+    states = tables.derived(new TreeMap<>());
   }
 
   GroupState of(String group) {
-    return states.getOrDefault(group, GroupState.WHOLE);
+    return states.asMap().getOrDefault(group, GroupState.WHOLE);
   }
 
   /** The groups that are split, or would be if their awaited members ran. */
   List<SplitState> open() {
-    return states.values().stream().map(GroupState::split).filter(Objects::nonNull).toList();
+    return List.copyOf(records.values());
   }
 
   Map<String, Set<String>> scattered() {
     return Maps.transformValues(
-        Maps.filterValues(states, state -> !state.halls().isEmpty() && !state.isSplit()),
+        Maps.filterValues(states.asMap(), state -> !state.halls().isEmpty() && !state.isSplit()),
         GroupState::halls);
   }
 
@@ -299,11 +313,29 @@ final class Splits {
   /** Derives the group's state under this record, and then its members' if that has changed. */
   void update(String group, @Nullable SplitState split) {
     GroupState next = derive(group, split);
-    if (next.equals(of(group))) {
-      return;
+    if (!next.equals(of(group))) {
+      records.put(group, next.split());
+      states.put(group, next.equals(GroupState.WHOLE) ? null : next);
+      refreshMembers(group);
     }
-    states.compute(group, (_, _) -> next.equals(GroupState.WHOLE) ? null : next);
-    refreshMembers(group);
+  }
+
+  /** The groups whose records the entry at hand has changed. */
+  List<String> changed() {
+    return records.changes().stream().map(RowChange::key).toList();
+  }
+
+  /**
+   * Derives the group's state under the record that the log has stored, and says whether it has
+   * changed. Only a rule lets a record lapse, so the record stays as it is.
+   */
+  boolean deriveStored(String group) {
+    GroupState next = derive(group, records.find(group), false);
+    boolean changed = !next.equals(of(group));
+    if (changed) {
+      states.put(group, next.equals(GroupState.WHOLE) ? null : next);
+    }
+    return changed;
   }
 
   /** Takes a VM's state from before or after a change, since its mates' goals may depend on it. */
@@ -322,6 +354,10 @@ final class Splits {
 
   /** The record lapses once the group is whole, or is apart only by a member that no move left. */
   GroupState derive(String group, @Nullable SplitState split) {
+    return derive(group, split, true);
+  }
+
+  private GroupState derive(String group, @Nullable SplitState split, boolean mayLapse) {
     List<VmState> members = fleet.get(fleet.members(group));
     Set<Long> cancelled = new TreeSet<>();
     members.forEach(vm -> cancelled.addAll(vm.request().getCancelledDrainsList()));
@@ -358,7 +394,7 @@ final class Splits {
       kept = mayRetreat ? split : split.toBuilder().clearRetreating().build();
     }
     return new GroupState(
-        kept,
+        mayLapse ? kept : split,
         isSplit,
         isCrossing,
         isSplit
@@ -413,5 +449,11 @@ final class Splits {
     boolean changed = goalsChanged;
     goalsChanged = false;
     return changed;
+  }
+
+  /** After changes that were undone. */
+  void forgetOutdated() {
+    outdated.clear();
+    goalsChanged = false;
   }
 }

@@ -156,6 +156,31 @@ final class VmStates {
   }
 
   /**
+   * Joins the rows, and looks at no request and no other VM. That is enough for the VM's group to
+   * be derived, after which {@link #derive} completes it.
+   */
+  static VmState bare(
+      DeclaredVm declared, Vm listed, ObservedVm observed, RequestedVm request, SiteIndex files) {
+    Host host = owner(listed, observed, files);
+    return new VmState(
+        declared,
+        observed,
+        request,
+        listed,
+        inForce(listed, host, observed, request, declared.getSource()),
+        host,
+        false,
+        Standing.UNASKED,
+        "",
+        OwnMove.NONE,
+        List.of(),
+        null,
+        null,
+        List.of(),
+        false);
+  }
+
+  /**
    * Gives the VM the goal of its first request that is active, in place of the evacuation's.
    * Whichever it is, the move is as urgent as the most urgent drain that it serves.
    */

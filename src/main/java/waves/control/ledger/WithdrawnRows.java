@@ -1,12 +1,15 @@
 package waves.control.ledger;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
+import waves.control.proto.TableName;
 import waves.control.proto.VmSpec;
 import waves.site.Vm;
 
@@ -15,18 +18,30 @@ import waves.site.Vm;
  * name was mistyped, so nothing shows it. Its row counts again if a guest of that name is found.
  */
 final class WithdrawnRows {
-  private final SequencedMap<String, VmSpec> rows = new LinkedHashMap<>();
+  private final Table<String, VmSpec> rows;
+
+  WithdrawnRows(Tables tables) {
+    rows =
+        tables.logged(
+            TableName.WITHDRAWN_VMS,
+            new LinkedHashMap<>(),
+            Codec.STRING,
+            Codec.of(VmSpec.parser()));
+  }
 
   /** The oldest gives way once there are too many. */
   void add(VmSpec row) {
-    rows.putLast(row.getName(), row);
+    rows.remove(row.getName());
+    rows.put(row.getName(), row);
     if (rows.size() > LeftOut.SPARE_VMS) {
-      rows.pollFirstEntry();
+      rows.remove(rows.keys().iterator().next());
     }
   }
 
   void replaceAll(UnaryOperator<Vm> change) {
-    rows.replaceAll((_, row) -> Inventories.encode(change.apply(Inventories.decode(row))));
+    for (VmSpec row : List.copyOf(rows.values())) {
+      rows.put(row.getName(), Inventories.encode(change.apply(Inventories.decode(row))));
+    }
   }
 
   @Nullable VmSpec take(String vm) {
@@ -34,6 +49,6 @@ final class WithdrawnRows {
   }
 
   Collection<VmSpec> all() {
-    return Collections.unmodifiableCollection(rows.values());
+    return rows.values();
   }
 }

@@ -16,6 +16,7 @@ import waves.control.leader.Leader;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.inventory.Intake;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
@@ -38,8 +39,11 @@ public final class SchedulerCore {
   private final Function<ClusterView, Dispatcher> dispatchers;
   private final SchedulerEffects effects;
   private final Set<String> connected = new LinkedHashSet<>();
-  private final StoredLedger stored = new StoredLedger();
-  private @Nullable Leader leader;
+  final StoredLedger stored = new StoredLedger();
+  @Nullable Leader leader;
+
+  /** The term in which that leader began. */
+  private long leadership;
 
   public SchedulerCore(
       Tuning tuning, Function<ClusterView, Dispatcher> dispatchers, SchedulerEffects effects) {
@@ -86,18 +90,36 @@ public final class SchedulerCore {
 
   /** For a caller that has already made the {@link Intake} of the entry's command. */
   public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
-    Ledger.Applied applied = stored.apply(entry, intake);
-    applied.faults().forEach(effects::faulted);
-    Notices.announce(stored.era(), applied.attempts(), effects);
+    if (LedgerReplica.isToHold(entry)) {
+      stored.hold(entry, intake);
+      if (leader != null && term == leadership) {
+        effects.submit(term, stored.takeOver().decideHeld(entry));
+      }
+      return;
+    }
+    LedgerReplica.Stored done = stored.apply(entry);
+    done.applied().faults().forEach(effects::faulted);
+    Notices.announce(stored.era(), done.applied().attempts(), effects);
     if (leader != null) {
-      leader.applied(term, entry, applied, nowS);
+      leader.applied(term, done.entry(), done.applied(), nowS);
     }
   }
 
   /** At most once a term, and only after every entry of earlier terms has been applied. */
   public void becameLeader(long term, double nowS) {
     lostLeadership();
-    leader = new Leader(term, stored.takeOver(), tuning, dispatchers, effects, connected, nowS);
+    leadership = term;
+    LedgerReplica replica = stored.takeOver();
+    leader =
+        new Leader(
+            term,
+            replica.committed(),
+            replica::propose,
+            tuning,
+            dispatchers,
+            effects,
+            connected,
+            nowS);
   }
 
   /**
@@ -119,6 +141,7 @@ public final class SchedulerCore {
   public void lostLeadership() {
     Leader former = leader;
     leader = null;
+    stored.discardDraft();
     if (former != null) {
       former.resign();
     }
@@ -179,10 +202,15 @@ public final class SchedulerCore {
 
   /** Replies once the command has committed, or once this replica is known not to lead. */
   public void command(Command command, Veto veto, Consumer<Reply> replyTo, double nowS) {
+    command(Entry.newBuilder().setCommand(command), veto, replyTo, nowS);
+  }
+
+  /** The same for an entry with a command, whose inventory may be an edit of the ledger's. */
+  public void command(Entry.Builder asked, Veto veto, Consumer<Reply> replyTo, double nowS) {
     if (leader == null) {
       replyTo.accept(Reply.getDefaultInstance());
     } else {
-      leader.command(command, veto, replyTo, nowS);
+      leader.command(asked, veto, replyTo, nowS);
     }
   }
 

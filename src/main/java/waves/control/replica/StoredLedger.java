@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerReplica;
+import waves.control.ledger.LedgerReplica.Stored;
 import waves.control.ledger.Snapshots;
 import waves.control.ledger.inventory.Intake;
 import waves.control.proto.Entry;
@@ -30,14 +32,14 @@ public final class StoredLedger {
   /** The state, while the log ends in an entry of an earlier format. */
   private @Nullable ReleasedLedger released;
 
-  /** Null while it has not been converted since the released ledger last changed. */
-  private @Nullable Ledger ledger = new Ledger();
+  /** What today's entries change. It is null until that has been converted from the released. */
+  private @Nullable LedgerReplica replica = new LedgerReplica();
 
-  /** The open attempts alone, converted for use while {@link #ledger} is null. */
+  /** The released ledger converted for readers, or null if it has changed since. */
+  private @Nullable Ledger converted;
+
+  /** The open attempts alone, converted for use while neither of those is at hand. */
   private @Nullable Attempts attempts;
-
-  /** Whether {@link #ledger} is the one that today's entries are to change. */
-  private boolean takenOver = true;
 
   /** Whether the log has reached today's format. */
   private boolean current;
@@ -59,31 +61,39 @@ public final class StoredLedger {
   }
 
   Ledger get() {
-    if (ledger == null) {
-      ledger = convert(false);
+    if (replica != null) {
+      return replica.committed();
+    } else if (converted == null) {
+      converted = Snapshots.restore(handOver(false));
     }
-    return ledger;
+    return converted;
   }
 
   /**
    * The ledger that today's entries change, which a leader may hold on to. The released state is
    * kept until such an entry commits, since a scheduler of an earlier release may still lead again.
    */
-  Ledger takeOver() {
-    if (!takenOver) {
-      ledger = convert(true);
-      takenOver = true;
+  LedgerReplica takeOver() {
+    if (replica == null) {
+      converted = null;
+      replica = new LedgerReplica(handOver(true));
     }
-    return get();
+    return replica;
   }
 
-  private Ledger convert(boolean last) {
-    return Snapshots.restore(Format5Conversion.snapshot(requireNonNull(released).handOver(last)));
+  private Snapshot handOver(boolean last) {
+    return Format5Conversion.snapshot(requireNonNull(released).handOver(last));
+  }
+
+  void discardDraft() {
+    if (replica != null) {
+      replica.discardDraft();
+    }
   }
 
   Attempts attempts() {
-    if (ledger != null) {
-      return ledger.attempts();
+    if (replica != null || converted != null) {
+      return get().attempts();
     }
     if (attempts == null) {
       Snapshot part = Format5Conversion.snapshot(requireNonNull(released).handOverAttempts());
@@ -109,28 +119,40 @@ public final class StoredLedger {
     return events == null ? null : Format5Conversion.events(events);
   }
 
-  Ledger.Applied apply(Entry entry, @Nullable Intake intake) {
-    if (!ReleasedLedger.reads(entry.getVersion())) {
-      Ledger.Applied applied = takeOver().apply(entry, intake);
-      released = null;
-      current = true;
-      return applied;
-    }
+  /** Keeps a committed command that is yet to be decided. */
+  void hold(Entry entry, @Nullable Intake intake) {
+    reachToday().hold(entry, intake);
+  }
+
+  Stored apply(Entry entry) {
+    return ReleasedLedger.reads(entry.getVersion())
+        ? new Stored(entry, applyReleased(entry))
+        : reachToday().store(entry);
+  }
+
+  private LedgerReplica reachToday() {
+    LedgerReplica today = takeOver();
+    released = null;
+    current = true;
+    return today;
+  }
+
+  private Ledger.Applied applyReleased(Entry entry) {
     if (current) {
       var fault = new IllegalStateException("an entry of an earlier format follows one of a later");
-      return new Ledger.Applied(List.of(), null, List.of(fault));
+      return Ledger.Applied.elsewhere(List.of(), List.of(fault));
     }
     ReleasedLedger older = released != null ? released : new ReleasedLedger();
     ReleasedLedger.Applied applied = older.apply(entry.toByteString());
     follow(older);
-    return new Ledger.Applied(
-        Format5Conversion.attempts(applied.attempts()), null, applied.faults());
+    return Ledger.Applied.elsewhere(
+        Format5Conversion.attempts(applied.attempts()), applied.faults());
   }
 
   /** In the format of the log's last entry, so that a peer of that release can install it. */
   Supplier<Snapshot> snapshot() {
     if (released == null) {
-      return Snapshots.begin(get());
+      return takeOver().snapshot();
     }
     var begun = released.snapshot();
     return () -> Format5Conversion.recast(begun.get(), Snapshot.parser());
@@ -140,18 +162,18 @@ public final class StoredLedger {
     if (ReleasedLedger.reads(snapshot.getVersion())) {
       follow(new ReleasedLedger(snapshot.toByteString()));
     } else {
-      ledger = Snapshots.restore(snapshot);
+      replica = new LedgerReplica(snapshot);
+      converted = null;
       released = null;
-      takenOver = true;
       current = true;
     }
   }
 
   private void follow(ReleasedLedger older) {
     released = older;
-    ledger = null;
+    replica = null;
+    converted = null;
     attempts = null;
-    takenOver = false;
     current = false;
   }
 }

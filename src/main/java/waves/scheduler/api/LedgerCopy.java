@@ -76,9 +76,7 @@ public record LedgerCopy(
 
   /** What the cluster knows of its cloud. */
   public CloudRows cloud() {
-    var rows = new CloudRows();
-    rows.apply(snapshot().getDeclared().getCloud());
-    return rows;
+    return CloudRows.of(snapshot().getDeclared().getCloud());
   }
 
   /**

@@ -14,7 +14,7 @@ import waves.net.ClusterFile;
  */
 public interface ReplicatedLog extends AutoCloseable {
   /** The largest entry. */
-  int MAX_ENTRY_BYTES = 272 << 20;
+  int MAX_ENTRY_BYTES = 1 << 30;
 
   /**
    * Appends an entry if the leadership that began in {@code term} still lasts, after all that were

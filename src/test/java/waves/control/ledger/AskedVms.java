@@ -26,7 +26,7 @@ public final class AskedVms {
             .withEvacuation(new Evacuation("a", "b", 1.0, null))
             .withHosts(List.of(host))
             .withVms(List.of());
-    var fleet = new Fleet();
+    var fleet = new Ledger().fleet();
     fleet.setFiles(new SiteIndex(site, 1));
     var request = RequestedVm.newBuilder();
     request

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.ledger.history.EventHistory;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Era;
 import waves.control.proto.EventRecord;
 
@@ -37,13 +38,13 @@ class ErasTest {
 
   @Test
   void eventsKeepTheirIndexesAcrossErasAndSnapshots() {
-    var first = new EventHistory();
+    var first = new EventHistory(new Tables());
     first.add(EventRecord.getDefaultInstance(), 0);
     first.skipTo(100);
     first.skipTo(200);
     first.add(EventRecord.getDefaultInstance(), 0);
     first.skipTo(300);
-    var history = new EventHistory();
+    var history = new EventHistory(new Tables());
     history.restore(first.save());
     assertThat(history.lastIndex()).isEqualTo(201);
     history.add(EventRecord.getDefaultInstance(), 0);

@@ -94,7 +94,7 @@ public final class LedgerFixture {
 
   Ledger.Applied apply(Entry.Builder record) {
     Entry entry = record.setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs += 1_000).build();
-    Ledger restored = Snapshots.restore(Snapshots.take(ledger));
+    var restored = new Cluster(Snapshots.take(ledger));
     Intake intake = Intake.of(entry.getCommand());
     if (intake != null) {
       earlier.ifPresent(intake::compareWith);
@@ -103,8 +103,8 @@ public final class LedgerFixture {
     Ledger.Applied applied = ledger.apply(entry, intake);
     assertThat(applied.faults()).isEmpty();
     assertThat(Invariants.ofAll(ledger)).isEmpty();
-    assertThat(restored.apply(entry)).isEqualTo(applied);
-    assertThat(Snapshots.take(restored)).isEqualTo(Snapshots.take(ledger));
+    assertThat(restored.take(entry)).isEqualTo(applied);
+    assertThat(Snapshots.take(restored.shadow)).isEqualTo(Snapshots.take(ledger));
     return applied;
   }
 

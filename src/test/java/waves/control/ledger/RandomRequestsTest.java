@@ -355,7 +355,7 @@ class RandomRequestsTest {
                 if (vm.goal() instanceof Goal goal
                     && !vm.staysInHall()
                     && !fleet.isSplit(vm.group())
-                    && (vm.drainsOnly() || !fleet.hostDrains().beforeStart)) {
+                    && (vm.drainsOnly() || !fleet.hostDrains().beforeStart.get())) {
                   assertThat(fleet.get(fleet.members(vm.group())))
                       .filteredOn(mate ->
                           mate.goal() instanceof Goal own

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import waves.control.proto.Command;
+import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 
 class SendersTest {
@@ -25,7 +26,11 @@ class SendersTest {
   void theListOfRevocationsIsBoundedInBytesToo() {
     String wide = Character.toString(0x20000).repeat(250);
     for (int i = 1000; i < 3674; i++) {
-      assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + i + wide)).getResult())
+      // The fixture's checks would copy the whole list several times for each of these.
+      Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
+      entry.getCommandBuilder().setRevoke("agent:" + i + wide);
+      assertThat(fixture.ledger.apply(entry.build()).reply())
+          .extracting(Reply::getResult)
           .isEqualTo(Reply.Result.ACCEPTED);
     }
     assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + wide)).getMessage())

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Archive;
+import waves.control.ledger.Cluster;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
@@ -39,7 +40,7 @@ class Format5ConversionTest {
         format,
         (stored, released, where) -> {
           var then = waves.released.format5.Snapshots.restore(released.handOver(true));
-          Ledger now = stored.takeOver();
+          Ledger now = stored.takeOver().committed();
           assertThat(now.fleet().all()).as(where).hasSameSizeAs(then.fleet().all());
           for (var old : then.fleet().all()) {
             var vm = now.fleet().get(old.name());
@@ -96,12 +97,15 @@ class Format5ConversionTest {
           assertThat(new ReleasedLedger(saved).handOver(true)).isEqualTo(released.handOver(true));
           var restored = new StoredLedger();
           restored.restore(Snapshot.parseFrom(saved));
-          Ledger ledger = restored.takeOver();
-          assertThat(Snapshots.take(ledger)).as(where).isEqualTo(Snapshots.take(stored.takeOver()));
-          var entries = new RandomEntries(where.hashCode(), ledger).withEverything();
+          Ledger ledger = restored.takeOver().committed();
+          assertThat(Snapshots.take(ledger))
+              .as(where)
+              .isEqualTo(Snapshots.take(stored.takeOver().committed()));
+          var cluster = new Cluster(Snapshots.take(ledger));
+          var entries = new RandomEntries(where.hashCode(), cluster.shadow).withEverything();
           for (int i = 0; i < 30; i++) {
-            assertThat(Invariants.ofAll(ledger)).as(where).isEmpty();
-            assertThat(restored.apply(entries.next(), null).faults()).as(where).isEmpty();
+            assertThat(Invariants.ofAll(cluster.shadow)).as(where).isEmpty();
+            assertThat(cluster.take(entries.next()).faults()).as(where).isEmpty();
           }
         });
   }
@@ -176,7 +180,8 @@ class Format5ConversionTest {
       var released = new ReleasedLedger();
       int applied = 0;
       for (MessageLite entry : logs.get(log)) {
-        assertThat(stored.apply(StoredLedger.parse(entry.toByteArray()), null).faults()).isEmpty();
+        assertThat(stored.apply(StoredLedger.parse(entry.toByteArray())).applied().faults())
+            .isEmpty();
         released.apply(entry.toByteString());
         if (++applied % EVERY == 0) {
           check.of(stored, released, "log %d after %d".formatted(log, applied));

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerReplica;
 import waves.control.proto.Entry;
 import waves.control.proto.Snapshot;
 
@@ -30,8 +31,16 @@ class StoredLedgerTest {
 
   private static Ledger.Applied apply(StoredLedger to, int version, String body)
       throws IOException {
-    return to.apply(
-        TextFormat.parse("version: %d epoch_ms: 1 %s".formatted(version, body), Entry.class), null);
+    Entry entry =
+        TextFormat.parse("version: %d epoch_ms: 1 %s".formatted(version, body), Entry.class);
+    if (version == Ledger.FORMAT_VERSION) {
+      entry = to.takeOver().propose(entry);
+    }
+    if (LedgerReplica.isToHold(entry)) {
+      to.hold(entry, null);
+      entry = to.takeOver().decideHeld(entry);
+    }
+    return to.apply(entry).applied();
   }
 
   private void admitIn(int version) throws IOException {
@@ -66,7 +75,7 @@ class StoredLedgerTest {
   @Test
   void aLeadersLedgerIsTheOneThatItsEntriesChange() throws IOException {
     admitIn(2);
-    Ledger leaders = stored.takeOver();
+    Ledger leaders = stored.takeOver().committed();
 
     apply(stored, Ledger.FORMAT_VERSION, COMMIT);
 

@@ -19,7 +19,7 @@ import waves.scheduler.CloudFollower;
 
 class CloudInventoryTest {
   @AutoClose final MockCloud mock = new MockCloud();
-  private final CloudRows rows = new CloudRows();
+  private final CloudRows rows = CloudRows.of(CloudChanges.getDefaultInstance());
   private final List<CloudChanges> records = new ArrayList<>();
   private final CloudClient client;
   private CloudFollower follower;

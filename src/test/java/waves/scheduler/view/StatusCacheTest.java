@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,8 +100,7 @@ class StatusCacheTest implements SchedulerEffects {
     core.becameLeader(1, 0);
     survey(site, false);
     var off = Command.newBuilder().setResolveHostOff(site.vms().getFirst().host());
-    core.applied(
-        0, Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(off).build(), 0);
+    decide(off.build(), null);
     assertThat(statusCache.reader(read(), 0).snapshot().status().hosts().off()).hasSize(1);
 
     List<Vm> vms = new ArrayList<>(site.vms());
@@ -137,17 +137,27 @@ class StatusCacheTest implements SchedulerEffects {
     if (prepared && core.ledger().hasInventory()) {
       intake.compareWith(core.ledger().fleet().files());
     }
+    decide(command, intake);
+  }
+
+  /** As a held command, which the leader decides with no checks of its own. */
+  private void decide(Command command, @Nullable Intake intake) {
     var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(command);
-    core.applied(0, entry.build(), intake, 0);
+    core.applied(1, entry.setLeadership(1).build(), intake, 0);
+    commitAll();
   }
 
   private LeaderView read() {
     List<LeaderView> views = new ArrayList<>();
     core.read(view -> views.add(view.orElseThrow()), 0);
+    commitAll();
+    return views.getFirst();
+  }
+
+  private void commitAll() {
     while (!log.isEmpty()) {
       core.applied(1, log.remove(), 0);
     }
-    return views.getFirst();
   }
 
   @Override

@@ -1,16 +1,21 @@
 package waves.control.ledger.history;
 
+import static java.util.Comparator.reverseOrder;
+
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventState;
+import waves.control.proto.TableName;
 
 /**
  * The latest events, numbered from 1 with a gap only before each era, and the blocks and safe racks
@@ -24,29 +29,42 @@ public final class EventHistory {
   private static final int LEAST_KEPT = 20_000;
   private static final int MOST_KEPT = 200_000;
 
-  /** Those before {@link #dropped} only wait to be removed in one go. */
-  private final List<EventRecord> events = new ArrayList<>();
+  /** By their places among all that there have been, from 1. */
+  private final Table<Long, EventRecord> events;
 
-  private final Map<String, EventRecord> blocks = new TreeMap<>();
-  private final Map<String, EventRecord> safeRacks = new TreeMap<>();
+  private final Cell<Long> count;
+  private final Table<String, EventRecord> blocks;
+  private final Table<String, EventRecord> safeRacks;
 
-  /** As in {@link EventState}. */
-  private final NavigableMap<Long, Long> offsets = new TreeMap<>();
+  /** As in {@link EventState}, the latest era first. */
+  private final Table<Long, Long> offsets;
 
-  private int dropped;
-  private long count;
+  public EventHistory(Tables tables) {
+    Codec<EventRecord> codec = Codec.of(EventRecord.parser());
+    events = tables.logged(TableName.EVENTS, new TreeMap<>(), Codec.LONG, codec);
+    count = tables.loggedCell(TableName.EVENT_COUNT, 0L, Codec.LONG);
+    blocks = tables.logged(TableName.BLOCKED_VMS, new TreeMap<>(), Codec.STRING, codec);
+    safeRacks = tables.logged(TableName.SAFE_RACKS, new TreeMap<>(), Codec.STRING, codec);
+    offsets =
+        tables.logged(
+            TableName.EVENT_OFFSETS, new TreeMap<>(reverseOrder()), Codec.LONG, Codec.LONG);
+  }
 
   public long lastIndex() {
-    return indexOf(count);
+    return indexOf(count.get());
+  }
+
+  private long firstPlace() {
+    return count.get() - events.size() + 1;
   }
 
   /** Whether it still has an event from before that time. */
   public boolean reachesBackTo(long epochMs) {
-    return dropped < events.size() && events.get(dropped).getEpochMs() < epochMs;
+    return events.size() > 0 && events.get(firstPlace()).getEpochMs() < epochMs;
   }
 
   public long lastEpochMs() {
-    return events.isEmpty() ? 0 : events.getLast().getEpochMs();
+    return events.size() == 0 ? 0 : events.get(count.get()).getEpochMs();
   }
 
   /**
@@ -55,24 +73,27 @@ public final class EventHistory {
    */
   public @Nullable List<EventRecord> after(long index, int most) {
     long before = countUpTo(index);
-    long newer = Math.max(0, count - before);
-    if (newer > events.size() - dropped || indexOf(before) != index) {
+    long newer = Math.max(0, count.get() - before);
+    if (newer > events.size() || indexOf(before) != index) {
       return null;
     }
-    int from = events.size() - (int) newer;
-    return IntStream.range(0, (int) Math.min(newer, most))
-        .mapToObj(i -> events.get(from + i).toBuilder().setIndex(indexOf(before + i + 1)).build())
+    return LongStream.rangeClosed(before + 1, before + Math.min(newer, most))
+        .mapToObj(place -> events.get(place).toBuilder().setIndex(indexOf(place)).build())
         .toList();
   }
 
   private long indexOf(long place) {
-    Map.Entry<Long, Long> era = offsets.lowerEntry(place);
-    return era == null ? place : place + era.getValue();
+    for (Map.Entry<Long, Long> era : offsets.asMap().entrySet()) {
+      if (era.getKey() < place) {
+        return place + era.getValue();
+      }
+    }
+    return place;
   }
 
   /** The place that the index has, if it is one of this history's. */
   private long countUpTo(long index) {
-    return offsets.descendingMap().entrySet().stream()
+    return offsets.asMap().entrySet().stream()
         .filter(era -> index > era.getKey() + era.getValue())
         .mapToLong(era -> index - era.getValue())
         .findFirst()
@@ -81,17 +102,17 @@ public final class EventHistory {
 
   /** The next event's index follows this one. */
   public void skipTo(long index) {
-    offsets.put(count, index - count);
+    offsets.put(count.get(), index - count.get());
   }
 
   /** The VMs whose block has been announced and has not ended. */
   public Set<String> blocked() {
-    return Collections.unmodifiableSet(blocks.keySet());
+    return blocks.keys();
   }
 
   /** The racks that have been announced as safe and not withdrawn. */
   public Set<String> safeRacks() {
-    return Collections.unmodifiableSet(safeRacks.keySet());
+    return safeRacks.keys();
   }
 
   /** The events that announced those. */
@@ -102,14 +123,11 @@ public final class EventHistory {
   }
 
   public void add(EventRecord event, int vms) {
-    events.add(event);
-    count++;
+    count.set(count.get() + 1);
+    events.put(count.get(), event);
     note(event);
-    int kept = Math.min(MOST_KEPT, LEAST_KEPT + KEPT_A_VM * vms);
-    dropped = Math.max(dropped, events.size() - kept);
-    if (dropped > kept / 4) {
-      events.subList(0, dropped).clear();
-      dropped = 0;
+    while (events.size() > Math.min(MOST_KEPT, LEAST_KEPT + KEPT_A_VM * vms)) {
+      events.remove(firstPlace());
     }
   }
 
@@ -125,18 +143,18 @@ public final class EventHistory {
 
   public EventState save() {
     return EventState.newBuilder()
-        .setLastIndex(count)
-        .putAllOffsets(offsets)
-        .addAllLatest(events.subList(dropped, events.size()))
+        .setLastIndex(count.get())
+        .putAllOffsets(offsets.asMap())
+        .addAllLatest(events.values())
         .addAllStanding(standing())
         .build();
   }
 
   public void restore(EventState saved) {
 
-    count = saved.getLastIndex();
-    offsets.putAll(saved.getOffsetsMap());
-    events.addAll(saved.getLatestList());
+    count.set(saved.getLastIndex());
+    saved.getOffsetsMap().forEach(offsets::put);
+    saved.getLatestList().reversed().forEach(event -> events.put(firstPlace() - 1, event));
     saved.getStandingList().forEach(this::note);
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
+import waves.control.proto.FilesRow;
 import waves.control.proto.Inventory;
 import waves.control.proto.InventoryEdit;
 import waves.site.Flow;
@@ -72,12 +73,15 @@ public final class Intake {
     } else if (isOvertaken(entry, files)) {
       return null;
     }
-    InventoryEdit edit = entry.getEdit();
+    return edited(files, inventoryOf(entry.getCommand()), entry.getEdit());
+  }
+
+  /** The inventory that an edit makes of these files, with the fresh rows of {@code inventory}. */
+  static Intake edited(SiteIndex files, Inventory inventory, InventoryEdit edit) {
     Site old = files.site();
     Site part =
         Inventories.decode(
-            inventoryOf(entry.getCommand()),
-            fresh -> new Splice<>(fresh, edit.getVmsList()).appliedTo(old.vms()));
+            inventory, fresh -> new Splice<>(fresh, edit.getVmsList()).appliedTo(old.vms()));
     return new Intake(
         part.withHosts(new Splice<>(part.hosts(), edit.getHostsList()).appliedTo(old.hosts()))
             .withTraffic(
@@ -88,11 +92,21 @@ public final class Intake {
    * The entry for this intake's command. Of a large inventory it has only what these files lack.
    */
   public Entry abridge(Command command, SiteIndex files) {
-    Inventory whole = inventoryOf(command);
     Entry.Builder entry = Entry.newBuilder().setCommand(command);
     if (files.equals(SiteIndex.NONE) || site.vms().size() < LEAST_EDITED_VMS) {
       return entry.build();
     }
+    FilesRow edited = edit(files, site, inventoryOf(command));
+    if (command.hasSurvey()) {
+      entry.getCommandBuilder().setSurvey(edited.getInventory());
+    } else {
+      entry.getCommandBuilder().getEvacuateBuilder().setInventory(edited.getInventory());
+    }
+    return entry.setEdit(edited.getEdit()).build();
+  }
+
+  /** A site, which {@code whole} encodes, as an edit of these files. */
+  static FilesRow edit(SiteIndex files, Site site, Inventory whole) {
     Splice<Host> hosts = Splice.between(files.site().hosts(), site.hosts());
     Splice<Vm> vms = Splice.between(files.site().vms(), site.vms());
     Splice<Flow> flows = Splice.between(files.site().traffic(), site.traffic());
@@ -109,18 +123,13 @@ public final class Intake {
         part.addFlowFrom(whole.getFlowFrom(place))
             .addFlowTo(whole.getFlowTo(place))
             .addFlowBytesPerS(whole.getFlowBytesPerS(place)));
-    if (command.hasSurvey()) {
-      entry.getCommandBuilder().setSurvey(part);
-    } else {
-      entry.getCommandBuilder().getEvacuateBuilder().setInventory(part);
-    }
-    entry
-        .getEditBuilder()
+    FilesRow.Builder row = FilesRow.newBuilder().setInventory(part);
+    row.getEditBuilder()
         .setFilesNumber(files.number())
         .addAllHosts(hosts.runs())
         .addAllVms(vms.runs())
         .addAllFlows(flows.runs());
-    return entry.build();
+    return row.build();
   }
 
   /** Null for a command that brings no inventory. */
@@ -135,6 +144,11 @@ public final class Intake {
   /** Compares ahead of the ledger. If that has other files by then, it compares again. */
   public void compareWith(SiteIndex old) {
     from(old);
+  }
+
+  /** Whether these are the files that it has made of those. */
+  boolean hasMade(SiteIndex next, SiteIndex old) {
+    return difference != null && difference.old().equals(old) && difference.next().equals(next);
   }
 
   public Difference from(SiteIndex old) {

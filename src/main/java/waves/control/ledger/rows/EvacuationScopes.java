@@ -1,21 +1,30 @@
 package waves.control.ledger.rows;
 
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
+import waves.control.proto.TableName;
 import waves.site.Host;
 
 /**
@@ -26,22 +35,47 @@ public final class EvacuationScopes {
   private record Part(String hall, String rack, String host) {}
 
   private final Requests requests;
-  private final Map<Scope, Long> byScope = new HashMap<>();
-  private final Map<Part, Long> latestByPart = new HashMap<>();
+  private final Table<String, Boolean> keptEmpty;
+  private final Cell<Long> openUntilStart;
 
+  /** Why the evacuation alone is paused, or nothing. */
+  public final Cell<String> paused;
+
+  @NotLogged(INDEX)
+  private final Map<Scope, Long> byScope = new HashMap<>();
+
+  /** The requests that name each part. */
+  @NotLogged(INDEX)
+  private final Map<Part, NavigableSet<Long>> byPart = new HashMap<>();
+
+  @NotLogged(LOCAL)
   private final Map<Long, List<String>> emptiedAfter = new HashMap<>();
-  private final SortedSet<String> keptEmpty = new TreeSet<>();
+
+  @NotLogged(LOCAL)
   private final Map<List<String>, List<String>> closedIn = new HashMap<>();
+
+  @NotLogged(LOCAL)
   private @Nullable Set<String> fillable;
 
   /** The files for which {@link #emptiedAfter}, {@link #closedIn} and {@link #fillable} hold. */
+  @NotLogged(LOCAL)
   private @Nullable SiteIndex emptiedIn;
 
-  public String paused = "";
-  private long openUntilStart;
-
-  EvacuationScopes(Requests requests) {
+  EvacuationScopes(Tables tables, Requests requests) {
     this.requests = requests;
+    keptEmpty = tables.logged(TableName.KEPT_EMPTY, new TreeMap<>(), Codec.STRING, Codec.BOOLEAN);
+    openUntilStart = tables.loggedCell(TableName.OPEN_UNTIL_START, 0L, Codec.LONG);
+    paused = tables.loggedCell(TableName.EVACUATION_PAUSED, "", Codec.STRING);
+    keptEmpty.indexedBy((_, _) -> emptiedIn = null);
+    openUntilStart.onChange(() -> emptiedIn = null);
+  }
+
+  /** Whether the entry at hand has changed which hosts are being emptied, or are closed. */
+  public boolean areChanged() {
+    return !keptEmpty.changes().isEmpty()
+        || openUntilStart.isChanged()
+        || requests.changes().stream()
+            .anyMatch(change -> empties(change.old()) || empties(change.next()));
   }
 
   /** The id of the latest drain that empties the host, or 0. */
@@ -54,7 +88,8 @@ public final class EvacuationScopes {
   }
 
   private long latest(String hall, String rack, String host) {
-    return latestByPart.getOrDefault(new Part(hall, rack, host), 0L);
+    NavigableSet<Long> ids = byPart.get(new Part(hall, rack, host));
+    return ids == null ? 0 : ids.last();
   }
 
   /** Where the guests go if all of this hall is being emptied, or else nothing. */
@@ -64,7 +99,7 @@ public final class EvacuationScopes {
 
   /** The same, for the guests of the host drain with this id. */
   List<String> waysOutOf(String hall, long hostDrain) {
-    return hostDrain <= openUntilStart
+    return hostDrain <= openUntilStart()
         ? List.of()
         : requests.get(latest(hall, "", "")).getToHallsList();
   }
@@ -87,7 +122,7 @@ public final class EvacuationScopes {
    * and the racks' states all go by this.
    */
   public boolean closes(Host host) {
-    return isEvacuating(host) || keptEmpty.contains(host.name());
+    return isEvacuating(host) || keptEmpty.has(host.name());
   }
 
   /** Whether it is closed even to a drain that is asked for now. */
@@ -112,7 +147,7 @@ public final class EvacuationScopes {
 
   /** The hosts that are kept empty, and that {@code cordon --undo} would open. */
   public Set<String> reopenable(SiteIndex files) {
-    return keptEmpty.stream()
+    return keptEmpty.keys().stream()
         .filter(name -> files.findHost(name) instanceof Host host && !isEvacuating(host))
         .collect(ImmutableSet.toImmutableSet());
   }
@@ -132,34 +167,32 @@ public final class EvacuationScopes {
 
   /** As in {@link waves.control.proto.RequestedTable}. */
   public Set<String> keptEmpty() {
-    return Collections.unmodifiableSet(keptEmpty);
+    return keptEmpty.keys();
   }
 
   /** As in {@link waves.control.proto.RequestedTable}. */
   public long openUntilStart() {
-    return openUntilStart;
+    return openUntilStart.get();
   }
 
   public boolean isOpenUntilStart() {
-    return openUntilStart != 0;
+    return openUntilStart() != 0;
   }
 
   public void setOpenUntilStart(long lastHostDrain) {
-    openUntilStart = lastHostDrain;
-    emptiedIn = null;
+    openUntilStart.set(lastHostDrain);
   }
 
   /** The caller then has the fleet follow the scopes. */
   public void keepEmpty(Collection<String> hosts) {
-    keptEmpty.addAll(hosts);
-    emptiedIn = null;
+    hosts.forEach(host -> keptEmpty.put(host, true));
   }
 
   /** Undoes {@link #keepEmpty}, and says whether that changed anything. */
   public boolean reopen(Predicate<String> hosts) {
-    boolean changed = keptEmpty.removeIf(hosts);
-    emptiedIn = changed ? null : emptiedIn;
-    return changed;
+    List<String> opened = keptEmpty.keys().stream().filter(hosts).toList();
+    opened.forEach(keptEmpty::remove);
+    return !opened.isEmpty();
   }
 
   private void follow(SiteIndex files) {
@@ -192,20 +225,24 @@ public final class EvacuationScopes {
   void follow(@Nullable Request old, @Nullable Request next) {
     if (old != null && empties(old)) {
       byScope.remove(old.getSubject(), old.getId());
-      parts(old.getSubject()).forEach(part -> latestByPart.remove(part, old.getId()));
+      parts(old.getSubject())
+          .forEach(part ->
+              byPart.computeIfPresent(
+                  part, (_, ids) -> ids.remove(old.getId()) && ids.isEmpty() ? null : ids));
       emptiedIn = null;
     }
     if (next != null && empties(next)) {
-      byScope.merge(next.getSubject(), next.getId(), Math::max);
-      parts(next.getSubject()).forEach(part -> latestByPart.merge(part, next.getId(), Math::max));
+      byScope.put(next.getSubject(), next.getId());
+      parts(next.getSubject())
+          .forEach(part -> byPart.computeIfAbsent(part, _ -> new TreeSet<>()).add(next.getId()));
       emptiedIn = null;
     } else if (next == null && old != null) {
       emptiedAfter.remove(old.getId());
     }
   }
 
-  private static boolean empties(Request request) {
-    return request.getKind() == Request.Kind.EVACUATE && request.hasSubject();
+  private static boolean empties(@Nullable Request request) {
+    return request != null && request.getKind() == Request.Kind.EVACUATE && request.hasSubject();
   }
 
   private static Stream<Part> parts(Scope scope) {
@@ -242,7 +279,7 @@ public final class EvacuationScopes {
   /** No host is to be empty any longer. VMs stay assigned as they are. */
   public void stopEmptying() {
     List.copyOf(byScope.values()).forEach(this::dropScope);
-    openUntilStart = 0;
+    openUntilStart.set(0L);
 
     emptiedIn = null;
   }

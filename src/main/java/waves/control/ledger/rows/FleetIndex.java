@@ -92,7 +92,8 @@ public final class FleetIndex {
         old != null
             && next != null
             && old.observed().equals(next.observed())
-            && old.listed().equals(next.listed());
+            && old.listed().equals(next.listed())
+            && (!next.shutOff() || old.vm().equals(next.vm()));
     if (old != null && !stays) {
       place(old, false);
     }

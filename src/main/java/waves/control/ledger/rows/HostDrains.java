@@ -3,6 +3,8 @@ package waves.control.ledger.rows;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -25,11 +27,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.Demand.Hold;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.AskDrain;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.Request;
 import waves.control.proto.RequestOrBuilder;
 import waves.control.proto.Scope;
+import waves.control.proto.TableName;
 import waves.planner.work.Controls;
 import waves.planner.work.DrainTerms;
 import waves.site.Host;
@@ -68,19 +75,30 @@ public final class HostDrains {
   private final Requests requests;
   private final EvacuationScopes evacuation;
 
+  @NotLogged(INDEX)
   private final NavigableMap<Long, Request> byId = new TreeMap<>();
+
+  @NotLogged(INDEX)
   private final Map<String, Long> byName = new HashMap<>();
+
+  @NotLogged(INDEX)
   private final SetMultimap<String, Long> byOutHost = TreeMultimap.create();
+
+  @NotLogged(INDEX)
   private final Map<String, ProgramRun> runs = new TreeMap<>();
+
+  @NotLogged(LOCAL)
   private @Nullable String filling;
 
   /** The files for which {@link #filling} holds. */
+  @NotLogged(LOCAL)
   private @Nullable SiteIndex fillingIn;
 
   /** Whether the evacuation's start lay ahead at the last entry. */
-  public boolean beforeStart;
+  public final Cell<Boolean> beforeStart;
 
-  public HostDrains(Requests requests, EvacuationScopes evacuation) {
+  HostDrains(Tables tables, Requests requests, EvacuationScopes evacuation) {
+    beforeStart = tables.loggedCell(TableName.BEFORE_START, false, Codec.BOOLEAN);
     this.requests = requests;
     this.evacuation = evacuation;
   }
@@ -298,7 +316,7 @@ public final class HostDrains {
   void follow(@Nullable Request old, @Nullable Request next) {
     if (old != null && !old.getName().isEmpty()) {
       byId.remove(old.getId());
-      byName.remove(old.getName());
+      byName.remove(old.getName(), old.getId());
     }
     if (next != null && !next.getName().isEmpty()) {
       byId.put(next.getId(), next);
@@ -311,7 +329,7 @@ public final class HostDrains {
       was.getOutList().forEach(host -> byOutHost.remove(host, was.getId()));
       now.getOutList().forEach(host -> byOutHost.put(host, now.getId()));
     }
-    was.getRunsList().forEach(run -> runs.remove(run.getHost()));
+    was.getRunsList().forEach(run -> runs.remove(run.getHost(), run));
     now.getRunsList().forEach(run -> runs.put(run.getHost(), run));
     fillingIn = null;
   }

@@ -4,24 +4,37 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.HostKey;
 import waves.control.proto.Settings;
+import waves.control.proto.TableName;
 
 /** The key of each host that has joined. No token can replace it until that host is revoked. */
 public final class HostKeys {
   private static final String AGENT = "agent:";
 
-  public final Map<String, ByteString> digests = new TreeMap<>();
+  private final Table<String, ByteString> digests;
+
+  public HostKeys(Tables tables) {
+    digests = tables.logged(TableName.HOST_KEYS, new TreeMap<>(), Codec.STRING, Codec.BYTES);
+  }
+
+  /** By host. */
+  public Map<String, ByteString> all() {
+    return digests.asMap();
+  }
 
   /** Null for a host that is free to join, and empty for one whose key no entry has told. */
   public @Nullable ByteString of(String host) {
-    return digests.get(host);
+    return digests.find(host);
   }
 
   public void offered(HostKey key, Settings settings) {
     long revokedMs = settings.getRevokedEpochMsOrDefault(AGENT + key.getHost(), Long.MIN_VALUE);
-    if (key.getAdmittedEpochMs() > revokedMs) {
-      digests.putIfAbsent(key.getHost(), key.getKeySha256());
+    if (key.getAdmittedEpochMs() > revokedMs && !digests.has(key.getHost())) {
+      digests.put(key.getHost(), key.getKeySha256());
     }
   }
 

@@ -17,7 +17,7 @@ import waves.site.Host;
  */
 public record OwnMove(
     long request, String hall, String home, String fromHost, long windowsFromEpochMs) {
-  private static final OwnMove NONE = new OwnMove(0, "", "", "", 0);
+  public static final OwnMove NONE = new OwnMove(0, "", "", "", 0);
 
   public static OwnMove of(RequestedVm row, Host host, GroupState group, Requests requests) {
     if (row.hasMove()) {

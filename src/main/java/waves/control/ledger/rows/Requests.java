@@ -1,33 +1,51 @@
 package waves.control.ledger.rows;
 
-import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.PatchCodec;
+import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.Request;
 import waves.control.proto.RequestedVm;
+import waves.control.proto.TableName;
 
-/**
- * The table of all requests, keyed by id. Every change of a row goes through {@link #put} or {@link
- * #remove}, which keep the two indexes over it current.
- */
+/** The table of all requests, keyed by id, with two indexes over it. */
 public final class Requests {
-  private final SortedMap<Long, Request> byId = new TreeMap<>();
-  private final EvacuationScopes scopes = new EvacuationScopes(this);
-  private final HostDrains named = new HostDrains(this, scopes);
+  private final Table<Long, Request> byId;
+  private final Cell<Long> lastId;
+  private final EvacuationScopes scopes;
+  private final HostDrains named;
 
   /** Each request's id, once for every membership that names it. */
+  @NotLogged(INDEX)
   private final Multiset<Long> members = HashMultiset.create();
 
+  @NotLogged(LOCAL)
   private final Set<Long> perhapsUnused = new TreeSet<>();
-  private long lastId;
+
+  public Requests(Tables tables) {
+    var patches = new PatchCodec<>(Request.getDefaultInstance());
+    byId = tables.logged(TableName.REQUESTS, new TreeMap<>(), Codec.LONG, patches);
+    lastId = tables.loggedCell(TableName.LAST_REQUEST_ID, 0L, Codec.LONG);
+    scopes = new EvacuationScopes(tables, this);
+    named = new HostDrains(tables, this, scopes);
+    byId.indexedBy((old, next) -> {
+      scopes.follow(old, next);
+      named.follow(old, next);
+    });
+  }
 
   public EvacuationScopes scopes() {
     return scopes;
@@ -39,42 +57,45 @@ public final class Requests {
 
   /** With id 0, a request that asks for nothing. */
   public Request get(long id) {
-    return id == 0 ? Request.getDefaultInstance() : requireNonNull(byId.get(id));
+    return id == 0 ? Request.getDefaultInstance() : byId.get(id);
   }
 
   /** Oldest first. */
   public Collection<Request> all() {
-    return Collections.unmodifiableCollection(byId.values());
+    return byId.values();
   }
 
   public long lastId() {
-    return lastId;
+    return lastId.get();
+  }
+
+  /** What the entry at hand has changed. */
+  public List<RowChange<Long, Request>> changes() {
+    return byId.changes();
   }
 
   /** Stores a new request under the next id. */
   public Request open(Request.Builder asked) {
-    Request opened = asked.setId(lastId + 1).build();
+    Request opened = asked.setId(lastId() + 1).build();
     put(opened);
     return opened;
   }
 
   public void restore(List<Request> requests, long lastGiven) {
     requests.forEach(this::put);
-    lastId = lastGiven;
+    lastId.set(lastGiven);
   }
 
   void put(Request next) {
-    Request old = byId.put(next.getId(), next);
-    lastId = Math.max(lastId, next.getId());
+    byId.put(next.getId(), next);
+    if (next.getId() > lastId()) {
+      lastId.set(next.getId());
+    }
     perhapsUnused.add(next.getId());
-    scopes.follow(old, next);
-    named.follow(old, next);
   }
 
   void remove(long id) {
-    Request old = byId.remove(id);
-    scopes.follow(old, null);
-    named.follow(old, null);
+    byId.remove(id);
   }
 
   /** Counts the memberships that a VM gains and loses between two of its rows. */
@@ -110,13 +131,18 @@ public final class Requests {
   /** Forgets the requests that have no name, no hosts to empty and no member left. */
   public void dropUnused() {
     for (long id : perhapsUnused) {
-      if (byId.get(id) instanceof Request request
+      if (byId.find(id) instanceof Request request
           && request.getName().isEmpty()
           && !request.hasSubject()
           && !members.contains(id)) {
         remove(id);
       }
     }
+    forgetUnused();
+  }
+
+  /** After changes that no rule has made here, and that need no {@link #dropUnused}. */
+  public void forgetUnused() {
     perhapsUnused.clear();
   }
 }

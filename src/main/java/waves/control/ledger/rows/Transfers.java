@@ -1,19 +1,25 @@
 package waves.control.ledger.rows;
 
-import static java.util.Objects.requireNonNull;
+import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
+import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.Tables;
 import waves.control.proto.DiskTable;
 import waves.control.proto.HostSetAside;
+import waves.control.proto.TableName;
 import waves.control.proto.Transfer;
 
 /**
@@ -21,13 +27,30 @@ import waves.control.proto.Transfer;
  * images that moves have set aside.
  */
 public final class Transfers {
-  private final Map<Long, Transfer> byId = new LinkedHashMap<>();
+  private final Table<Long, Transfer> byId;
+  private final Table<String, HostSetAside> setAside;
+  private final Cell<Long> preparingSinceEpochMs;
+
+  @NotLogged(INDEX)
   private final Map<String, Transfer> liveByVm = new HashMap<>();
+
+  @NotLogged(INDEX)
   private final SetMultimap<String, Long> byHost =
       MultimapBuilder.hashKeys().treeSetValues().build();
-  private final Map<String, HostSetAside> setAside = new TreeMap<>();
+
+  @NotLogged(LOCAL)
   private Map<Long, Transfer> changed = new LinkedHashMap<>();
-  private long preparingSinceEpochMs;
+
+  public Transfers(Tables tables) {
+    byId =
+        tables.logged(
+            TableName.TRANSFERS, new TreeMap<>(), Codec.LONG, Codec.of(Transfer.parser()));
+    setAside =
+        tables.logged(
+            TableName.SET_ASIDE, new TreeMap<>(), Codec.STRING, Codec.of(HostSetAside.parser()));
+    preparingSinceEpochMs = tables.loggedCell(TableName.PREPARING_SINCE, 0L, Codec.LONG);
+    byId.indexedBy(this::follow);
+  }
 
   public static boolean awaits(Transfer transfer, String host) {
     return transfer.getSource().equals(host)
@@ -36,12 +59,12 @@ public final class Transfers {
   }
 
   public @Nullable Transfer find(long id) {
-    return byId.get(id);
+    return byId.find(id);
   }
 
   /** Oldest first. */
   public Collection<Transfer> all() {
-    return Collections.unmodifiableCollection(byId.values());
+    return byId.values();
   }
 
   /** The VM's seed: its one transfer that has not ended, if it has one. */
@@ -51,9 +74,7 @@ public final class Transfers {
 
   /** The transfers that this host has yet to settle, oldest first. */
   public List<Transfer> awaiting(String host) {
-    return byHost.containsKey(host)
-        ? byHost.get(host).stream().map(id -> requireNonNull(byId.get(id))).toList()
-        : List.of();
+    return byHost.containsKey(host) ? byHost.get(host).stream().map(byId::get).toList() : List.of();
   }
 
   /** Whether the host has yet to settle some transfer of the VM. */
@@ -61,15 +82,11 @@ public final class Transfers {
     return awaiting(host).stream().anyMatch(transfer -> transfer.getVm().equals(vm));
   }
 
-  /** Those that the last entry began or changed, as they are now. */
-  public Collection<Transfer> changed() {
-    return Collections.unmodifiableCollection(changed.values());
-  }
-
-  public void forgetChanges() {
-    if (!changed.isEmpty()) {
-      changed = new LinkedHashMap<>();
-    }
+  /** Those that the rules have begun or changed since this was last asked, as they are now. */
+  public List<Transfer> takeChanged() {
+    List<Transfer> taken = List.copyOf(changed.values());
+    changed = taken.isEmpty() ? changed : new LinkedHashMap<>();
+    return taken;
   }
 
   /** By VM, for any thread. */
@@ -83,57 +100,64 @@ public final class Transfers {
 
   /** By host. */
   public Collection<HostSetAside> setAside() {
-    return Collections.unmodifiableCollection(setAside.values());
+    return setAside.values();
   }
 
   public HostSetAside setAsideOn(String host) {
-    return setAside.getOrDefault(host, HostSetAside.getDefaultInstance());
+    return setAside.asMap().getOrDefault(host, HostSetAside.getDefaultInstance());
   }
 
   /** Whether the evacuation's disks are to be seeded before their VMs are due. */
   public boolean isPreparing() {
-    return preparingSinceEpochMs != 0;
+    return preparingSinceEpochMs.get() != 0;
   }
 
   public long preparingSinceEpochMs() {
-    return preparingSinceEpochMs;
+    return preparingSinceEpochMs.get();
   }
 
   public void setPreparingSince(long epochMs) {
-    preparingSinceEpochMs = epochMs;
+    preparingSinceEpochMs.set(epochMs);
   }
 
+  /** A transfer that both its hosts have settled leaves the table. */
   public void put(Transfer transfer) {
-    long id = transfer.getId();
-    changed.put(id, transfer);
-    FleetIndex.list(byHost.get(transfer.getSource()), id, !transfer.getSourceSettled());
-    FleetIndex.list(byHost.get(transfer.getDestination()), id, !transfer.getDestinationSettled());
-    byId.compute(
-        id,
-        (_, _) ->
-            transfer.getSourceSettled() && transfer.getDestinationSettled() ? null : transfer);
-    if (transfer.getEnded()) {
-      liveByVm.computeIfPresent(transfer.getVm(), (_, live) -> live.getId() == id ? null : live);
-    } else {
-      liveByVm.put(transfer.getVm(), transfer);
-    }
+    changed.put(transfer.getId(), transfer);
+    boolean settled = transfer.getSourceSettled() && transfer.getDestinationSettled();
+    byId.put(transfer.getId(), settled ? null : transfer);
   }
 
   public void put(HostSetAside images) {
-    setAside.compute(images.getHost(), (_, _) -> images.getImagesCount() > 0 ? images : null);
+    setAside.put(images.getHost(), images.getImagesCount() > 0 ? images : null);
+  }
+
+  private void follow(@Nullable Transfer old, @Nullable Transfer next) {
+    if (old != null) {
+      byHost.remove(old.getSource(), old.getId());
+      byHost.remove(old.getDestination(), old.getId());
+      liveByVm.remove(old.getVm(), old);
+    }
+    if (next != null) {
+      FleetIndex.list(byHost.get(next.getSource()), next.getId(), !next.getSourceSettled());
+      FleetIndex.list(
+          byHost.get(next.getDestination()), next.getId(), !next.getDestinationSettled());
+    }
+    if (next != null && !next.getEnded()) {
+      liveByVm.put(next.getVm(), next);
+    }
   }
 
   public DiskTable save() {
     return DiskTable.newBuilder()
         .addAllTransfers(all())
         .addAllSetAside(setAside())
-        .setPreparingSinceEpochMs(preparingSinceEpochMs)
+        .setPreparingSinceEpochMs(preparingSinceEpochMs())
         .build();
   }
 
   public void restore(DiskTable table) {
     table.getTransfersList().forEach(this::put);
     table.getSetAsideList().forEach(this::put);
-    preparingSinceEpochMs = table.getPreparingSinceEpochMs();
+    setPreparingSince(table.getPreparingSinceEpochMs());
   }
 }

@@ -39,7 +39,7 @@ public final class VmTable extends AbstractCollection<VmState> {
   /** A table of these VMs, each of which has an id of its own. */
   public static VmTable of(Collection<VmState> vms) {
     var table = new VmTable();
-    vms.stream().sorted(BY_ID).forEach(table::append);
+    vms.stream().sorted(BY_ID).forEach(table::insert);
     return table;
   }
 
@@ -62,13 +62,21 @@ public final class VmTable extends AbstractCollection<VmState> {
     return Iterators.unmodifiableIterator(Iterables.concat(pages).iterator());
   }
 
-  /** The VM must have the highest id. */
-  public void append(VmState vm) {
-    if (pages.isEmpty() || pages.getLast().size() >= PAGE_VMS) {
+  /** Adds a VM whose id the table lacks. That is the highest, unless a deletion is being undone. */
+  public void insert(VmState vm) {
+    boolean last = pages.isEmpty() || pages.getLast().getLast().id() < vm.id();
+    if (last && (pages.isEmpty() || pages.getLast().size() >= PAGE_VMS)) {
       pages.add(List.of());
     }
-    writable(pages.size() - 1).add(vm);
+    int place = last ? pages.size() - 1 : Math.max(0, pageOf(vm));
+    List<VmState> page = writable(place);
+    page.add(last ? page.size() : -1 - Collections.binarySearch(page, vm, BY_ID), vm);
     size++;
+    if (page.size() > 2 * PAGE_VMS) {
+      List<VmState> upper = page.subList(PAGE_VMS, page.size());
+      pages.add(place + 1, new ArrayList<>(upper));
+      upper.clear();
+    }
   }
 
   /** It takes the place of the record with its id. */

@@ -1,0 +1,247 @@
+package waves.control.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import waves.control.ledger.Ledger.Applied;
+import waves.control.ledger.Rules.Decided;
+import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.tables.Changes;
+import waves.control.proto.Attempt;
+import waves.control.proto.Command;
+import waves.control.proto.Decision;
+import waves.control.proto.Entry;
+import waves.control.proto.Reply;
+import waves.control.proto.Snapshot;
+
+/**
+ * One scheduler's two ledgers. The committed one has what the log has committed, and is the only
+ * one that agents, readers and the leader see. The draft runs ahead of it on the leader, by the
+ * entries that have been decided and have yet to commit.
+ *
+ * <p>The two share their rows. Whichever takes an entry first derives what follows from it, and the
+ * other copies its changes. A follower so keeps its draft current, and can decide once it leads.
+ */
+public final class LedgerReplica {
+  /** A decision that would make an entry larger than this is undone, and its command refused. */
+  public static final int MOST_ENTRY_BYTES = 1 << 30;
+
+  /**
+   * A larger command is held before it is decided. It then holds up no entry behind it in the log,
+   * and a scheduler can read its inventory on another thread.
+   */
+  private static final int MOST_UNHELD_BYTES = 64 << 10;
+
+  /** Runs the rules. Only a test has other rules than {@link Rules#decide}. */
+  interface Decider {
+    Decided decide(Ledger draft, Entry entry, @Nullable Intake intake);
+  }
+
+  /**
+   * A committed entry, and what it did.
+   *
+   * @param entry with its whole command, even if that was held
+   */
+  public record Stored(Entry entry, Applied applied) {}
+
+  private record Held(Entry entry, @Nullable Intake intake) {}
+
+  private record Pending(Entry proposed, Decided decided) {}
+
+  private final Decider rules;
+  private final Ledger committed;
+  private final Ledger draft;
+
+  /** The decisions by which the draft is ahead, oldest first. */
+  private final Deque<Pending> pending = new ArrayDeque<>();
+
+  /** By seq, the commands that the latest leadership has logged and has yet to decide. */
+  private final Map<Long, Held> held = new TreeMap<>();
+
+  private long lastDecision;
+
+  public LedgerReplica() {
+    this(new Ledger(), Rules::decide);
+  }
+
+  public LedgerReplica(Snapshot snapshot) {
+    this(Snapshots.restore(snapshot), Rules::decide);
+    lastDecision = snapshot.getLastDecision();
+    snapshot.getHeldList().forEach(entry -> hold(entry, null));
+  }
+
+  LedgerReplica(Ledger ledger, Decider rules) {
+    this.rules = rules;
+    committed = ledger;
+    draft = ledger.copy();
+  }
+
+  public Ledger committed() {
+    return committed;
+  }
+
+  Ledger draft() {
+    return draft;
+  }
+
+  boolean isDraftAhead() {
+    return !pending.isEmpty();
+  }
+
+  /** The committed state now, for any thread to gather later. */
+  public Supplier<Snapshot> snapshot() {
+    Supplier<Snapshot> begun = Snapshots.begin(committed);
+    long last = lastDecision;
+    List<Entry> commands = held.values().stream().map(Held::entry).toList();
+    return () -> begun.get().toBuilder().setLastDecision(last).addAllHeld(commands).build();
+  }
+
+  /**
+   * Returns what the leader must log for an entry that it proposes. Decisions must commit in the
+   * order in which they are made. So a large command is returned undecided, for other entries to
+   * overtake: once it has committed, {@link #hold} it and then {@link #decideHeld}.
+   */
+  public Entry propose(Entry entry) {
+    boolean isLarge = entry.hasEdit() || entry.getCommand().getSerializedSize() > MOST_UNHELD_BYTES;
+    return isLarge ? entry : decide(entry, null, false);
+  }
+
+  /** Whether a committed entry is a command that is only to be held. */
+  public static boolean isToHold(Entry entry) {
+    return entry.getVersion() == Ledger.FORMAT_VERSION && !entry.hasDecision();
+  }
+
+  /** Keeps a committed command for its decision. The caller may have made its intake already. */
+  public void hold(Entry entry, @Nullable Intake intake) {
+    dropHeldBefore(entry);
+    held.put(entry.getSeq(), new Held(entry, intake));
+  }
+
+  /** A leader that has been replaced decides nothing more, and its commands' senders try again. */
+  private void dropHeldBefore(Entry entry) {
+    held.values().removeIf(one -> one.entry().getLeadership() != entry.getLeadership());
+  }
+
+  /** Returns what the leader must log next for a command of its own that is now held. */
+  public Entry decideHeld(Entry entry) {
+    return decide(entry, requireNonNull(held.get(entry.getSeq())).intake(), true);
+  }
+
+  private Entry decide(Entry entry, @Nullable Intake intake, boolean isHeld) {
+    Decided decided = rules.decide(draft, entry, intake);
+    Entry.Builder logged = entry.toBuilder();
+    if (isHeld) {
+      logged.clearEdit().setCommand(heading(entry.getCommand()));
+    }
+    draft.fleet().filesCodec().expect(decided::intake);
+    logged
+        .getDecisionBuilder()
+        .setNumber(lastDecision + pending.size() + 1)
+        .setOfHeld(isHeld)
+        .addAllAnnounced(
+            decided.applied().attempts().stream().map(Attempt::getId).distinct().toList())
+        .addAllTables(decided.changes().encode());
+    draft.fleet().filesCodec().expect(() -> null);
+    Entry whole = logged.build();
+    pending.add(new Pending(entry, decided));
+    if (whole.getSerializedSize() > MOST_ENTRY_BYTES && entry.getVeto().isEmpty()) {
+      undoLatest();
+      String why = "it would change more than the log can take at once; give it for fewer VMs";
+      return decide(entry.toBuilder().setVeto(why).build(), intake, isHeld);
+    }
+    return whole;
+  }
+
+  /** A command's id, user and kind. */
+  private static Command heading(Command command) {
+    Command.Builder heading =
+        Command.newBuilder().setId(command.getId()).setUser(command.getUser());
+    var body = Command.getDescriptor().findFieldByNumber(command.getBodyCase().getNumber());
+    return (body == null ? heading : heading.setField(body, heading.getField(body))).build();
+  }
+
+  /** Takes a committed decision, in the log's order. No rule runs. */
+  public Stored store(Entry entry) {
+    Ledger.requireFormat(entry.getVersion(), "log entry");
+    Decision decision = entry.getDecision();
+    dropHeldBefore(entry);
+    Held command = decision.getOfHeld() ? held.remove(entry.getSeq()) : new Held(entry, null);
+    if (decision.getNumber() != lastDecision + 1 || command == null) {
+      return skip(entry);
+    }
+    lastDecision++;
+    if (pending.peek() instanceof Pending own
+        && own.proposed().getLeadership() == entry.getLeadership()
+        && own.proposed().getSeq() == entry.getSeq()) {
+      pending.remove();
+      copy(own.decided().changes(), committed);
+      return new Stored(own.proposed(), own.decided().applied());
+    }
+    discardDraft();
+    return new Stored(command.entry(), Applied.elsewhere(storeRows(decision, command), List.of()));
+  }
+
+  /** Returns the attempts that began or changed. */
+  private List<Attempt> storeRows(Decision decision, Held command) {
+    if (decision.getTablesCount() + decision.getAnnouncedCount() == 0) {
+      return List.of();
+    }
+    Fleet fleet = committed.fleet();
+    SiteIndex files = fleet.files();
+    fleet
+        .filesCodec()
+        .expect(
+            () -> command.intake() != null ? command.intake() : Intake.of(command.entry(), files));
+    committed.tables().begin();
+    committed.tables().store(decision.getTablesList());
+    List<Attempt> attempts = committed.attempts().latest(decision.getAnnouncedList());
+    new Derivations(committed).run();
+    fleet.filesCodec().expect(() -> null);
+    committed.forgetNotes();
+    copy(committed.tables().end(), draft);
+    return attempts;
+  }
+
+  /**
+   * The log has lost an entry on which this one rests, which only a bug can cause. Its rows would
+   * mix two histories, so every replica passes over it, and the leader decides afresh from here.
+   */
+  private Stored skip(Entry entry) {
+    discardDraft();
+    var fault =
+        new IllegalStateException(
+            "decision %d does not follow from the log, which ends at decision %d, and was ignored"
+                .formatted(entry.getDecision().getNumber(), lastDecision));
+    Reply reply = entry.hasCommand() ? Reply.getDefaultInstance() : null;
+    return new Stored(entry, new Applied(List.of(), List.of(), reply, List.of(fault)));
+  }
+
+  /**
+   * Undoes the decisions that have not committed. Any that commits later is stored as any other.
+   */
+  public void discardDraft() {
+    while (isDraftAhead()) {
+      undoLatest();
+    }
+  }
+
+  /** Returns what that decision would have done. */
+  Applied undoLatest() {
+    Decided decided = pending.removeLast().decided();
+    decided.changes().undo();
+    draft.forgetNotes();
+    return decided.applied();
+  }
+
+  private static void copy(Changes changes, Ledger to) {
+    changes.copyTo(to.tables());
+    to.forgetNotes();
+  }
+}
