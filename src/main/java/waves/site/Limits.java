@@ -68,10 +68,12 @@ public record Limits(
     return with(streamBytesPerS, maxSplitS, allowStaging, allowed);
   }
 
+  public Limits withStream(double bytesPerS) {
+    return with(bytesPerS, maxSplitS, allowStaging, compression);
+  }
+
   public Limits withStreamAtMost(double bytesPerS) {
-    return bytesPerS < streamBytesPerS
-        ? with(bytesPerS, maxSplitS, allowStaging, compression)
-        : this;
+    return bytesPerS < streamBytesPerS ? withStream(bytesPerS) : this;
   }
 
   private Limits with(double stream, double splitS, boolean staging, boolean compressing) {

@@ -15,6 +15,7 @@ import waves.site.Vm;
 record App(List<Vm> vms, boolean resident) {
   private static final List<Integer> SIZES_GIB =
       List.of(4, 4, 4, 8, 8, 8, 16, 16, 16, 32, 32, 64, 64);
+  private static final double HUGE_CHANCE = 1.0 / 250;
 
   /** Apps that have the recipe's number of VMs to move between them, and then any residents. */
   static List<App> draw(Recipe recipe, Limits limits, Dice dice) {
@@ -54,6 +55,7 @@ record App(List<Vm> vms, boolean resident) {
     List<Vm> vms = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       int gib = dice.pick(SIZES_GIB);
+      gib *= recipe.has(Trait.HUGE_GUESTS) && dice.chance(HUGE_CHANCE) ? 16 : 1;
       vms.add(
           new Vm(
               "vm-%05d".formatted(firstVm + i),

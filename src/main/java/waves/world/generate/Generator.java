@@ -43,7 +43,8 @@ public final class Generator {
     this.dice = new Dice(recipe.seed());
     double rackGbps = recipe.has(Trait.TIGHT_RACKS) ? 20 : 100;
     // Made-up guests have no secrets that compression could leak.
-    this.limits = Limits.usual(rackGbps * GBPS).withCompression(true);
+    Limits usual = Limits.usual(rackGbps * GBPS).withCompression(true);
+    this.limits = recipe.has(Trait.FAST_LINKS) ? usual.withStream(25 * GBPS) : usual;
     this.apps =
         App.draw(recipe, limits, dice.fork()).stream()
             .map(app -> Rules.placed(app, recipe))

@@ -16,6 +16,7 @@ import waves.site.Vm;
 /** A hall that is built host by host as VMs are packed into it, which proves that they fit. */
 final class Hall {
   private static final double CORES = 128;
+  private static final int HOSTS_FOR_EACH_LARGE = 24;
 
   private static final class Bin {
     final Host host;
@@ -119,6 +120,13 @@ final class Hall {
     boolean unlike = recipe.has(Trait.UNLIKE_HOSTS);
     double size = unlike ? dice.pick(List.of(0.5, 1.0, 1.0, 2.0)) : 1;
     double gbps = unlike ? dice.chance(0.03) ? 2.5 : dice.pick(List.of(10, 25, 25, 100)) : 25;
+    if (recipe.has(Trait.FAST_LINKS)) {
+      gbps = dice.pick(List.of(10, 25, 25, 25, 25, 25, 25, 100, 100, 100));
+    }
+    if (recipe.has(Trait.HUGE_GUESTS) && index % HOSTS_FOR_EACH_LARGE == 1) {
+      size = 2048.0 / hostGib;
+      gbps = 100;
+    }
     int rack = index / (recipe.has(Trait.TIGHT_RACKS) ? 16 : 2);
     return new Host(
         "%s-%04d".formatted(letter, index),

@@ -19,8 +19,10 @@ final class Links {
   private Links() {}
 
   static List<Link> draw(Recipe recipe, String from, String to, Dice dice) {
-    double totalGbps = Math.max(40, recipe.vms() * GBPS_PER_VM);
-    double eachGbps = totalGbps > 320 ? 100 : totalGbps >= 80 ? 40 : 20;
+    double speed = recipe.has(Trait.FAST_LINKS) ? 10 : 1;
+    double totalGbps = Math.max(40, speed * recipe.vms() * GBPS_PER_VM);
+    double eachGbps =
+        speed > 1 && totalGbps > 1200 ? 400 : totalGbps > 320 ? 100 : totalGbps >= 80 ? 40 : 20;
     List<Link> links = new ArrayList<>();
     for (double made = 0;
         made < totalGbps - eachGbps / 4;

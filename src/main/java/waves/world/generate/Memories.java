@@ -1,5 +1,6 @@
 package waves.world.generate;
 
+import static waves.site.Units.GBPS;
 import static waves.site.Units.MB;
 
 import java.util.ArrayList;
@@ -47,8 +48,11 @@ final class Memories {
     Site site = hall.site();
     if (recipe.has(Trait.UNLIKE_CORES)) {
       site = site.withHosts(site.hosts().stream().map(host -> withCores(host, coreDice)).toList());
+    } else if (recipe.has(Trait.FAST_LINKS)) {
+      site = site.withHosts(site.hosts().stream().map(h -> withFewCores(h, coreDice)).toList());
     }
     if (!recipe.has(Trait.COMPRESSIBLE)
+        && !recipe.has(Trait.FAST_LINKS)
         && !recipe.has(Trait.STOPS_COMPRESSING)
         && !recipe.has(Trait.CACHED)) {
       return hall.withSite(site);
@@ -74,6 +78,11 @@ final class Memories {
 
   private static Host withCores(Host host, Dice dice) {
     return host.withMigrationCores(dice.chance(0.03) ? 0 : dice.pick(List.of(1, 2, 4, 4, 6, 8)));
+  }
+
+  private static Host withFewCores(Host host, Dice dice) {
+    boolean modern = host.migrationBytesPerS() >= 100 * GBPS;
+    return host.withMigrationCores(dice.pick(modern ? List.of(2, 3, 4) : List.of(1, 1, 1, 2)));
   }
 
   private static GuestMemory varied(GuestMemory kind, double sigma, Dice dice) {

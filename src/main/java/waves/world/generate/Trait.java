@@ -61,6 +61,13 @@ public enum Trait {
    * of those, and shut off a tenth of the others.
    */
   SHUT_OFF,
+  /**
+   * As {@link #COMPRESSIBLE}, on links that are ten times as fast, with streams of 25 Gbps. Hosts
+   * have ports of 10 to 100 Gbps and few cores for compression, so they bind as much as the links.
+   */
+  FAST_LINKS,
+  /** One VM in 250 is sixteen times its usual size, up to 1 TiB, and a few hosts are large. */
+  HUGE_GUESTS,
   /** Tenants fill the links, or nearly, for up to 45 s in every few minutes. */
   RECURRING_DIPS,
   /** A link goes down for up to 20 s, over and over. */
