@@ -33,6 +33,24 @@ Just before 837b57b, by the replay, `write-heavy-real` took 1.0898 with its 5 s 
 Keeping under the peaks has a price. `fast-oscillating` fills the link for half of each second, so nothing moves until that
 ends, and the ratio is 1.975 where the old night's was 0.87.
 
+## Restless tenants behind slow counters
+
+`kestrel-wire` has tenants that wander by about 1.3% of a link every 20 s, and counters that are 5 to 20 s old. It took 1.146, where no schedule beats 1.10.
+Its schedule left 2.56% of the true room unused:
+
+| the link carried | share of the time | share of all room lost |
+| --- | ---: | ---: |
+| under a tenth of its room | 1% | 1.11% |
+| a tenth to nine tenths | 2% | 0.44% |
+| more | 97% | 1.01%, of which 0.55% is the leases' allowance |
+
+A link that reads as full is given up whole, since it hides what tenants want to send. That was held like a peak, for two readings. But the first reading
+after it shows the tenants alone, so it now ends there. That alone gives 1.140, and is as quick to make way as before.
+
+The aim of 1.13 is missed. What is left is the first reading's yield (0.55%), and the 3% of a link and the doubled rise that let a surge show.
+Yielding only a part at first would answer a surge that began late in the span before only after 2.7 periods, and the promise is two. These margins protect
+tenants, so they were not traded for time.
+
 ## A new leader with no counters
 
 It took half of the budget, which once was 116% of the room. Now the log keeps each link's capacity and others' load by the

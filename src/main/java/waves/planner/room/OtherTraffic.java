@@ -68,6 +68,13 @@ final class OtherTraffic {
   private boolean shared;
   private boolean missing;
   private boolean wasFull;
+
+  /**
+   * What migration leaves to others after a long span in which the link was full. It lasts only
+   * until the next reading, which shows what they send when nothing crowds them.
+   */
+  private double yieldedBytesPerS;
+
   private @Nullable Load load;
   private double earlierBytesPerS;
 
@@ -104,7 +111,7 @@ final class OtherTraffic {
 
   /** The rate to leave to others: their peak, and margins for all that is in doubt. */
   double reservedBytesPerS() {
-    return reservation.value();
+    return Math.max(reservation.value(), yieldedBytesPerS);
   }
 
   /** What they take on the ports that still count, while another does not. Otherwise 0. */
@@ -144,6 +151,7 @@ final class OtherTraffic {
     if (migration != null) {
       double other = Math.max(0, reading.totalBytesPerS() - migration);
       if (!missing || other > reservation.value()) {
+        yieldedBytesPerS = 0;
         take(new Load(endS - reading.spanS(), endS, other), other * (1 + reading.errorShare()));
       }
     }
@@ -160,7 +168,7 @@ final class OtherTraffic {
               reading.capacityBytesPerS(),
               load,
               peak.value(),
-              reservation.value());
+              reservedBytesPerS());
     }
   }
 
@@ -219,11 +227,17 @@ final class OtherTraffic {
     boolean full =
         total >= (1 - FULL_WITHIN_SHARE) * capacity
             && total <= (1 + FULL_WITHIN_SHARE + reading.errorShare()) * capacity;
+    yieldedBytesPerS = 0;
     if (full) {
       double halvings = reading.spanS() / HALVING_S;
       // One halving will do at first, where the next reading comes in time to give up the rest.
       halvings = wasFull || reading.spanS() > LONG_SPAN_S ? halvings : Math.min(1, halvings);
-      reserved = Math.max(reserved, capacity - Math.pow(0.5, halvings) * roomBytesPerS);
+      double yielded = capacity - Math.pow(0.5, halvings) * roomBytesPerS;
+      if (reading.spanS() > LONG_SPAN_S) {
+        yieldedBytesPerS = yielded;
+      } else {
+        reserved = Math.max(reserved, yielded);
+      }
     }
     wasFull = full;
     take(new Load(recent.getFirst().fromS, count.endS, Math.max(0, mean)), reserved);

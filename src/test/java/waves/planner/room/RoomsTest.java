@@ -281,6 +281,32 @@ class RoomsTest {
   }
 
   @Test
+  void aLinkThatWasGivenUpAsFullIsUsedAgainAfterOneReadingOfItsTenantsAlone() {
+    int periodS = 10;
+    double rate = 0;
+    double bytes = 0;
+    double total = 0;
+    double shutS = 0;
+    for (int tick = 1; tick < 750; tick++) {
+      double atS = tick / 5.0;
+      cluster.carriedBytes += rate / 5;
+      bytes += Math.min(CAPACITY, (atS <= 60 ? 1500 : 2000) * MB + rate) / 5;
+      if (tick % (5 * periodS) == 0) {
+        total = bytes / periodS;
+        bytes = 0;
+      }
+      rooms.counted(
+          atS < periodS
+              ? LinkReading.pending(LINK, CAPACITY)
+              : new LinkReading(LINK, CAPACITY, total, null, periodS, tick % (5 * periodS) / 5.0),
+          atS);
+      rate = rooms.roomBytesPerS(OUT, atS);
+      shutS += atS > 60 && rate < MB ? 0.2 : 0;
+    }
+    assertThat(shutS).isCloseTo(periodS, within(1.0));
+  }
+
+  @Test
   void itMakesWayWithinThreeSecondsForTenantsThatAFullLinkHides() {
     double rate = 0;
     for (int tick = 0; tick < 300; tick++) {
