@@ -183,6 +183,11 @@ final class LogFeed implements LogListener {
   }
 
   @Override
+  public int agentsHeard() {
+    return agents.count();
+  }
+
+  @Override
   public void foundersAre(List<Long> founders) {
     loop.post(() -> agents.announceFounders(founders));
   }

@@ -18,6 +18,7 @@ final class Elections {
   private final LocalRaft raft;
   private final Guard guard;
   private final PeerHealth peerHealth;
+  private final Vitals vitals;
   private final Tenure tenure;
   private final Intake intake;
   private final LongSupplier appliedIndex;
@@ -29,11 +30,13 @@ final class Elections {
       LocalRaft raft,
       Guard guard,
       PeerHealth peerHealth,
+      Vitals vitals,
       Tenure tenure,
       Intake intake,
       LongSupplier appliedIndex) {
     this.appliedIndex = appliedIndex;
     this.intake = intake;
+    this.vitals = vitals;
     this.tenure = tenure;
     this.self = self;
     this.raft = raft;
@@ -50,12 +53,21 @@ final class Elections {
             report.toBuilder()
                 .setLeadsOrStands(!raft.follows())
                 .setLeaderless(succession.leaderless() && guard.takesPart())
+                .setFitness(vitals.latest())
                 .setEager(
                     mayStand(report)
-                        && !tenure.distrustsDisk()
+                        && !tenure.distrustsItself()
+ && !isClearlyOutdone()
                         && raft.committedIndex() - appliedIndex.getAsLong() <= MOST_UNAPPLIED
                         && raft.syncedIndex() >= report.getLogEnd().getIndex())
                 .build());
+  }
+
+  /** Whether another follower, which may stand, would lead much better than this replica. */
+  private boolean isClearlyOutdone() {
+    return peerHealth.since(PeerHealth.nowMs() - Tenure.CALM_REPORT_AGE_MS).values().stream()
+        .filter(other -> other.getEager() && !other.getLeadsOrStands())
+        .anyMatch(other -> Handover.clearlyOutdoes(other, vitals.latest()));
   }
 
   /** Ratis goes on naming a leader that this replica has given up on. */

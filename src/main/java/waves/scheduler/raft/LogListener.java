@@ -70,6 +70,11 @@ public interface LogListener {
    */
   default void revoked(Revocations committed) {}
 
+  /** How many agents this scheduler hears, for the choice of a leader. This must not block. */
+  default int agentsHeard() {
+    return 0;
+  }
+
   /** The replica has stopped for good, on a full disk for instance. The process should exit. */
   void failed(Throwable cause);
 

@@ -44,6 +44,7 @@ public final class RatisLog implements ReplicatedLog {
   private final LocalRaft raft = new LocalRaft();
   private final Submitter submitter;
   private final PeerHealth peerHealth = new PeerHealth();
+  private final Vitals vitals = new Vitals();
   private final Tenure tenure;
   private final Elections elections;
   private final MarkFile mark;
@@ -85,7 +86,7 @@ public final class RatisLog implements ReplicatedLog {
     this.listener = listener;
     delivery = new Delivery(listener, raft);
     submitter = new Submitter(raft, delivery);
-    tenure = new Tenure(raft, peerHealth, submitter, delivery);
+    tenure = new Tenure(raft, peerHealth, vitals, submitter, delivery);
     var snapshots = new Snapshots(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
     machine =
@@ -98,6 +99,7 @@ public final class RatisLog implements ReplicatedLog {
             raft,
             guard,
             peerHealth,
+            vitals,
             tenure,
             intake,
             () -> machine.getLastAppliedTermIndex().getIndex());
@@ -373,6 +375,8 @@ public final class RatisLog implements ReplicatedLog {
       stall.check(machine.getLastAppliedTermIndex().getIndex(), raft.committedIndex());
       revocations.shutOut();
       peers.follow(guard.members());
+      vitals.tick(
+ raft.logEnd().getIndex(), raft.syncedIndex(), listener.agentsHeard(), PeerHealth.nowMs());
       tenure.review(peers.refusedTerm(), guard.takesPart());
       AppendLinks links = raft.appendLinks();
       links.review(raft, peerHealth);

@@ -1,6 +1,7 @@
 package waves.scheduler.raft;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,11 +13,25 @@ final class Tenure {
   private static final int TICKS_OF_DOUBT = 3;
   private static final long LONGEST_WIND_DOWN_MS = 3_000;
   private static final long HUNG_DISK_MS = 3_000;
-  private static final long DISTRUST_MS = 60_000;
+
+  /** Replicas that are calm poll each other once a second, and those in doubt without pause. */
+  static final long CALM_REPORT_AGE_MS = 1_500;
+
+  private static final long HURRIED_REPORT_AGE_MS = 500;
+
+  /**
+   * A replica that steps down as unfit is passed over for this long, and for twice as long each
+   * time that it happens again soon. So the lead does not go round and round if leading itself is
+   * what makes a replica slow.
+   */
+  private static final long FIRST_DISTRUST_MS = 60_000;
+
+  private static final long LONGEST_DISTRUST_MS = 16 * FIRST_DISTRUST_MS;
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
 
   private final LocalRaft raft;
   private final PeerHealth peerHealth;
+  private final Vitals vitals;
   private final Submitter submitter;
   private final Delivery delivery;
   private long term;
@@ -27,9 +42,21 @@ final class Tenure {
   private CompletableFuture<Boolean> woundDown = new CompletableFuture<>();
   private long syncedIndex;
   private DiskLag lag = new DiskLag();
+  private Handover handover = new Handover();
+
+  /** Why it will step down once its switchovers have ended. */
+  private Optional<String> handingOver = Optional.empty();
+
+  private long distrustMs;
   private volatile long distrustedUntilMs = Long.MIN_VALUE;
 
-  Tenure(LocalRaft raft, PeerHealth peerHealth, Submitter submitter, Delivery delivery) {
+  Tenure(
+      LocalRaft raft,
+      PeerHealth peerHealth,
+      Vitals vitals,
+      Submitter submitter,
+      Delivery delivery) {
+    this.vitals = vitals;
     this.submitter = submitter;
     this.delivery = delivery;
     this.peerHealth = peerHealth;
@@ -37,7 +64,7 @@ final class Tenure {
   }
 
   /**
-   * Steps down if it cannot commit, and stands again if this term has dropped an entry, or a
+   * Steps down if it cannot commit or a follower would do clearly better, and stands again if this term has dropped an entry, or a
    * restarted replica refuses it.
    */
   void review(long refusedTerm, boolean takesPart) {
@@ -51,6 +78,8 @@ final class Tenure {
       sinceMs = PeerHealth.nowMs();
       ticksWithoutSync = 0;
       lag = new DiskLag();
+      handover = new Handover();
+      handingOver = Optional.empty();
       woundDown = new CompletableFuture<>();
       ticksWindingDown = 0;
     }
@@ -60,9 +89,13 @@ final class Tenure {
       } else if (isCutOff()) {
         stepDown("no majority answers");
       } else if (isDiskHung()) {
-        stepDownForDisk("the disk does not answer");
+        stepDownAsUnfit("the disk does not answer");
       } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
-        stepDownForDisk("its disk is slower than the others'");
+        stepDownAsUnfit("its disk is slower than the others'");
+      } else if (isHandingOver()) {
+        if (isWoundDown()) {
+          stepDownAsUnfit(handingOver.orElseThrow());
+        }
       } else if (!renewing && raft.logEnd().getTerm() == term) {
         standAgainIfNeeded(refusedTerm);
       }
@@ -81,13 +114,26 @@ final class Tenure {
     }
   }
 
-  /** A slow disk soon catches up when there is no leader, and would look as good as the others. */
-  boolean distrustsDisk() {
+  /** The decision stands once it is made, since a leader that winds down stops no more guests. */
+  private boolean isHandingOver() {
+    if (handingOver.isEmpty() && raft.hasCommittedInTerm() && !raft.isChangingMembers()) {
+      long nowMs = PeerHealth.nowMs();
+      long ageMs = handover.isOutdone() ? HURRIED_REPORT_AGE_MS : CALM_REPORT_AGE_MS;
+      handingOver = handover.reason(vitals.latest(), peerHealth.since(nowMs - ageMs), nowMs);
+    }
+    return handingOver.isPresent();
+  }
+
+  /** A sick replica soon catches up when there is no leader, and would look as good as the others. */
+  boolean distrustsItself() {
     return PeerHealth.nowMs() < distrustedUntilMs;
   }
 
-  private void stepDownForDisk(String reason) throws IOException {
-    distrustedUntilMs = PeerHealth.nowMs() + DISTRUST_MS;
+  private void stepDownAsUnfit(String reason) throws IOException {
+    long nowMs = PeerHealth.nowMs();
+    boolean again = nowMs < distrustedUntilMs + LONGEST_DISTRUST_MS;
+    distrustMs = again ? Math.min(2 * distrustMs, LONGEST_DISTRUST_MS) : FIRST_DISTRUST_MS;
+    distrustedUntilMs = nowMs + distrustMs;
     stepDown(reason);
   }
 
@@ -114,7 +160,9 @@ final class Tenure {
 
   /** Whether it wants fresh news of the others. */
   boolean doubts() {
-    return raft.leads() && !raft.isMajorityWith(raft.followersHeardWithin(2 * Succession.DOUBT_MS));
+    return raft.leads()
+        && (handover.isOutdone()
+            || !raft.isMajorityWith(raft.followersHeardWithin(2 * Succession.DOUBT_MS)));
   }
 
   /**

@@ -22,6 +22,13 @@ final class Journal implements LogListener {
   private long woundDownTerm;
   private volatile Revocations revoked = Revocations.NONE;
 
+  volatile int agents;
+
+  @Override
+  public int agentsHeard() {
+    return agents;
+  }
+
   static String describe(byte[] entry) {
     return entry.length > 100
         ? Hashing.sha256().hashBytes(entry).toString()

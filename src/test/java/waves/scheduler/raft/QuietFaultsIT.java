@@ -39,6 +39,22 @@ class QuietFaultsIT {
   }
 
   @Test
+  void theLeadPassesToTheOnlyReplicaThatHearsAllTheAgents() throws IOException {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      cluster.write(5);
+      cluster.awaitAgreement();
+      // Of two equal followers the lower id would stand first.
+      String fittest = cluster.followers().getLast();
+
+      cluster.journal(fittest).agents = 10;
+
+      await().until(() -> cluster.leader().equals(fittest));
+      cluster.write(5);
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
   void aFollowerWhoseAppendsAloneAreSwallowedIsDialledAgain() throws IOException {
     try (Cluster cluster = Cluster.started(root, 3)) {
       Relay path = cluster.network.relay(cluster.leader(), cluster.followers().getFirst());

@@ -1,0 +1,100 @@
+package waves.scheduler.raft;
+
+import java.util.Map;
+import java.util.Optional;
+import waves.scheduler.raft.wire.Fitness;
+import waves.scheduler.raft.wire.Report;
+
+/**
+ * Decides when a leader that still works should make way for a follower that would work clearly
+ * better. No promise rests on this: it only saves time. It has no I/O, and serves one term.
+ */
+final class Handover {
+  /** So many stalls in half a minute keep guests from switching over. */
+  private static final int HABITUAL_STALLS = 3;
+
+  /** A replica that waits for a CPU for this share of the time makes every commit late. */
+  private static final double STARVED_SHARE = 1.0 / 3;
+
+  /** A follower is clearly better only if it suffers no more than this share of the same trouble. */
+  private static final double CLEARLY_LESS = 0.4;
+
+  /** Agents that connect or leave are seen by each replica at a slightly different time. */
+  private static final long SETTLING_MS = 1_000;
+
+  /** A handover costs about a second of the links' time, so a few missing agents are waited for. */
+  private static final double MANY_AGENTS_SHARE = 0.1;
+
+  private static final long FEW_AGENTS_MS = 30_000;
+
+  private long outdoneSinceMs = Long.MAX_VALUE;
+
+  /**
+   * Called at every tick of a leader. Returns why it should step down now, if it should.
+   *
+   * @param followers the fresh reports of the others, by id
+   */
+  Optional<String> reason(Fitness own, Map<String, Report> followers, long nowMs) {
+    var better =
+        followers.entrySet().stream().filter(each -> outdoes(each.getValue(), own)).toList();
+    outdoneSinceMs = better.isEmpty() ? Long.MAX_VALUE : Math.min(outdoneSinceMs, nowMs);
+    // A follower that is not eager is still replaying, may not stand, or has lately stepped down.
+    return better.stream()
+        .filter(each -> each.getValue().getEager())
+        .filter(each -> nowMs - outdoneSinceMs >= patienceMs(each.getValue().getFitness(), own))
+        .findFirst()
+        .map(each -> describe(each.getKey(), each.getValue().getFitness(), own));
+  }
+
+  /** Whether some follower seemed fitter at the last tick, so that fresh reports are wanted. */
+  boolean isOutdone() {
+    return outdoneSinceMs != Long.MAX_VALUE;
+  }
+
+  /** Whether the other replica is so much fitter that it should stand for election first. */
+  static boolean clearlyOutdoes(Report other, Fitness own) {
+    return outdoes(other, own) && patienceMs(other.getFitness(), own) == SETTLING_MS;
+  }
+
+  /** Whether the other replica is fitter in one way, and not clearly less fit in any. */
+  private static boolean outdoes(Report other, Fitness own) {
+    Fitness its = other.getFitness();
+    return other.hasFitness()
+        && (its.getAgents() > own.getAgents() || isSicker(own, its))
+        && !isSicker(its, own)
+        && !lacksManyAgents(its, own);
+  }
+
+  private static long patienceMs(Fitness better, Fitness own) {
+    return isSicker(own, better) || lacksManyAgents(own, better) ? SETTLING_MS : FEW_AGENTS_MS;
+  }
+
+  private static boolean isSicker(Fitness one, Fitness other) {
+    return stallsMore(one, other) || starvesMore(one, other);
+  }
+
+  private static boolean stallsMore(Fitness one, Fitness other) {
+    return one.getDiskStalls() >= HABITUAL_STALLS
+        && other.getDiskStalls() <= CLEARLY_LESS * one.getDiskStalls();
+  }
+
+  private static boolean starvesMore(Fitness one, Fitness other) {
+    return one.getStarvedShare() >= STARVED_SHARE
+        && other.getStarvedShare() <= CLEARLY_LESS * one.getStarvedShare();
+  }
+
+  private static boolean lacksManyAgents(Fitness one, Fitness other) {
+    return one.getAgents() < (1 - MANY_AGENTS_SHARE) * other.getAgents();
+  }
+
+  private static String describe(String id, Fitness better, Fitness own) {
+    if (stallsMore(own, better)) {
+      return "its disk has stalled %d times in %d s, and that of %s %d times"
+          .formatted(own.getDiskStalls(), Vitals.STALLS_KEPT_MS / 1_000, id, better.getDiskStalls());
+    } else if (starvesMore(own, better)) {
+      return "it waits for a CPU %.0f%% of the time, and %s %.0f%%"
+          .formatted(100 * own.getStarvedShare(), id, 100 * better.getStarvedShare());
+    }
+    return "it hears %d agents, and %s hears %d".formatted(own.getAgents(), id, better.getAgents());
+  }
+}

@@ -1,0 +1,65 @@
+package waves.scheduler.raft;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import waves.scheduler.raft.wire.Fitness;
+
+/**
+ * Measures how well this replica could lead. Leaders and followers measure the same things in the
+ * same way, so that their figures can be compared. It has no I/O.
+ */
+final class Vitals {
+  /** A sync that takes this long would use up most of a usual downtime limit. */
+  static final long STALL_MS = 100;
+
+  static final long STALLS_KEPT_MS = 30_000;
+
+  /** The CPU is judged over so many ticks, which take two seconds on an idle machine. */
+  private static final int TICKS_KEPT = 40;
+
+  /** One tick counts as no later than this, so that a single long pause is not taken for a habit. */
+  private static final long MOST_LATE_MS = 2 * Tenure.TICK_MS;
+
+  private final Deque<Long> stallsAtMs = new ArrayDeque<>();
+  private final long[] lateMs = new long[TICKS_KEPT];
+  private int ticks;
+  private long tickedMs = Long.MAX_VALUE;
+
+  /** The log's end at the tick that first found it unsynced, or -1 while all of it is synced. */
+  private long awaitedIndex = -1;
+
+  private long awaitedMs;
+  private volatile Fitness latest = Fitness.getDefaultInstance();
+
+  /** Called at every tick, from one thread. */
+  void tick(long logEndIndex, long syncedIndex, int agents, long nowMs) {
+    long late = tickedMs > nowMs ? 0 : nowMs - tickedMs - Tenure.TICK_MS;
+    lateMs[ticks++ % TICKS_KEPT] = Math.clamp(late, 0, MOST_LATE_MS);
+    tickedMs = nowMs;
+    watchDisk(logEndIndex, syncedIndex, nowMs);
+    long allLateMs = Arrays.stream(lateMs).sum();
+    latest =
+        Fitness.newBuilder()
+            .setAgents(agents)
+            .setDiskStalls(stallsAtMs.size())
+            .setStarvedShare((double) allLateMs / (allLateMs + TICKS_KEPT * Tenure.TICK_MS))
+            .build();
+  }
+
+  /** Only ticks count as waiting, so that a process that was not running does not blame its disk. */
+  private void watchDisk(long logEndIndex, long syncedIndex, long nowMs) {
+    if (syncedIndex >= Math.min(awaitedIndex, logEndIndex)) {
+      awaitedIndex = syncedIndex < logEndIndex ? logEndIndex : -1;
+      awaitedMs = 0;
+    } else if ((awaitedMs += Tenure.TICK_MS) == STALL_MS) {
+      stallsAtMs.add(nowMs);
+    }
+    stallsAtMs.removeIf(atMs -> nowMs - atMs > STALLS_KEPT_MS);
+  }
+
+  /** Any thread may read it. */
+  Fitness latest() {
+    return latest;
+  }
+}

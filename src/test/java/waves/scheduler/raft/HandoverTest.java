@@ -1,0 +1,110 @@
+package waves.scheduler.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+import waves.scheduler.raft.wire.Report;
+
+/** A leader and a follower on made-up machines, each measured by its own {@link Vitals}. */
+class HandoverTest {
+  private static final long NEVER = -1;
+  private static final LongPredicate ALWAYS = _ -> true;
+
+  /** When a machine has a CPU, when its disk syncs, and how many agents it hears. */
+  private record Host(LongPredicate runs, LongPredicate syncs, int agents) {}
+
+  private record Outcome(long atMs, String reason) {}
+
+  private static final Host SOUND = new Host(ALWAYS, ALWAYS, 100);
+  private static final Host HICCUPING = new Host(ALWAYS, ms -> ms % 8_000 >= 300, 100);
+  private static final Host STARVED = new Host(ms -> ms % 100 < 10, ALWAYS, 100);
+
+  @Test
+  void aLeaderWhoseDiskKeepsStallingMakesWayAfterTheThirdStall() {
+    Outcome outcome = play(HICCUPING, SOUND, true);
+
+    assertThat(outcome.atMs).isBetween(16_000L, 18_000L);
+    assertThat(outcome.reason).isEqualTo("its disk has stalled 3 times in 30 s, and that of s2 0 times");
+  }
+
+  @Test
+  void aLeaderWithATenthOfACpuMakesWayWithinSeconds() {
+    Outcome outcome = play(STARVED, SOUND, true);
+
+    assertThat(outcome.atMs).isBetween(1_000L, 4_000L);
+    assertThat(outcome.reason).startsWith("it waits for a CPU");
+  }
+
+  @Test
+  void manyMissingAgentsCountSoonerThanOne() {
+    assertThat(play(new Host(ALWAYS, ALWAYS, 50), SOUND, true))
+        .isEqualTo(new Outcome(1_000, "it hears 50 agents, and s2 hears 100"));
+    assertThat(play(new Host(ALWAYS, ALWAYS, 99), SOUND, true).atMs).isEqualTo(30_000);
+  }
+
+  @Test
+  void aLeaderStaysWhereTheFollowerIsNoBetter() {
+    assertThat(play(SOUND, SOUND, true).atMs).isEqualTo(NEVER);
+    assertThat(play(HICCUPING, HICCUPING, true).atMs).isEqualTo(NEVER);
+    assertThat(play(STARVED, STARVED, true).atMs).isEqualTo(NEVER);
+    assertThat(play(HICCUPING, STARVED, true).atMs).isEqualTo(NEVER);
+    assertThat(play(HICCUPING, new Host(ALWAYS, ALWAYS, 50), true).atMs).isEqualTo(NEVER);
+  }
+
+  @Test
+  void aLeaderStaysThroughOneLongPauseOrOneLongSync() {
+    LongPredicate butOnce = ms -> ms < 5_000 || ms > 7_000;
+
+    assertThat(play(new Host(butOnce, butOnce, 100), SOUND, true).atMs).isEqualTo(NEVER);
+    assertThat(play(new Host(ALWAYS, butOnce, 100), SOUND, true).atMs).isEqualTo(NEVER);
+  }
+
+  @Test
+  void aLeaderNeverMakesWayForAFollowerThatIsNotReady() {
+    assertThat(play(HICCUPING, SOUND, false).atMs).isEqualTo(NEVER);
+  }
+
+  /** One replica. The log gains an entry in each millisecond. */
+  private static final class Replica {
+    final Host host;
+    final Vitals vitals = new Vitals();
+    long syncedIndex;
+    long dueMs;
+
+    Replica(Host host) {
+      this.host = host;
+    }
+
+    boolean ticks(long nowMs) {
+      syncedIndex = host.syncs.test(nowMs) ? nowMs : syncedIndex;
+      if (nowMs < dueMs || !host.runs.test(nowMs)) {
+        return false;
+      }
+      dueMs = nowMs + Tenure.TICK_MS;
+      vitals.tick(nowMs + 1, syncedIndex, host.agents, nowMs);
+      return true;
+    }
+  }
+
+  private static Outcome play(Host leading, Host following, boolean eager) {
+    var leader = new Replica(leading);
+    var follower = new Replica(following);
+    var handover = new Handover();
+    for (long nowMs = 0; nowMs < 120_000; nowMs++) {
+      follower.ticks(nowMs);
+      if (leader.ticks(nowMs)) {
+        Report report =
+            Report.newBuilder().setEager(eager).setFitness(follower.vitals.latest()).build();
+        Optional<String> reason =
+            handover.reason(leader.vitals.latest(), Map.of("s2", report), nowMs);
+        if (reason.isPresent()) {
+          return new Outcome(nowMs, reason.get());
+        }
+      }
+    }
+    return new Outcome(NEVER, "");
+  }
+}
