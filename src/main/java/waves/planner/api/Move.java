@@ -81,6 +81,11 @@ public interface Move {
   /** Whether it carries less than its lease because its source's cores are busy. */
   boolean shortOfCores();
 
+  /** Whether its destination has lately answered its stream, whatever that host's agent says. */
+  default boolean isStreamAnswered(double nowS) {
+    return false;
+  }
+
   /** Whether a host or the path has gone quiet, so that a rate would be wasted on it. */
   boolean stalled();
 

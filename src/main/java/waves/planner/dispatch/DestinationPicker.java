@@ -135,14 +135,19 @@ final class DestinationPicker {
             && host.migrationBytesPerS() > slow.migrationBytesPerS();
   }
 
-  /** Asks for the admission of the members that are due. */
-  static List<Admission> admit(CommitGroups groups, Books book, ClusterView cluster, double nowS) {
+  /**
+   * Asks for the admission of the members that are due.
+   *
+   * @param avoided the hosts that take a VM only if it is their own, or no other host can
+   */
+  static List<Admission> admit(
+      CommitGroups groups, Books book, ClusterView cluster, Predicate<Host> avoided, double nowS) {
     List<Admission> admissions = new ArrayList<>();
     for (CommitGroup group : groups.all()) {
       for (Migration migration : group.members()) {
         if (group.isActive() && migration.askAdmission(nowS)) {
           String vm = migration.vm().name();
-          Host to = cluster.mayStart(vm) ? destination(migration, book.of(vm), cluster) : null;
+          Host to = cluster.mayStart(vm) ? destination(migration, book.of(vm), cluster, avoided) : null;
           if (to != null) {
             book.pin(vm, to.name());
             migration.route(migration.vm(), to);
@@ -155,15 +160,19 @@ final class DestinationPicker {
   }
 
   private static @Nullable Host destination(
-      Migration migration, Destinations book, ClusterView cluster) {
+      Migration migration, Destinations book, ClusterView cluster, Predicate<Host> avoided) {
     Host planned = planned(migration.vm().name(), book, cluster);
-    if (planned != null && migration.failures() <= 1) {
+    if (planned != null
+        && migration.failures() <= 1
+        && (!avoided.test(planned) || book.isAsPreferred(migration.vm().name()))) {
       return planned;
     } else if (!migration.group().isUrgent()
         && awaitsOwnHost(migration.vm().name(), book, cluster)) {
       return null; // Its group gives up on a member that stays unable.
     }
-    Host other = other(migration.vm().name(), host -> !host.equals(migration.to()), book, cluster);
+    Predicate<Host> another = host -> !host.equals(migration.to());
+    Host other = other(migration.vm().name(), another.and(avoided.negate()), book, cluster);
+    other = other != null || planned != null ? other : other(migration.vm().name(), another, book, cluster);
     return other != null ? other : planned;
   }
 }

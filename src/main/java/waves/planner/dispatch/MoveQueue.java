@@ -112,7 +112,7 @@ final class MoveQueue {
   private static void inherit(QueueEntry entry, QueueEntry old, boolean changed) {
     entry.retries = changed ? old.retries.reprieved() : old.retries;
     entry.failedOn.addAll(old.failedOn);
-    entry.homelessSinceS = changed ? Double.NaN : old.homelessSinceS;
+    entry.homelessSinceS = old.homelessSinceS;
     entry.meanRoom = old.meanRoom;
     entry.struggled = old.struggled;
     entry.noisySinceS = old.noisySinceS;

@@ -71,6 +71,7 @@ public final class WaveDispatcher implements Dispatcher {
   private final RateScheduler rates;
   private final CommitGroups groups;
   private final Windows windows;
+  private final SilentDestinations silentDestinations;
   private final SplitGuard splits;
   private final Launcher launcher;
 
@@ -94,6 +95,7 @@ public final class WaveDispatcher implements Dispatcher {
     sampler = new Sampler(cluster);
     groups = new CommitGroups(cluster, sampler, bandwidth);
     chatter = new ChatterGuards(cluster, rooms, groups::crossings);
+    silentDestinations = new SilentDestinations(cluster, queue);
     windows = new Windows(cluster, queue);
     splits = new SplitGuard(cluster, groups, sampler, bandwidth);
     criticalPaths = new CriticalPaths(cluster, bandwidth, queue, sampler);
@@ -180,7 +182,7 @@ public final class WaveDispatcher implements Dispatcher {
     Replanner.Current current = replanner.current();
     if (mayAdmit && admissionsDue && current != null) {
       admissionsDue = false;
-      directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), cluster, nowS));
+      directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), cluster, host -> silentDestinations.isAvoided(host, nowS), nowS));
     }
     sampler.tick(directives.samples, !moves.isEmpty(), nowS);
     sampler.drainCompressionOrders(directives.compressionSamples);
@@ -275,6 +277,8 @@ public final class WaveDispatcher implements Dispatcher {
     }
     Replanner.Current current = replanner.current();
     if (current != null) {
+      silentDestinations.review(
+          groups.all(), current.book(), member -> isTied(member, current), directives.aborts, nowS);
       criticalPaths.review(groups.all(), nowS);
     }
     rates.share(groups.all(), directives.paces, nowS);
@@ -304,6 +308,17 @@ public final class WaveDispatcher implements Dispatcher {
     }
     admissionsDue = true;
     reviewAtS = nowS + (rates.isAlert() ? CLOSING_REVIEW_S : REVIEW_S);
+  }
+
+  /**
+   * Whether the move goes back to its own host, its disks have been copied to its destination, or a
+   * control plane has booked that.
+   */
+  private boolean isTied(Migration member, Replanner.Current current) {
+    String vm = member.vm().name();
+    return (!member.group().isUrgent() && current.book().of(vm).isAsPreferred(vm))
+        || current.plan().backlog().disks().containsKey(vm)
+        || (queue.of(vm) instanceof QueueEntry entry && launcher.bookings().isBooked(entry));
   }
 
   private static void abortIfAbandoned(CommitGroup group, Directives directives) {

@@ -168,6 +168,12 @@ public final class Destinations {
     return found == null ? null : found.host;
   }
 
+  /** Whether some such host of the hall has room for the VM. Nothing is booked. */
+  public boolean hasRoomFor(String vm, String hall, Predicate<Host> usable) {
+    return moving.get(vm) instanceof Vm mover
+        && hall(hall).stream().anyMatch(each -> usable.test(each.host) && each.fits(mover));
+  }
+
   /** Books a VM that has no destination in that hall, and returns whether it found room. */
   public boolean placeIn(Vm vm, String hall) {
     HostCapacity found = findIn(hall(hall), vm, _ -> true);

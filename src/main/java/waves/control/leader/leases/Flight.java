@@ -23,6 +23,9 @@ import waves.site.Vm;
  * switchover has come. Reports rebuild it after a failover.
  */
 public final class Flight implements Move {
+  /** A stream that was answered so lately has a live host at its far end. */
+  private static final double ANSWERED_S = 3;
+
   public static final double NEVER = Double.POSITIVE_INFINITY;
   private static final double SOURCE_QUIET_S = 4 * Timing.REPORT_S;
   private static final double DESTINATION_QUIET_S = 2.5 * Timing.QUIET_REPORT_S;
@@ -416,6 +419,11 @@ public final class Flight implements Move {
   @Override
   public boolean stalled() {
     return quiet || pathless;
+  }
+
+  @Override
+  public boolean isStreamAnswered(double nowS) {
+    return round() > 0 && nowS - measuredAtS() + reports.progress().getPeerSilentS() < ANSWERED_S;
   }
 
   @Override

@@ -27,9 +27,6 @@ public final class Resolutions {
    */
   private static final double SOURCE_RELISTING_S = 9.5;
 
-  /** A stream that was answered so lately has a live host at its far end. */
-  private static final double ANSWERED_S = 3;
-
   private record Held(Command command, DoubleConsumer submit, long relist, double sinceS) {}
 
   private final Ledger ledger;
@@ -188,9 +185,7 @@ public final class Resolutions {
           .formatted(host);
     }
     return flights.undecided().stream()
-        .filter(flight -> flight.receiver.host.equals(host) && flight.round() > 0)
-        .filter(flight ->
-            nowS - flight.measuredAtS() + flight.reports.progress().getPeerSilentS() < ANSWERED_S)
+        .filter(flight -> flight.receiver.host.equals(host) && flight.isStreamAnswered(nowS))
         .findAny()
         .map(flight ->
             "%s still answers %s, which is sending it a guest; if it has just lost power, repeat this in a few seconds"

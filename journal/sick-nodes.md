@@ -1,0 +1,51 @@
+# Sick leaders and silent destinations
+
+## The problem
+
+A crash costs 2 to 3 s. But in model-run stress tests of 7eb84657, a leader whose disk stalled for 0.3 s every 8 s stopped all switchovers for as long as that lasted.
+So did one that had a tenth of a CPU, or that had lost one hall's agents. Each time two healthy followers watched. A dead destination cost up to 95 s.
+
+## Who leads
+
+| option | why not, or why |
+| --- | --- |
+| The leader steps down when its own commits are slow. | Commits also wait for followers and for the network. If all are slow, the lead circles and each turn costs a second. |
+| Compare the decision threads' delays. | A leader's thread always has more to do than a follower's, so any follower looks better until it leads. |
+| **Every replica measures the same three things, and tells the others in its polls.** | Chosen. Followers sync the same entries, run the same timer, and hear the same agents, so the figures can be compared. |
+
+`Vitals` counts slow syncs, the lateness of the 50 ms tick, and connected agents. `Handover` compares them. The existing `DiskLag` stays, since it answers
+within a second to a disk that is slow all the time, and needs nothing from followers of an older release.
+
+Three traps were met in the design:
+
+- When a rack dies, the leader's count of agents falls at once, while a follower's last report is up to a second old. So a leader that seems outdone polls without pause, and decides only on fresh reports.
+- After the leader steps down, the usual election would pick the lowest id, which may be as sick. A replica that another clearly outdoes now stands last.
+  A difference of one agent does not count there, or an ordinary failover would wait 1.6 s whenever the replica with the longest log lacked one.
+- If leading itself is what starves a replica, each leader would hand over in turn. The time for which it is then passed over doubles, up to 16 minutes.
+
+Ratis's own transfer of leadership was not used, because elections here are started by `Succession` and checked by the restart rule.
+
+One evacuation of 48 stand-in guests on real processes, with the fault held for 60 s. The machine was crowded, and each figure is one run.
+"Idle" is the time from the fault to the last landing in which the links carried nothing new.
+
+| fault | idle s | beyond no fault | at 7eb84657 | longest pause, ms |
+| --- | ---: | ---: | --- | ---: |
+| none | 4.8 | | | 170 |
+| the leader's disk stalls for 0.3 s every 8 s | 4.9 | 0 | all, from the third stall | 150 |
+| the leader hears one hall's agents no more | 8.8 | 4 | all | 120 |
+| the leader has a tenth of a CPU | 3.5 | 0 | all, in most runs | 90 |
+
+The lost agents cost most, because a connection counts as alive until it has been silent for 5 s.
+
+## Silent destinations
+
+An attempt waited 30 s for a silent agent and 45 s for an unanswered stream, whatever it had sent. Each guest that was planned for that host found out by itself.
+And every new plan restarted a queued VM's wait, so commands could keep it waiting for ever.
+
+`SilentDestinations` applies the rule of renting against buying: wait as long as sending the memory again would take, and then go elsewhere. That is never worse than twice the best choice.
+It blames a destination only on evidence: its agent is gone and its stream is unanswered, or its stream is unanswered while another between the same halls gets through.
+
+Two first attempts failed:
+
+- It asked the ledger whether another host could take the VM. The answer is always no while the VM has a live attempt, so the rule never fired. It now asks the plan's books.
+- It ended attempts to a host that had lost the schedulers but still answered its stream. That stream is the evidence by which `resolve --host-off` refuses to take a live host as off, and `DoubtTest` caught the loss.
