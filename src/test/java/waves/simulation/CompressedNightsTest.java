@@ -179,6 +179,23 @@ class CompressedNightsTest {
     assertThat(drill.evacuate().finish().ratio()).isLessThan(0.46);
   }
 
+  /** Each host's one core has time for about one of its four guests. */
+  @Test
+  void scarceCoresAreSpentOnTheGuestsThatShrinkMost() {
+    World world =
+        hall(
+            24,
+            1,
+            vm -> vm.withMemory(8L << 30).on("a" + Integer.parseInt(vm.name().substring(2)) / 4));
+    Map<String, Steps<GuestMemory>> memories = new HashMap<>();
+    for (int i = 0; i < 24; i++) {
+      memories.put("vm" + i, Steps.constant(new GuestMemory(i % 4 == 3 ? 0.1 : 0.8, 250 * MB)));
+    }
+
+    // With the best guests compressed the links carry 0.76 of the memory, and with any, 0.87.
+    assertThat(night(world.withMemories(memories)).linkRatio()).isLessThan(0.83);
+  }
+
   @Test
   void statusCountsOnRawForWhatAHostsCoresCannotCompressInTime() {
     var drill = new Drill(hall(12, 1, vm -> vm.withMemory(4L << 30).on("a0"))).evacuate().pass(3);

@@ -21,13 +21,6 @@ public final class Load {
     }
   }
 
-  /** Adds the amount as it is to each of a move's resources. */
-  public void addEach(Needs needs, double amount) {
-    for (int i = 0; i < needs.size() && amount != 0; i++) {
-      add(needs.resource(i).index(), amount);
-    }
-  }
-
   private void add(int index, double amount) {
     if (table != null) {
       table = DoubleArrays.grow(table, index + 1);

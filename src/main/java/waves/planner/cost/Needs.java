@@ -126,6 +126,25 @@ public final class Needs {
     return compression.packed();
   }
 
+  /** The cores that compress this move, which must be a compressed one. */
+  public Resource sourceCores() {
+    return resources[sourceCoresAt()];
+  }
+
+  /** What all of those cores together put on the wire in a second. */
+  public double sourceCoresPerS() {
+    return sourceCores().perS() / costs[sourceCoresAt()];
+  }
+
+  /** The source's cores are always listed before the destination's. */
+  private int sourceCoresAt() {
+    int at = 0;
+    while (resources[at].kind() != Resource.Kind.CORES) {
+      at++;
+    }
+    return at;
+  }
+
   /** What one core of its destination takes off the wire in a second. */
   public double unpackedPerCore() {
     return Compression.UNPACK_SPEEDUP * compression.packed() * compression.coreBytesPerS();

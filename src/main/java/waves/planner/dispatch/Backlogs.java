@@ -1,7 +1,6 @@
 package waves.planner.dispatch;
 
-import java.util.Comparator;
-import java.util.List;
+import java.util.Map;
 import waves.planner.cost.Load;
 import waves.planner.cost.Needs;
 import waves.planner.cost.Resource;
@@ -15,8 +14,15 @@ final class Backlogs {
    */
   private static final double NARROW_SLIP = 1.3;
 
+  /**
+   * A guest goes uncompressed while at least this share of what it has left should. That share then
+   * falls, so a guest that only partly fits its source's cores alternates between the two.
+   */
+  private static final double RAW_FROM = 0.5;
+
   private Resources resources = new Resources();
   private Load left = new Load();
+  private Map<String, Double> rawShares = Map.of();
 
   /** A port that needs this long has no rate to waste. */
   private double criticalS = Double.POSITIVE_INFINITY;
@@ -64,6 +70,11 @@ final class Backlogs {
     return portsBusyFor(ports, criticalS) > 0;
   }
 
+  /** Whether the move is compressed by cores that have work for all the time that is left. */
+  boolean hasScarceCores(Needs ports) {
+    return ports.isCompressed() && left.seconds(ports.sourceCores()) >= criticalS;
+  }
+
   boolean hasCriticalHost(Needs ports) {
     return hostsBusyFor(ports, criticalS) > 0;
   }
@@ -89,26 +100,18 @@ final class Backlogs {
     return left.longestS(ports, Kind.RACK);
   }
 
-  /**
-   * What goes on top of these bytes, since cores that need longer than the links leave the rest of
-   * their work raw.
-   */
-  double rawBytes(Load count, Load saved, double bytes, double roomBytesPerS) {
-    List<Resource> behind =
-        resources.all().stream()
-            .filter(
-                each -> each.kind() == Kind.CORES && count.seconds(each) > bytes / roomBytesPerS)
-            .sorted(Comparator.comparingDouble(each -> -count.seconds(each)))
-            .toList();
-    double all = bytes;
-    double bytesPerS = roomBytesPerS;
-    for (Resource cores : behind) {
-      if (count.seconds(cores) > all / bytesPerS) {
-        all += saved.of(cores);
-        bytesPerS += saved.of(cores) / count.seconds(cores);
-      }
-    }
-    return roomBytesPerS * (all / bytesPerS) - bytes;
+  /** Puts a choice of {@link RawShares} in force. */
+  void sendRaw(Map<String, Double> sharesByVm) {
+    rawShares = sharesByVm;
+  }
+
+  double rawShare(String vm) {
+    return rawShares.getOrDefault(vm, 0.0);
+  }
+
+  /** Whether the VM should leave its source's cores to guests that gain more by them. */
+  boolean goesRaw(String vm) {
+    return rawShare(vm) >= RAW_FROM;
   }
 
   double busiestRackS() {

@@ -19,7 +19,9 @@ import waves.planner.cost.CostModel;
 import waves.planner.cost.Load;
 import waves.planner.cost.Needs;
 import waves.planner.cost.StartRule;
+import waves.planner.dispatch.RawShares.Work;
 import waves.planner.links.LinkRates;
+import waves.planner.model.Compression;
 import waves.planner.model.Copy;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.MemoryRate;
@@ -27,6 +29,7 @@ import waves.planner.model.PreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.work.Controls;
 import waves.site.HallPair;
+import waves.site.Host;
 import waves.site.Vm;
 
 /**
@@ -37,6 +40,9 @@ import waves.site.Vm;
 final class CriticalPath {
   private static final double RECOUNT_SHARE = 0.01;
   private static final double LEAST_RECOUNT_S = 0.5;
+
+  /** While samples of compression are still coming in, a small queue is counted this often. */
+  private static final double GUESSED_RECOUNT_S = 3;
 
   /** What would take this share of the rest of the night has no time to lose. */
   private static final double CRITICAL_SHARE = 0.95;
@@ -75,8 +81,7 @@ final class CriticalPath {
     final List<QueueEntry> lengthy = new ArrayList<>();
     final Load load = new Load();
 
-    /** For each resource, the bytes that its moves would add by going raw. */
-    final Load saved = new Load();
+    final RawShares raw = new RawShares();
 
     final Map<HallPair, Double> bytesByPair = new LinkedHashMap<>();
 
@@ -88,8 +93,10 @@ final class CriticalPath {
     @Nullable QueueEntry last;
     double bytes;
     double portS;
-    double rawPortS;
     double hostS;
+
+    /** Some VM was planned before its compression had been sampled. */
+    boolean guessed;
 
     Count(Controls controls) {
       requests = new RequestEnds(request -> controls.termsOf(request).priority());
@@ -116,11 +123,10 @@ final class CriticalPath {
   private Set<String> shut = Set.of();
   private double requestsAtS;
   private double countedPortS;
-  private double countedRawPortS;
-  private double rawBytes;
   private double countedHostS;
   private double countedRackS;
   private double countedLeftS = Double.POSITIVE_INFINITY;
+  private boolean guessed;
   private double bytes;
   private double atS;
 
@@ -163,8 +169,8 @@ final class CriticalPath {
 
   /** The same for the operator: what cores cannot compress in time will cross raw. */
   double forecastS() {
-    double linksS = (bytes + rawBytes) / usableBytesPerS;
-    double portS = countedRawPortS - (atS - countedAtS);
+    double linksS = bytes / usableBytesPerS;
+    double portS = countedPortS - (atS - countedAtS);
     return Double.isInfinite(leftS) ? leftS : Math.max(uncountedS, Math.max(portS, linksS));
   }
 
@@ -203,22 +209,23 @@ final class CriticalPath {
       leftS = Double.POSITIVE_INFINITY;
       return;
     }
-    if (nowS - countedAtS >= Math.max(LEAST_RECOUNT_S, RECOUNT_SHARE * countedLeftS)) {
+    double recountS = Math.max(LEAST_RECOUNT_S, RECOUNT_SHARE * countedLeftS);
+    if (nowS - countedAtS >= (guessed ? Math.min(recountS, GUESSED_RECOUNT_S) : recountS)) {
       Count count = counting != null ? counting : begin(groups);
       counting = goOn(count) ? null : count;
       if (counting == null) {
         countedAtS = nowS;
         uncountedS = 0;
+        guessed = count.guessed && cluster.inventory().vms().size() <= 2 * LONGEST_AT_ONCE;
         count.lengthy.sort(Comparator.comparingDouble(entry -> -entry.longestS));
         lengthy = count.lengthy;
         bytes = count.bytes;
         countedBytes = count.bytesByPair;
         shut = count.shut;
         usableBytesPerS = mixedBytesPerS();
-        rawBytes = backlogs.rawBytes(count.load, count.saved, bytes, usableBytesPerS);
+        backlogs.sendRaw(count.raw.choose(usableBytesPerS));
         requestsAtS = nowS;
-        countedRequestsS = count.requests.leftS(usableBytesPerS / (1 + rawBytes / (1 + bytes)));
-        countedRawPortS = count.rawPortS;
+        countedRequestsS = count.requests.leftS(usableBytesPerS);
         countedPortS = count.portS;
         countedHostS = count.hostS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
@@ -273,7 +280,9 @@ final class CriticalPath {
               .ifPresent(entry -> count.shut.addAll(entry.requests));
         } else {
           migration.reprice();
-          double portsS = add(count, migration.ports(), migration.toGoBytes());
+          Needs best = migration.compressedPorts();
+          double more = migration.toGoBytes() * best.packed() / migration.ports().packed();
+          double portsS = add(count, work(migration.copy(), best, more, migration.paths()));
           if (queue.of(migration.vm().name()) instanceof QueueEntry entry) {
             count.requests.addUnderWay(
                 entry.requests, migration.toGoBytes(), migration.topBytesPerS(), portsS);
@@ -328,24 +337,30 @@ final class CriticalPath {
     double longestS = 0;
     double portsS = 0;
     double bytesBefore = count.bytes;
+    count.guessed |= !entry.unsampled.isEmpty();
     boolean allWait = entry.waitingAt == cluster.revision();
     entry.waitingAt = cluster.revision();
     for (int i = 0; i < entry.ports.size(); i++) {
-      Needs path = entry.ports.get(i);
-      if (!allWait && !waits(entry.unit.vms().get(i).name())) {
+      Needs path = likelyPorts(entry, i);
+      String name = entry.unit.vms().get(i).name();
+      entry.ports.set(i, backlogs.goesRaw(name) ? path.raw() : path);
+      if (!allWait && !waits(name)) {
         entry.waitingAt = -1;
         continue; // A new plan's entries for these stay in the queue for a while.
       }
       double top = Math.min(path.topPerS(), roomBytesPerS);
       var filled = new MemoryBytes(sampler.emptyPages.filledShare() * entry.memories[i]);
       double more = entry.resendFactor * costs.on(path).encoding().wire(filled).bytes();
-      if (NEAR_END * more / top >= countedLeftS) {
+      var work = new Work(name, path, more, more / path.packed());
+      boolean nearEnd = NEAR_END * more / top >= countedLeftS;
+      if (nearEnd || backlogs.hasScarceCores(path)) {
         Vm vm = entry.unit.vms().get(i);
         Copy copy = Copy.of(vm, sampler.of(vm).writes).inFirstRound(filled, MemoryBytes.NONE);
-        more = costs.on(path).price(copy, new WireRate(top)).wire().bytes();
+        more = nearEnd ? costs.on(path).price(copy, new WireRate(top)).wire().bytes() : more;
+        work = work(copy, path, more, paths);
       }
-      portsS = Math.max(portsS, add(count, path, more));
-      longestS = Math.max(longestS, more / top);
+      portsS = Math.max(portsS, add(count, work));
+      longestS = Math.max(longestS, streamS(work, roomBytesPerS));
     }
     if (roomBytesPerS < usableBytesPerS) {
       portsS =
@@ -364,6 +379,21 @@ final class CriticalPath {
     if (NEAR_END * longestS >= countedLeftS) {
       count.lengthy.add(entry);
     }
+  }
+
+  /**
+   * Sampling a large hall takes a minute, and cores that idled until then would be lost. So a VM
+   * that was planned without a sample counts as its latest sample says, or as the others do.
+   */
+  private Needs likelyPorts(QueueEntry entry, int member) {
+    Vm vm = entry.unit.vms().get(member);
+    return entry.unsampled.get(vm.name()) instanceof Host to
+            && cluster.vm(vm.name()) instanceof Vm now
+            && sampler.likelyCompression(now) instanceof Compression likely
+            && likely.shrinks()
+            && now.host().equals(vm.host())
+        ? bandwidth.ports(cluster.host(now.host()), to, likely)
+        : entry.plannedPorts.get(member);
   }
 
   /**
@@ -387,19 +417,48 @@ final class CriticalPath {
     return !underWay.contains(vm) && cluster.goal(vm) != null;
   }
 
+  /**
+   * A move that is expected to send these bytes. Where its source's cores are scarce, the choice
+   * between its guest and the others there also weighs what a slow copy leaves to be sent again.
+   */
+  private Work work(Copy copy, Needs path, double bytes, PairRoom paths) {
+    String vm = copy.vm().name();
+    if (!backlogs.hasScarceCores(path) || path.refers()) {
+      return new Work(vm, path, bytes, bytes / path.packed());
+    }
+    double packedBytes = paths.costs().price(copy, path, path, paths.now()).wire().bytes();
+    double rawBytes = paths.costs().price(copy, path.raw(), path.raw(), paths.now()).wire().bytes();
+    return new Work(vm, path, packedBytes, rawBytes);
+  }
+
   /** Returns how long its stream or its ports need for it, and for the moves counted before. */
+  private double add(Count count, Work work) {
+    count.raw.add(work);
+    double rawShare = backlogs.rawShare(work.vm());
+    double portsS = streamS(work, Double.POSITIVE_INFINITY);
+    if (rawShare < 1) {
+      portsS = Math.max(portsS, add(count, work.needs(), (1 - rawShare) * work.bytes()));
+    }
+    if (rawShare > 0) {
+      portsS = Math.max(portsS, add(count, work.needs().raw(), rawShare * work.rawBytes()));
+    }
+    count.portS = Math.max(count.portS, portsS);
+    return portsS;
+  }
+
   private static double add(Count count, Needs path, double more) {
     count.bytes += more;
     count.bytesByPair.merge(path.halls(), more, Double::sum);
     count.load.add(path, more);
-
-    count.saved.addEach(path, more / path.packed() - more);
-    double ownS = Math.min(more / path.topPerS(), more / path.packed() / path.raw().topPerS());
-    double rawPortS = Math.max(ownS, count.load.longestS(path.raw()));
-    count.rawPortS = Math.max(count.rawPortS, rawPortS);
-    count.portS = Math.max(count.portS, Math.max(more / path.topPerS(), count.load.longestS(path)));
     count.hostS = Math.max(count.hostS, Backlogs.hostS(count.load, path));
-    return rawPortS;
+    return count.load.longestS(path);
+  }
+
+  /** How long a move takes by itself, with the share that is to cross uncompressed. */
+  private double streamS(Work work, double roomBytesPerS) {
+    double rawShare = backlogs.rawShare(work.vm());
+    return (1 - rawShare) * work.bytes() / Math.min(work.needs().topPerS(), roomBytesPerS)
+        + rawShare * work.rawBytes() / Math.min(work.needs().raw().topPerS(), roomBytesPerS);
   }
 
   /** The units that would end the night late if they waited for their turn. */

@@ -147,7 +147,8 @@ final class DestinationPicker {
       for (Migration migration : group.members()) {
         if (group.isActive() && migration.askAdmission(nowS)) {
           String vm = migration.vm().name();
-          Host to = cluster.mayStart(vm) ? destination(migration, book.of(vm), cluster, avoided) : null;
+          Host to =
+              cluster.mayStart(vm) ? destination(migration, book.of(vm), cluster, avoided) : null;
           if (to != null) {
             book.pin(vm, to.name());
             migration.route(migration.vm(), to);
@@ -172,7 +173,10 @@ final class DestinationPicker {
     }
     Predicate<Host> another = host -> !host.equals(migration.to());
     Host other = other(migration.vm().name(), another.and(avoided.negate()), book, cluster);
-    other = other != null || planned != null ? other : other(migration.vm().name(), another, book, cluster);
+    other =
+        other != null || planned != null
+            ? other
+            : other(migration.vm().name(), another, book, cluster);
     return other != null ? other : planned;
   }
 }

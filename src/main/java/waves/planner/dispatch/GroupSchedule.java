@@ -10,6 +10,7 @@ import waves.planner.cost.Timetable.Layout;
 import waves.planner.cost.Timetable.Step;
 import waves.planner.model.Copy;
 import waves.planner.model.PauseBudget;
+import waves.planner.model.Writes;
 
 /**
  * Times a group's members so that they finish together. A guest's writes cost bytes from the start
@@ -40,6 +41,9 @@ final class GroupSchedule {
 
   /** But no longer than this, since reports come four times a second. */
   private static final double MOST_KEPT_S = 0.2;
+
+  /** A byte that is sent again takes the busy host's time as well as the links'. */
+  private static final double RESEND_WEIGHT = 2;
 
   /** How far the group has come. A member's failure, or a change of room, can take it back. */
   enum Phase {
@@ -119,8 +123,9 @@ final class GroupSchedule {
    * Sets the rate that each member wants.
    *
    * @param hallBytesPerS the rate at which the hall empties
+   * @param hallLeftS how long it should take to empty
    */
-  void advance(double hallBytesPerS, double nowS) {
+  void advance(double hallBytesPerS, double hallLeftS, double nowS) {
     if (group.isLone()) {
       members.getFirst().schedule().runAlone(nowS);
       phase = members.getFirst().isPastRoundOne() ? Phase.CONVERGING : Phase.FIRST_ROUND;
@@ -136,7 +141,7 @@ final class GroupSchedule {
     }
     lay(nowS);
     toGoS = phase == Phase.CONVERGING ? slowestS : layout.timeS();
-    pace(Math.min(hallBytesPerS, flowBytesPerS()), slowestS, nowS);
+    pace(Math.min(hallBytesPerS, flowBytesPerS()), slowestS, hallLeftS, nowS);
     if (phase == Phase.CONVERGING
         && !group.convergence().finalCopy().isShort()
         && allHaveHadRate()) {
@@ -185,7 +190,7 @@ final class GroupSchedule {
     }
   }
 
-  private void pace(double flowBytesPerS, double slowestS, double nowS) {
+  private void pace(double flowBytesPerS, double slowestS, double hallLeftS, double nowS) {
     boolean whole = true;
     boolean through = true;
 
@@ -211,7 +216,10 @@ final class GroupSchedule {
         // One that writes less than its share takes any stream that would be left over.
         boolean cheap =
             member.writesBytesPerS() * flowBytesPerS <= writesBytesPerS * member.topBytesPerS();
-        own.runFirstRound(linkBound && cheap ? 0 : inS, whole || member.failures() > 0);
+        // Slow mates are sent uncompressed once the links idle, so it must not wait for them.
+        double overS = Math.max(0, plannedS - hallLeftS);
+        double dueInS = linkBound && cheap ? 0 : inS - overS;
+        own.runFirstRound(dueInS, feedsBusyHost(member, dueInS), whole || member.failures() > 0);
       } else if (whole) {
         double horizonS =
             linkBound
@@ -228,6 +236,24 @@ final class GroupSchedule {
     }
     phase =
         converging ? Phase.CONVERGING : whole && through ? Phase.CATCHING_UP : Phase.FIRST_ROUND;
+  }
+
+  /**
+   * Whether the member should begin this long before its time, because a host or its cores have no
+   * time to lose. What they can carry meanwhile must outweigh what the guest writes while it then
+   * waits for its mates.
+   */
+  private static boolean feedsBusyHost(Migration member, double earlyS) {
+    if (earlyS <= 0
+        || member.isBegun()
+        || !member.paths().backlogs.hasCriticalHost(member.ports())) {
+      return false;
+    }
+    double ownS = member.toGoS();
+    double worth = member.hasScarceCores() ? 1 / member.ports().packed() - 1 : 1;
+    Writes writes = member.estimator().writes;
+    return worth * member.topBytesPerS() * Math.min(earlyS, ownS)
+        > RESEND_WEIGHT * (writes.dirtyAfter(ownS + earlyS) - writes.dirtyAfter(ownS));
   }
 
   /** How long before its time a member may take spare rate, and save the group what that costs. */

@@ -39,6 +39,9 @@ final class MemberSchedule {
   /** Its time to begin is near. */
   private boolean soon;
 
+  /** It wants rate before its time, so that a host with no time to lose does not idle. */
+  private boolean early;
+
   /** It is past round one, and its time to catch up has come. */
   private boolean catchingUp;
 
@@ -61,6 +64,10 @@ final class MemberSchedule {
 
   double wantedBytesPerS() {
     return wantedBytesPerS;
+  }
+
+  boolean isEarly() {
+    return early && !migration.isBegun();
   }
 
   boolean isSoon() {
@@ -122,14 +129,14 @@ final class MemberSchedule {
    *
    * @param allowed false while the group could not use what it would send
    */
-  void runFirstRound(double dueInS, boolean allowed) {
+  void runFirstRound(double dueInS, boolean mayGoEarly, boolean allowed) {
     catchingUp = false;
+    early = mayGoEarly;
     if (migration.isBegun()) {
       wantedBytesPerS = migration.topBytesPerS();
     } else {
-
-      soon = dueInS <= ADMIT_AHEAD_S;
-      wantedBytesPerS = dueInS <= 0 && allowed ? migration.topBytesPerS() : 0;
+      soon = early || dueInS <= ADMIT_AHEAD_S;
+      wantedBytesPerS = (early || dueInS <= 0) && allowed ? migration.topBytesPerS() : 0;
     }
   }
 

@@ -66,6 +66,12 @@ final class Migration {
   private Needs needs = UNPLACED;
   private boolean heldCompressed = true;
 
+  /** Whether compression is the cheaper way to send the present round, given its guest's writes. */
+  private boolean prefersCompression = true;
+
+  /** Whether its source's cores are better spent on other guests. */
+  private boolean leavesCores;
+
   /** The same for round one, with references if it can have any. */
   private Needs referringPorts = UNPLACED;
 
@@ -148,6 +154,11 @@ final class Migration {
     return refers ? referringPorts : pages();
   }
 
+  /** See {@link Backlogs#hasScarceCores}. */
+  boolean hasScarceCores() {
+    return paths().backlogs.hasScarceCores(ports());
+  }
+
   /** The same for the pages that it sends as they are, as all that its guest writes. */
   private Needs pages() {
     return compressed ? ports : ports.raw();
@@ -155,7 +166,12 @@ final class Migration {
 
   /** The same for catching up. */
   Needs later() {
-    return heldCompressed ? ports : ports.raw();
+    return heldCompressed && !leavesCores ? ports : ports.raw();
+  }
+
+  /** Its hosts and racks if cores and links were plentiful. */
+  Needs compressedPorts() {
+    return refers ? referringPorts : prefersCompression ? ports : ports.raw();
   }
 
   /** Its hosts and racks, and the links. */
@@ -175,6 +191,7 @@ final class Migration {
     to = destination;
     halls = destination == null ? halls : HallPair.of(from, destination);
     compression = known();
+    leavesCores = paths().backlogs.goesRaw(vm.name());
     ports = destination == null ? UNPLACED : bandwidth.ports(from, destination, compression);
     needs = ports.withLinks();
     referringPorts =
@@ -183,7 +200,8 @@ final class Migration {
             : bandwidth.referring(vm.name(), from, destination, compression);
     referringNeeds = referringPorts.refers() ? referringPorts.withLinks() : needs;
     refers &= referringPorts.refers() && !isStopping();
-    compressed = isStopping() ? requireNonNull(move()).pace().compress() : heldCompressed;
+    compressed =
+        isStopping() ? requireNonNull(move()).pace().compress() : heldCompressed && !leavesCores;
   }
 
   private Compression known() {
@@ -218,11 +236,13 @@ final class Migration {
 
   /** One that is to be held raw still compresses round one, if that is cheaper. */
   void chooseEncoding() {
-    compressed =
+    leavesCores = paths().backlogs.goesRaw(vm.name());
+    prefersCompression =
         heldCompressed
             || (ports.isCompressed()
                 && !isPastRoundOne()
                 && paths().costs().first(copy(), ports, later(), room()).isCompressed());
+    compressed = prefersCompression && !leavesCores;
     referred = refers;
     refers = referringPorts.refers() && !isPastRoundOne() && gainsByReferences();
   }

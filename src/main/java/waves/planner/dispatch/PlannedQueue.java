@@ -2,6 +2,7 @@ package waves.planner.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,19 +72,27 @@ final class PlannedQueue {
     var entry = new QueueEntry(unit, plan.requests(unit), priority);
     Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
     entry.urgent = priority > 0 || unit.halls().isLocal() || (goal != null && goal.priority() > 0);
+    ImmutableMap.Builder<String, Host> unsampled = ImmutableMap.builder();
     double packedBytes = 0;
     double pagesBytes = 0;
     for (Vm vm : unit.vms()) {
       Host from = requireNonNull(hosts.get(vm.host()));
       Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
       Needs ports = resources.planned(vm, from, to, plan.backlog());
-      entry.ports.add(ports);
+      entry.plannedPorts.add(ports);
+      if (!ports.isCompressed()
+          && site.mayCompress(vm)
+          && !plan.backlog().compressions().containsKey(vm.name())) {
+        unsampled.put(vm.name(), to);
+      }
       packedBytes += ports.packed() * (double) vm.memoryBytes();
       pagesBytes += ports.pages().packed() * (double) vm.memoryBytes();
     }
+    entry.unsampled = unsampled.buildOrThrow();
     entry.resendFactor =
         Math.max(1, (site.payloadShare() * unit.bytes() + (pagesBytes - packedBytes)) / pagesBytes);
-    entry.ports.replaceAll(ports -> ports.overAllRounds(1 / entry.resendFactor));
+    entry.plannedPorts.replaceAll(ports -> ports.overAllRounds(1 / entry.resendFactor));
+    entry.ports.addAll(entry.plannedPorts);
     return entry;
   }
 

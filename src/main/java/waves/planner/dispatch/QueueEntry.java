@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import waves.planner.cost.Needs;
@@ -11,6 +12,7 @@ import waves.planner.model.WireRate;
 import waves.planner.work.Obstacle;
 import waves.planner.work.Precedence;
 import waves.planner.work.Unit;
+import waves.site.Host;
 
 /** A unit's place in the {@link MoveQueue}, and its record, which outlives plans. */
 final class QueueEntry {
@@ -34,6 +36,12 @@ final class QueueEntry {
   double resendFactor;
 
   /** The hosts and racks on its VMs' ways to their planned destinations. */
+  final List<Needs> plannedPorts = new ArrayList<>();
+
+  /** By VM that was planned before its compression had been sampled, its planned destination. */
+  Map<String, Host> unsampled = Map.of();
+
+  /** The ports by the last count, which knows later samples and the choice of {@link RawShares}. */
   final List<Needs> ports = new ArrayList<>();
 
   /** It waits for no quiet spell: the operator has put it first, or the links would idle. */

@@ -102,6 +102,10 @@ final class RateScheduler {
   private final Vacancies vacancies;
   private final StoreShares stores = new StoreShares();
   private final List<Migration> probing = new ArrayList<>();
+
+  /** What {@link #feedScarceCores} has granted in this round. */
+  private final Map<Migration, Double> fed = new HashMap<>();
+
   private final Map<CommitGroup, Double> finishingSinceS = new HashMap<>();
 
   /** By pair of halls, the place in the plan of its oldest group that has yet to begin. */
@@ -165,11 +169,17 @@ final class RateScheduler {
     giveTrickles();
     boolean first = true;
     Deque<PressingSeed> seeds = new ArrayDeque<>(bandwidth.pressingSeeds());
+    fed.clear();
+    Precedence fedFor = null;
     for (Place place : line) {
       while (seeds.peek() instanceof PressingSeed seed && goesBefore(seed, place.precedence)) {
         bandwidth.serve(seeds.remove());
       }
       vacancies.nextIs(place.group, place.precedence);
+      if (place.priority.compareTo(Priority.DUE) > 0 && !place.precedence.equals(fedFor)) {
+        fedFor = place.precedence;
+        feedScarceCores(place.precedence);
+      }
       boolean yields = place.priority == Priority.PARKED;
       place.group.convergence().served(serve(place.group) || (first && !yields));
       first = false;
@@ -214,6 +224,35 @@ final class RateScheduler {
     }
   }
 
+  /**
+   * Serves the moves whose source's cores are scarce before the others of the same precedence. A
+   * second that such a core idles is lost for good, and the links then carry that memory
+   * uncompressed. These moves take little of the links, so the others lose little by waiting.
+   */
+  private void feedScarceCores(Precedence precedence) {
+    for (boolean early : new boolean[] {false, true}) {
+      for (Place place : line) {
+        if (!place.precedence.equals(precedence)
+            || place.priority.compareTo(Priority.DUE) <= 0
+            || place.priority == Priority.PARKED) {
+          continue;
+        }
+        for (Migration member : place.group.members()) {
+          MemberSchedule own = member.schedule();
+          if (own.isEarly() == early
+              && own.wantedBytesPerS() > 0
+              && member.isAble()
+              && !probing.contains(member)
+              && member.hasScarceCores()
+              && (member.isBegun() || bandwidth.hasPorts(member.ports()))) {
+            fed.put(
+                member, allocator.grant(member.needs(), 0, member.usable(own.wantedBytesPerS())));
+          }
+        }
+      }
+    }
+  }
+
   /** Unanswered moves try again out of turn. Otherwise each would waste a turn to find out. */
   private void giveTrickles() {
     probing.clear();
@@ -238,7 +277,8 @@ final class RateScheduler {
       return;
     }
     if (group.isActive()) {
-      group.schedule().advance(criticalPaths.of(group.halls()).flowBytesPerS(group), nowS);
+      CriticalPath path = criticalPaths.of(group.halls());
+      group.schedule().advance(path.flowBytesPerS(group), path.leftS(), nowS);
       ease(group);
       line.add(place(group, nowS));
     } else {
@@ -424,7 +464,7 @@ final class RateScheduler {
       }
       MemberSchedule own = member.schedule();
       boolean held = !group.isLone() && own.step() == Step.CATCHING_UP && member.isAble();
-      member.setRate(0);
+      member.setRate(fed.getOrDefault(member, 0.0));
       if (held) {
         raise(member, Math.min(own.wantedBytesPerS(), member.holdBytesPerS()));
       }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -72,6 +73,8 @@ final class Sampler {
   private double surveyedAtS;
   private final List<Sampling> orders = new ArrayList<>();
   private final List<String> compressionOrders = new ArrayList<>();
+  private final DoubleSummaryStatistics packed = new DoubleSummaryStatistics();
+  private final DoubleSummaryStatistics coreSecondsPerByte = new DoubleSummaryStatistics();
   private int compressible;
   private double compressibleAtS;
   private double credit;
@@ -200,9 +203,23 @@ final class Sampler {
         compressible++;
         compressibleAtS = nowS;
       }
+      if (before == null) {
+        packed.accept(compression.packed());
+        coreSecondsPerByte.accept(1 / compression.coreBytesPerS());
+      }
       estimator.compression = compression;
       estimator.hasShrunk = false;
     }
+  }
+
+  /** How the VM's memory compresses, or until it is sampled, how the others' does on average. */
+  Compression likelyCompression(Vm vm) {
+    Compression own = of(vm).compression;
+    return Compression.of(
+        vm,
+        own != null || packed.getCount() == 0
+            ? own
+            : new Compression(packed.getAverage(), 1 / coreSecondsPerByte.getAverage()));
   }
 
   void sampledDiskWrites(String vm, double bytesPerS) {

@@ -78,7 +78,9 @@ final class SilentDestinations {
   }
 
   private boolean isSilent(Migration member, Move move, double nowS) {
-    return (member.isStalled() || member.isUnanswered() || !cluster.reachable(move.destination().name()))
+    return (member.isStalled()
+            || member.isUnanswered()
+            || !cluster.reachable(move.destination().name()))
         && (member.isUnanswered() || !move.isStreamAnswered(nowS))
         && cluster.reachable(move.source().name())
         && !member.group().isStopping()
@@ -88,12 +90,17 @@ final class SilentDestinations {
   /** An attempt that ends with its stream unanswered takes its whole group's work with it. */
   private double patienceS(Migration member, Host to, double nowS) {
     List<Migration> lost = member.isUnanswered() ? member.group().members() : List.of(member);
-    double bytes = lost.stream().mapToDouble(each -> each.encoding().wire(each.sent()).bytes()).sum();
-    double resendS = bytes / Math.max(1, Math.min(lost.size() * member.topBytesPerS(), member.room().bytesPerS()));
+    double bytes =
+        lost.stream().mapToDouble(each -> each.encoding().wire(each.sent()).bytes()).sum();
+    double resendS =
+        bytes
+            / Math.max(1, Math.min(lost.size() * member.topBytesPerS(), member.room().bytesPerS()));
     return Math.max(isAvoided(to, nowS) ? 0 : LEAST_PATIENCE_S, resendS);
   }
 
-  /** Streams also go unanswered when the links fail, so some other stream must be getting through. */
+  /**
+   * Streams also go unanswered when the links fail, so some other stream must be getting through.
+   */
   private boolean isToBlame(
       Migration member, Host to, Collection<CommitGroup> groups, double nowS) {
     if (queue.of(member.vm().name()) instanceof QueueEntry entry
@@ -107,7 +114,8 @@ final class SilentDestinations {
         || groups.stream()
             .filter(group -> group.halls().equals(member.halls()))
             .flatMap(group -> group.members().stream())
-            .anyMatch(other -> !other.isStuck() && other.sent().bytes() > 0 && !to.equals(other.to()));
+            .anyMatch(
+                other -> !other.isStuck() && other.sent().bytes() > 0 && !to.equals(other.to()));
   }
 
   private boolean hasAnotherHost(Migration member, Host to, Books book, double nowS) {

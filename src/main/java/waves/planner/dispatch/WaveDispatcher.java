@@ -182,7 +182,13 @@ public final class WaveDispatcher implements Dispatcher {
     Replanner.Current current = replanner.current();
     if (mayAdmit && admissionsDue && current != null) {
       admissionsDue = false;
-      directives.admissions.addAll(DestinationPicker.admit(groups, current.book(), cluster, host -> silentDestinations.isAvoided(host, nowS), nowS));
+      directives.admissions.addAll(
+          DestinationPicker.admit(
+              groups,
+              current.book(),
+              cluster,
+              host -> silentDestinations.isAvoided(host, nowS),
+              nowS));
     }
     sampler.tick(directives.samples, !moves.isEmpty(), nowS);
     sampler.drainCompressionOrders(directives.compressionSamples);

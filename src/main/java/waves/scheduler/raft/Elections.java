@@ -57,7 +57,7 @@ final class Elections {
                 .setEager(
                     mayStand(report)
                         && !tenure.distrustsItself()
- && !isClearlyOutdone()
+                        && !isClearlyOutdone()
                         && raft.committedIndex() - appliedIndex.getAsLong() <= MOST_UNAPPLIED
                         && raft.syncedIndex() >= report.getLogEnd().getIndex())
                 .build());

@@ -16,7 +16,9 @@ final class Handover {
   /** A replica that waits for a CPU for this share of the time makes every commit late. */
   private static final double STARVED_SHARE = 1.0 / 3;
 
-  /** A follower is clearly better only if it suffers no more than this share of the same trouble. */
+  /**
+   * A follower is clearly better only if it suffers no more than this share of the same trouble.
+   */
   private static final double CLEARLY_LESS = 0.4;
 
   /** Agents that connect or leave are seen by each replica at a slightly different time. */
@@ -90,7 +92,8 @@ final class Handover {
   private static String describe(String id, Fitness better, Fitness own) {
     if (stallsMore(own, better)) {
       return "its disk has stalled %d times in %d s, and that of %s %d times"
-          .formatted(own.getDiskStalls(), Vitals.STALLS_KEPT_MS / 1_000, id, better.getDiskStalls());
+          .formatted(
+              own.getDiskStalls(), Vitals.STALLS_KEPT_MS / 1_000, id, better.getDiskStalls());
     } else if (starvesMore(own, better)) {
       return "it waits for a CPU %.0f%% of the time, and %s %.0f%%"
           .formatted(100 * own.getStarvedShare(), id, 100 * better.getStarvedShare());

@@ -64,8 +64,8 @@ final class Tenure {
   }
 
   /**
-   * Steps down if it cannot commit or a follower would do clearly better, and stands again if this term has dropped an entry, or a
-   * restarted replica refuses it.
+   * Steps down if it cannot commit or a follower would do clearly better, and stands again if this
+   * term has dropped an entry, or a restarted replica refuses it.
    */
   void review(long refusedTerm, boolean takesPart) {
     boolean renewing = submitter.renewing();
@@ -124,7 +124,9 @@ final class Tenure {
     return handingOver.isPresent();
   }
 
-  /** A sick replica soon catches up when there is no leader, and would look as good as the others. */
+  /**
+   * A sick replica soon catches up when there is no leader, and would look as good as the others.
+   */
   boolean distrustsItself() {
     return PeerHealth.nowMs() < distrustedUntilMs;
   }

@@ -18,7 +18,9 @@ final class Vitals {
   /** The CPU is judged over so many ticks, which take two seconds on an idle machine. */
   private static final int TICKS_KEPT = 40;
 
-  /** One tick counts as no later than this, so that a single long pause is not taken for a habit. */
+  /**
+   * One tick counts as no later than this, so that a single long pause is not taken for a habit.
+   */
   private static final long MOST_LATE_MS = 2 * Tenure.TICK_MS;
 
   private final Deque<Long> stallsAtMs = new ArrayDeque<>();
@@ -47,7 +49,9 @@ final class Vitals {
             .build();
   }
 
-  /** Only ticks count as waiting, so that a process that was not running does not blame its disk. */
+  /**
+   * Only ticks count as waiting, so that a process that was not running does not blame its disk.
+   */
   private void watchDisk(long logEndIndex, long syncedIndex, long nowMs) {
     if (syncedIndex >= Math.min(awaitedIndex, logEndIndex)) {
       awaitedIndex = syncedIndex < logEndIndex ? logEndIndex : -1;

@@ -27,7 +27,8 @@ class HandoverTest {
     Outcome outcome = play(HICCUPING, SOUND, true);
 
     assertThat(outcome.atMs).isBetween(16_000L, 18_000L);
-    assertThat(outcome.reason).isEqualTo("its disk has stalled 3 times in 30 s, and that of s2 0 times");
+    assertThat(outcome.reason)
+        .isEqualTo("its disk has stalled 3 times in 30 s, and that of s2 0 times");
   }
 
   @Test

@@ -1,0 +1,50 @@
+# Spending scarce cores
+
+## The problem
+
+`kestrel-fast` has 1,600 Gbps of links, and 452 of its 636 sources have one core to compress on. Those hosts need 1,340 s each to compress all their guests,
+and the links are done in about 1,000. It took 0.639 of the floor (1,180 s), where no schedule beats 0.534. The links were 99% full until the last minute, so the loss was in the bytes.
+By its schedule:
+
+| | |
+| --- | --- |
+| on the wire, if all were compressed once | 113.6 TB |
+| added by guests that crossed uncompressed | 39.6 TB, of which 3.5 left hosts that had cores to spare |
+| resent pages and headers | 7.3 TB |
+| the scarce cores were busy | 83% of the time |
+
+The only rule was that a move goes uncompressed while the links have rate to spare. So whichever guest happened to be under way went uncompressed, however well it would have shrunk.
+
+## The design
+
+1. **`RawShares` chooses the uncompressed guests ahead,** at each count of the queue. It finds the shortest time in which the links, the ports and the cores all suffice, if each host
+   compresses the guests that save most for each second of a core. The count then knows the true time left. Before, it took the slowest host's cores for the end, and so called too few hosts critical.
+2. **Moves on scarce cores are served first.** Each takes about 95 MB/s of the links, against 3,000 for an uncompressed one.
+3. **A group's member starts early** if its host has no time to lose and its guest writes little. No member waits for a timetable that outlasts the rest of the hall.
+4. **Guests that have not been sampled count as average.** Sampling 9,000 guests takes 55 s, in which half of the cores had idled.
+
+## Each step
+
+`waves generate --plain --vms 1000 --with fast-links,write-tails`, seeds 71001 to 71004, the even ones with `huge-guests`. The rules were tuned on the first three. Each cell is one simulated run,
+and each row adds to the one above unless it says otherwise. Any change moves one such hall by about 0.005.
+
+| | 71001 | 71002 | 71003 | 71004 |
+| --- | ---: | ---: | ---: | ---: |
+| before | 0.630 | 0.753 | 0.658 | 0.638 |
+| 1: chosen ahead; a guest goes uncompressed once 90% of it should | 0.621 | 0.705 | 0.635 | 0.619 |
+| 2: scarce cores first | 0.611 | | 0.651 | |
+| 3: members start early | 0.628 | | 0.645 | |
+| ports count in the choice, and no timetable outlasts the hall | 0.615 | 0.701 | 0.635 | |
+| uncompressed once 50% of it should | 0.605 | 0.668 | 0.618 | |
+| (20% instead: not kept, as p99 pauses tripled) | 0.604 | 0.672 | 0.626 | |
+| resent pages count in a guest's worth | 0.605 | 0.661 | 0.620 | |
+| (cores counted on for 90% of the time, not 95%: no clear gain) | 0.606 | 0.669 | 0.610 | |
+| 4: unsampled guests; members start early for any critical host | 0.602 | 0.664 | 0.613 | 0.587 |
+| a guest's one stream limits its compressed share | 0.601 | 0.661 | 0.610 | 0.587 |
+| the limit, by `bench/nights` | 0.575 | 0.620 | 0.559 | 0.548 |
+
+Steps 2 and 3 at first cut the bytes and lengthened the evacuation, because each left a tail: the last group timed its members by a slow mate that was then sent uncompressed.
+I had also left out of the choice the guests that compress no slower than their port sends. Memory that hardly shrinks is among those, and it then waited for a core to the very end.
+The last row came from a test with three guests, which had become slower than with no compression at all.
+
+Sampling why scarce cores idled was what found each next step. On seed 71003 after step 1: members waiting for their timetable 6.6%, no rate left on the links 6.4%, their own host's port 2.8%, nothing launched 1.7%.
