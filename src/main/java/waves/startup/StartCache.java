@@ -29,9 +29,11 @@ public enum StartCache {
   /** A scheduler uses every library. */
   SCHEDULER(""),
 
-  /** A JVM keeps the index of every jar on its path, which for these comes to 7 MiB. */
+  /**
+   * A JVM keeps the index of every jar on its path. Streams use the BoringSSL that Ratis brings.
+   */
   AGENT(
-      "(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|fastutil|micrometer|prometheus|commons).*"),
+      "(ratis(?!-thirdparty)|bcprov|bcpkix|bcutil|kotlin|jetty|javalin|fastutil|micrometer|prometheus|commons).*"),
 
   /** For the commands that talk to a cluster, nearly all of whose time is their start. */
   COMMAND("(ratis|bcprov|bcpkix|bcutil|kotlin|jetty|javalin).*");
