@@ -42,3 +42,16 @@ six halls the night moves VMs that the plan gave up, which it says that it will 
 
 The third answer of a plan does not change this. In 2 of 900 further halls (500824 and 500836) the plan gives up a window that the evacuation keeps, and so says "Does not fit" in error.
 To call those not known, the plan would have to rehearse again with wider windows. That was not built: the error is on the safe side, the plan says that those VMs will be tried, and scripts rely on status 3 for a crowded window.
+
+**Rehearsing again with wider windows was then tried, and failed.** Each hall of seeds 500,601 to 500,900 whose plan gives up a crowded window was planned again, with every `not_after` later by a share of `doubt_s`.
+
+| seed | VMs that the plan blocks | that the evacuation leaves | blocked with a quarter of `doubt_s` more | with all of it |
+| --- | ---: | ---: | ---: | ---: |
+| 500653 | 1 | 1 | 0 | 0 |
+| 500769 | 1 | 1 | 1 | 0 |
+| 500824 | 6 | 5 | 0 | 0 |
+| 500836 | 10 | 7 | 8 | 6 |
+| 500900 | 1 | 1 | 0 | 0 |
+
+The evacuation leaves VMs in all five, so "Does not fit" is right for each, also for 500824 and 500836: the paragraph above misread them. Only the count is too high, which the plan gives as "about".
+Calling a hall not known if wider windows fit would take a true answer from three or four of the five, and correct none. So nothing was changed.

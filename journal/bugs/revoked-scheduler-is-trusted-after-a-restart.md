@@ -19,3 +19,6 @@ leave an outage with no diagnosis. `ReplicasIT.aSchedulerThatMissedARevocationTe
 **Weighed again, and not built.** Short-lived certificates for schedulers would bound how long an uninformed machine trusts a revoked one. But something online must then renew them. If that is a scheduler's own
 intermediate, the thief holds it too. If it is the operator's root key, a cluster stops whenever nobody has run `waves certs` for a few days. The self-description of a scheduler that knows no revocations
 could be refused in one line, in `Gate.admit`. It is what `waves replicas` shows when no majority can form, and a revoked user's request is then the same as an honest one's. It holds the members and their addresses, which that user's cluster file has, and the replica's state.
+
+**That one line was then tried.** With it the expected failure passes. But it covers only a scheduler that has reached no majority since it started, and not one that was cut off while it ran.
+And it takes away all that `waves replicas` says in such an outage, which the runbook's table for a cluster with no leader goes by. It was not kept.
