@@ -474,3 +474,11 @@ None had two copies or a lost guest. None is traced, so each may be the product'
 | mixed 89120098 | the trial's | The leader's clock jumped in the instant in which the evacuation was asked for, and it rightly refused. [Replaced](../changed-checkers.md#replaced-after-01ca5cef). |
 | mixed 88100357 | the audit's | The first reading holds. The guest's host fell silent at 21.5 s, the guest was booted in hall c at 33.3 s, the next evacuation began at 40.0 s, and the host was declared off at 44.8 s. The cluster cannot date that boot, so its `return` takes the guest to the hall in which it knew it. To accept that would widen an excuse, so the check stands and such a trial still fails. |
 | mixed 88200049, 88000710 | as above | Both fail again at f27cda07 with the same words. Neither check was changed, since each change would accept more. |
+
+## The search after those fixes
+
+**1 of 970 trials failed.** All seven kinds of the 60 seeds from 92,000,001 ran on the fixes that became 32014168. At d39eb978, 250 mixed trials ran from 94,000,001, and 300 of drains from 95,000,001.
+
+In drains 95000258, vm-00008 switched over in a pause. Its mate had died 43 s earlier on a host whose agent had restarted and had not listed its guests since, so the ledger still had the group as split.
+A `move --back` of that mate then began the move, since a pause does not hold a group that is seen in two halls. Open, and no fix was tried. The first to try is that a member does not count as seen
+while it is `unwatched`, in `Splits.derive`.
