@@ -58,4 +58,4 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | 39 scripts of earlier bugs in requests, drains, the ledger and commands | 9758d54c | 37 right. Two upgrade cases were not given an old checkout, and did not run |
 | `bench/faults` | up to d39eb978 | **1 of 970 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-after-those-fixes)) |
 | `bench/planner agreement 710001-710900` | d39eb978 | No plain "Fits" ended late or left a VM. One hall that fits, and is not known, left nine. In six that do not fit, the plan and the evacuation leave different VMs |
-| 33 of the about 300 scripts of earlier bugs, on one or two crowded cores: all on requests, the ledger and commands, ten on drains and three on the operator | 01ca5cef | 32 right, of which three needed a second run on two cores to start their lab. The **set-up** of `agents-never-dial-moved-scheduler` **failed** on one core, and it was not run again |
+| 31 of the about 300 scripts of earlier bugs, on one or two crowded cores: all on requests, the ledger and commands, eight on drains and three on the operator | 01ca5cef | 30 right, of which three needed a second run on two cores to start their lab. The **set-up** of `agents-never-dial-moved-scheduler` **failed** on one core, and it was not run again |
