@@ -1,5 +1,7 @@
 package waves.agent;
 
+import java.util.List;
+import waves.agent.hypervisor.SideChannels;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.Optional;
@@ -84,6 +86,7 @@ final class Receiving extends AttemptStream {
     }
     long bootBytes = attempt.getBootBytes() > 0 ? attempt.getBootBytes() : attempt.getMemoryBytes();
     WritableByteChannel channel = hypervisor.startReceiving(id.vm(), id.attempt(), bootBytes);
+    List<WritableByteChannel> sides = SideChannels.ofReceiving(channel);
     if (hypervisor.capability(References.class).orElse(null) instanceof References own) {
       channel = new Rebuilder(channel, new BlockFetcher(own, id.vm(), stage, this::note));
     }
@@ -93,7 +96,7 @@ final class Receiving extends AttemptStream {
     }
     IncomingStream open =
         streams.expect(
-            id, attempt.getSource(), channel, Codecs.of(hypervisor, id.vm()), this::failed);
+            id, attempt.getSource(), channel, sides, Codecs.of(hypervisor, id.vm()), this::failed);
     stream = open;
     if (isClosed()) {
       open.close();

@@ -48,9 +48,13 @@ final class Referring implements Referrer.Link {
             disk -> copied.isEmpty() || copied.contains(disk));
   }
 
-  /** Returns what the stream should read in place of the hypervisor's channel. */
+  boolean hasIndex() {
+ return !table.disks().isEmpty();
+ }
+
+ /** Returns what the stream should read in place of the hypervisor's channel. */
   ReadableByteChannel around(ReadableByteChannel memory) {
-    if (table.disks().isEmpty()) {
+    if (!hasIndex()) {
       return memory;
     }
     var made = new Referrer(memory, host.pageFinder(vm), table, settings.compression(), this);

@@ -1,5 +1,6 @@
 package waves.agent;
 
+import waves.agent.hypervisor.SideChannels;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final int scale;
   private final String destination;
   private final long booking;
+ private final int sideChannels;
   private final @Nullable DiskSending disks;
   private final Optional<Referring> references;
   private boolean described;
@@ -49,6 +51,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     super(attempt, host, attempt.getDestination());
     destination = attempt.getDestination();
     booking = attempt.getBooking();
+ sideChannels = attempt.getSideChannels();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
     // Until the first poll, which a quarter of a small guest could be sent before.
@@ -97,7 +100,9 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
               .orElseThrow(this::otherKind)
               .take(id.vm(), booking, id.attempt());
         }
-        exchange.offer(handshake.describe(id.vm()));
+        // Disks and references travel in the main channel, among the pages.
+        boolean oneChannel = sideChannels == 0 || disks != null || references.filter(Referring::hasIndex).isPresent();
+        exchange.offer(handshake.describe(id.vm(), oneChannel ? 0 : sideChannels));
       });
     }
   }
@@ -113,14 +118,15 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
         handshake.get().accept(id.vm(), exchange.await());
       }
       ReadableByteChannel memory = hypervisor.startSending(id.vm(), id.attempt());
-      if (references.isPresent()) {
-        memory = references.get().around(memory);
+      List<ReadableByteChannel> sides = SideChannels.ofSending(memory);
+ if (references.isPresent() && sides.isEmpty()) {
+ memory = references.get().around(memory);
       }
       if (disks != null) {
         disks.outflow.carry(memory);
       }
-      stream.start(disks == null ? memory : disks.outflow, Codecs.of(hypervisor, id.vm()));
-      LOG.info("sending {} destination={}", id, destination);
+      stream.start(disks == null ? memory : disks.outflow, sides, Codecs.of(hypervisor, id.vm()));
+      LOG.info("sending {} destination={} channels={}", id, destination, 1 + sides.size());
     });
   }
 

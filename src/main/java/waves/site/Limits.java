@@ -26,6 +26,14 @@ public record Limits(
   public static final int USUAL_MAX_FAILED_CHECKS = 2;
   public static final double USUAL_MIGRATION_CORES = 4;
 
+  public static final int MOST_SIDE_CHANNELS = 8;
+
+  /** What a stream carries on its hypervisor's one channel, on any recent cores. */
+  private static final double ONE_CHANNEL_BYTES_PER_S = 12 * Units.GBPS;
+
+  /** The same for each side channel, which has one thread at each end. */
+  private static final double SIDE_CHANNEL_BYTES_PER_S = 8 * Units.GBPS;
+
   /** With compression on, for a hall whose guests are made up. */
   public Limits(
       double migrationShare,
@@ -94,5 +102,16 @@ public record Limits(
   /** The most that migration may put on one rack's uplink. */
   public double rackBudgetBytesPerS() {
     return migrationShare * rackUplinkBytesPerS;
+  }
+
+  /**
+   * How many channels beside its main one a migration needs to reach {@code stream_gbps}, between
+   * hosts whose slower port has this rate.
+   */
+  public int sideChannels(double portBytesPerS) {
+    double bytesPerS = Math.min(streamBytesPerS, portBytesPerS);
+    return bytesPerS <= ONE_CHANNEL_BYTES_PER_S
+        ? 0
+        : (int) Math.min(Math.ceil(bytesPerS / SIDE_CHANNEL_BYTES_PER_S), MOST_SIDE_CHANNELS);
   }
 }

@@ -1,5 +1,7 @@
 package waves.agent.bare;
 
+import waves.agent.hypervisor.SideChannels;
+import waves.agent.qemu.Multifd;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -22,14 +24,14 @@ import waves.agent.qemu.Qmp;
 import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
-final class Incoming implements WritableByteChannel {
+final class Incoming implements WritableByteChannel, SideChannels.Receiving {
   static final List<String> CAPABILITIES = List.of("events");
 
   private static final Duration EXITS_WITHIN = Duration.ofSeconds(5);
 
   final long memoryBytes;
 
-  private final SocketChannel socket;
+  private final DestinationSocket socket;
   private final Monitor monitor;
   private final Qmp qmp;
   private final QemuLog log;
@@ -38,13 +40,14 @@ final class Incoming implements WritableByteChannel {
   private final AtomicBoolean toldToRun = new AtomicBoolean();
   private volatile boolean hasRun;
 
-  Incoming(Monitor monitor, Qmp qmp, QemuLog log, long memoryBytes) throws IOException {
+  Incoming(Monitor monitor, Qmp qmp, QemuLog log, long memoryBytes, int multifdChannels) throws IOException {
     this.memoryBytes = memoryBytes;
     this.monitor = monitor;
     this.qmp = qmp;
     this.log = log;
     bootFiles = BootFiles.of(qmp);
-    socket = DestinationSocket.open();
+    // A QEMU that cannot load the state hangs up, which says nothing of the cause.
+ socket = new DestinationSocket(multifdChannels, hungUp -> isOpen() ? notLoaded() : hungUp);
     qmp.ended().thenRun(() -> arrived.complete(false));
   }
 
@@ -56,8 +59,9 @@ final class Incoming implements WritableByteChannel {
       if (!Disks.hasInactiveNodes(qmp)) {
         Capabilities.add(qmp, List.of("late-block-activate"));
       }
-      qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
-      socket.connect(UnixDomainSocketAddress.of(path));
+      Multifd.turnOn(qmp, sides().size());
+ qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
+      socket.connect(path);
     } catch (IOException e) {
       close();
       throw e;
@@ -105,21 +109,20 @@ final class Incoming implements WritableByteChannel {
 
   @Override
   public void close() {
-    SecureSocket.closeQuietly(socket);
+    socket.close();
+    if (!sides().isEmpty()) {
+      arrived.complete(false); // A QEMU that still lacks a channel would wait for it in silence.
+    }
+  }
+
+  @Override
+  public List<WritableByteChannel> sides() {
+    return socket.sides();
   }
 
   @Override
   public int write(ByteBuffer from) throws IOException {
-    int length = from.remaining();
     bootFiles.see(from);
-    try {
-      while (from.hasRemaining()) {
-        socket.write(from);
-      }
-      return length;
-    } catch (IOException e) {
-      // A QEMU that cannot load the state hangs up, which says nothing of the cause.
-      throw isOpen() ? notLoaded() : e;
-    }
+    return socket.write(from);
   }
 }

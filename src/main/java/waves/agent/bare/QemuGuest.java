@@ -1,5 +1,7 @@
 package waves.agent.bare;
 
+import java.util.ArrayList;
+import waves.agent.qemu.Multifd;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
@@ -328,7 +330,7 @@ final class QemuGuest implements DrivenGuest {
         .build();
   }
 
-  Description description() throws IOException {
+  Description description(int sideChannels) throws IOException {
     Qmp qmp = requireInService();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     requireNone(emulated.obstacle(qmp));
@@ -343,7 +345,8 @@ final class QemuGuest implements DrivenGuest {
     return Description.of(
         OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingFlattened(vm, path)),
         qmp,
-        idle);
+        idle,
+        pacing.multifd.offer(qmp, sideChannels, idle));
   }
 
   /** The listing on which the leader chose the guest may be older than its disks. */
@@ -363,7 +366,13 @@ final class QemuGuest implements DrivenGuest {
     source.disks().drives().forEach(drive -> drive.images().forEach(written::expectSamePath));
     described = source;
     tokens = written;
-    return written.inHandshake();
+    List<String> answer = new ArrayList<>(written.inHandshake());
+    answer.addAll(Multifd.inHandshake(Multifd.channelsIn(source.postscript())));
+    return answer;
+  }
+
+  void accept(List<String> answer) throws IOException {
+    pacing.multifd.accept(answer);
   }
 
   void expectThrottle() {
@@ -388,7 +397,7 @@ final class QemuGuest implements DrivenGuest {
     Path socket = streamSocket();
     long memoryBytes = Facts.memoryBytes(qmp);
     Watchdog watchdog = QemuWatchdog.of(folder, vm);
-    Outgoing.Launch launch = Outgoing.launch(qmp, socket);
+    Outgoing.Launch launch = Outgoing.launch(qmp, socket, pacing.multifd.channels());
     Outgoing started =
         monitor.sender.hold(() ->
             idle != null
@@ -516,7 +525,7 @@ final class QemuGuest implements DrivenGuest {
       diskMoves.requireOpened(attempt, qmp);
       OpenDisks.read(qmp, volumes, _ -> false)
           .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, tokens);
-      var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp));
+      var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp), Multifd.channelsIn(described.postscript()));
       begun.bootFiles.requireStorable(vm, diskMoves.waivers);
       incoming = begun;
       begun.open(streamSocket());

@@ -251,7 +251,12 @@ final class QemuHost extends DrivenHost
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    return of(vm).description().write();
+    return describe(vm, 0);
+ }
+
+ @Override
+ public byte[] describe(String vm, int sideChannels) throws IOException {
+ return of(vm).description(sideChannels).write();
   }
 
   @Override
@@ -266,7 +271,8 @@ final class QemuHost extends DrivenHost
   @Override
   public void accept(String vm, byte[] answer) throws IOException {
     Tokens.requireFound(vm, Postscript.of(answer), volumes);
-    of(vm).requireMendableDisks();
+    of(vm).accept(Postscript.of(answer));
+ of(vm).requireMendableDisks();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package waves.agent.bare;
 
+import waves.agent.qemu.Multifd;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +20,7 @@ record Settings(List<String> capabilities, Map<String, JsonNode> parameters) {
           "max-cpu-throttle",
           "cpu-throttle-increment",
           "cpu-throttle-tailslow",
-          "throttle-trigger-threshold");
+          "throttle-trigger-threshold", Multifd.PARAMETER, "multifd-compression");
 
   static Settings read(QemuCommands qmp) throws IOException {
     JsonNode all = qmp.call("query-migrate-parameters");

@@ -10,6 +10,11 @@ public interface Handshake extends Capability {
   /** At the source. It changes nothing there. */
   byte[] describe(String vm) throws IOException;
 
+  /** The same, and it offers so many {@link SideChannels}, if this guest can use them. */
+  default byte[] describe(String vm, int sideChannels) throws IOException {
+    return describe(vm);
+  }
+
   /**
    * At the destination, just before {@link Hypervisor#startReceiving}, whose copy it may make.
    *

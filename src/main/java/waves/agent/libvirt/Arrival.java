@@ -1,5 +1,7 @@
 package waves.agent.libvirt;
 
+import java.util.List;
+import waves.agent.hypervisor.SideChannels;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -21,7 +23,7 @@ import waves.net.SecureSocket;
 import waves.site.Json;
 
 /** The destination's side of one migration, from Prepare until Finish, and the stream it takes. */
-final class Arrival implements WritableByteChannel {
+final class Arrival implements WritableByteChannel, SideChannels.Receiving {
   /** The return path's last message. Its body is 0 if all was loaded. */
   private static final int SHUT = 1;
 
@@ -37,7 +39,7 @@ final class Arrival implements WritableByteChannel {
   private final DomainLog log;
   private final Keeper keeper;
   private final BootFiles.Keeper flashKeeper;
-  private final SocketChannel socket = DestinationSocket.open();
+  private final DestinationSocket socket;
   private final ByteBuffer header = ByteBuffer.allocate(StreamRecord.HEADER_BYTES);
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
@@ -54,8 +56,7 @@ final class Arrival implements WritableByteChannel {
   Arrival(
       String vm,
       Libvirt libvirt,
-      Path path,
-      DomainLog log,
+      Path path, int multifdChannels, DomainLog log,
       Keeper keeper,
       BootFiles bootFiles,
       BootFiles.Keeper flashKeeper)
@@ -66,11 +67,8 @@ final class Arrival implements WritableByteChannel {
     this.log = log;
     this.libvirt = libvirt;
     this.keeper = keeper;
-    try {
-      socket.connect(UnixDomainSocketAddress.of(path));
-    } finally {
-      Files.deleteIfExists(path);
-    }
+    socket = new DestinationSocket(multifdChannels, _ -> notLoaded());
+ socket.connect(path);
     Thread.startVirtualThread(this::readReturnPath);
     // The copy is doomed without this connection, so it must not be confirmed.
     var _ = libvirt.connection.ended().thenRun(this::close);
@@ -141,13 +139,7 @@ final class Arrival implements WritableByteChannel {
     }
     bootFiles.see(part);
     bootFiles.storeEarly(flashKeeper);
-    try {
-      while (part.hasRemaining()) {
-        socket.write(part);
-      }
-    } catch (IOException e) {
-      throw notLoaded();
-    }
+    socket.write(part);
   }
 
   private void endRecord() throws IOException {
@@ -169,7 +161,7 @@ final class Arrival implements WritableByteChannel {
   /** Each message is a type, a length and a body. QEMU's acknowledgement is never passed on. */
   private void readReturnPath() {
     try {
-      var in = new DataInputStream(Channels.newInputStream(socket));
+      var in = new DataInputStream(socket.returnPath());
       while (in.readUnsignedShort() != SHUT) {
         in.skipNBytes(in.readUnsignedShort());
       }
@@ -197,13 +189,18 @@ final class Arrival implements WritableByteChannel {
   }
 
   @Override
-  public boolean isOpen() {
+ public List<WritableByteChannel> sides() {
+ return socket.sides();
+ }
+
+ @Override
+ public boolean isOpen() {
     return socket.isOpen();
   }
 
   @Override
   public void close() {
-    SecureSocket.closeQuietly(socket);
+    socket.close();
     cookie.cancel(false);
   }
 }

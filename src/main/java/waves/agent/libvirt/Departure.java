@@ -1,5 +1,7 @@
 package waves.agent.libvirt;
 
+import java.util.List;
+import waves.agent.hypervisor.SideChannels;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,7 +21,7 @@ import waves.site.Json;
  * The source's side of one migration, and the stream that it gives: QEMU's own in {@link
  * StreamRecord}s, and then the guest's definition.
  */
-abstract sealed class Departure implements ReadableByteChannel
+abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sending
     permits LiveDeparture, IdleDeparture {
   final long attempt;
   final Domain domain;
@@ -173,7 +175,12 @@ abstract sealed class Departure implements ReadableByteChannel
   }
 
   @Override
-  public boolean isOpen() {
+ public List<ReadableByteChannel> sides() {
+ return copy().sides();
+ }
+
+ @Override
+ public boolean isOpen() {
     return open.get() && copy().isOpen();
   }
 

@@ -629,6 +629,11 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   /** {@code nvram} is what {@link #arrivingNvram} said at the destination. */
+  /** Follows {@link #describe}. */
+  List<String> offerMultifd(int channels) throws IOException {
+    return pacing.multifd.offer(client().monitor(requireInService()), channels, describedIdle);
+  }
+
   void accept(Description.Answer given, List<String> nvram) {
     destinationsNvram = nvram;
     answer = given;
@@ -780,18 +785,18 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   Description.Answer prepare(
-      long attempt, Description description, Tokens tokens, List<OptionRom> roms)
+      long attempt, Description description, Tokens tokens, List<OptionRom> roms, int multifdChannels)
       throws IOException {
     jobs.lock();
     try {
-      return beginArrival(attempt, description, tokens, roms);
+      return beginArrival(attempt, description, tokens, roms, multifdChannels);
     } finally {
       jobs.unlock();
     }
   }
 
   private Description.Answer beginArrival(
-      long attempt, Description description, Tokens tokens, List<OptionRom> roms)
+      long attempt, Description description, Tokens tokens, List<OptionRom> roms, int multifdChannels)
       throws IOException {
     Libvirt libvirt = client();
     if (active() != null) {
@@ -812,13 +817,12 @@ final class LibvirtGuest implements DrivenGuest {
     Path socket = attachment.streamSocket();
     preparing = true;
     try {
-      byte[] cookie = reception.prepare(socket, roms);
+      byte[] cookie = reception.prepare(socket, roms, multifdChannels);
       arrival =
           new Arrival(
               vm,
               libvirt,
-              socket,
-              DomainLog.of(vm, attachment.folder),
+              socket, multifdChannels, DomainLog.of(vm, attachment.folder),
               reception::keep,
               reception.bootFiles(),
               reception::keepFlash);

@@ -1,5 +1,7 @@
 package waves.agent.libvirt;
 
+import waves.agent.hypervisor.Compatibility.Requirement;
+import waves.agent.qemu.Multifd;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
@@ -332,9 +334,15 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    Description description = of(vm).describe();
+    return describe(vm, 0);
+ }
+
+ @Override
+ public byte[] describe(String vm, int sideChannels) throws IOException {
+ Description description = of(vm).describe();
     List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
-    for (OptionRom rom : of(vm).optionRoms()) {
+    postscript.addAll(of(vm).offerMultifd(sideChannels));
+ for (OptionRom rom : of(vm).optionRoms()) {
       postscript.add(rom.inHandshake());
     }
     return Postscript.after(description, postscript);
@@ -345,9 +353,11 @@ final class LibvirtHost extends DrivenHost
     Description read = Json.MAPPER.readValue(description, Description.class);
     List<String> told = Postscript.of(description);
     var tokens = new Tokens(attachment.volumes, told);
-    Description.Answer answer = of(vm).prepare(attempt, read, tokens, OptionRom.from(told));
+    int channels = Multifd.channelsIn(told);
+ Description.Answer answer = of(vm).prepare(attempt, read, tokens, OptionRom.from(told), channels);
     List<String> postscript = new ArrayList<>(of(vm).arrivingNvram());
     postscript.addAll(tokens.inHandshake());
+ postscript.addAll(Multifd.inHandshake(channels));
     return Postscript.after(answer, postscript);
   }
 
@@ -355,10 +365,11 @@ final class LibvirtHost extends DrivenHost
   public void accept(String vm, byte[] answer) throws IOException {
     List<String> postscript = Postscript.of(answer);
     Tokens.requireFound(vm, postscript, attachment.volumes);
+ of(vm).pacing.multifd.accept(postscript);
     of(vm)
         .accept(
             Json.MAPPER.readValue(answer, Description.Answer.class),
-            postscript.stream().filter(text -> !Tokens.isToken(text)).toList());
+            postscript.stream().filter(text -> !Tokens.isToken(text) && !Multifd.isInHandshake(text)).toList());
   }
 
   /** The {@link Handshake} notes the guest as its destination gets it. */

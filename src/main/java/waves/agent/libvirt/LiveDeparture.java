@@ -81,13 +81,18 @@ final class LiveDeparture extends Departure {
             Capabilities.add(libvirt.monitor(domain), Outgoing.HOLD);
             var _ =
                 new Phases(libvirt)
-                    .perform(domain, cookie, socket, mayThrottle, isBegun)
+                    .perform(domain, cookie, socket, mayThrottle, isBegun, multifdChannels())
                     .thenApply(performed::complete)
                     .exceptionally(performed::completeExceptionally);
           }
 
           @Override
-          public void check() throws IOException {
+ public int multifdChannels() {
+ return pacing.multifd.channels();
+ }
+
+ @Override
+ public void check() throws IOException {
             if (performed.isDone()) {
               var _ = libvirt.await(performed);
             }
@@ -275,7 +280,8 @@ final class LiveDeparture extends Departure {
         }
         copy.stop(() -> {});
       }
-      var scratch = ByteBuffer.allocate(SCRATCH_BYTES);
+      copy.drainSides();
+ var scratch = ByteBuffer.allocate(SCRATCH_BYTES);
       while (copy.read(scratch) >= 0) {
         scratch.clear();
       }

@@ -21,7 +21,8 @@ record Phases(Libvirt libvirt) {
   private static final int UNSAFE = 1 << 9;
   private static final int OFFLINE = 1 << 10;
   private static final int AUTO_CONVERGE = 1 << 13;
-  private static final int JOB = LIVE | CHANGE_PROTECTION;
+  private static final int PARALLEL = 1 << 17;
+ private static final int JOB = LIVE | CHANGE_PROTECTION;
   private static final byte[] NO_COOKIE = {};
 
   /** QEMU may touch all of its memory before it answers. */
@@ -55,11 +56,11 @@ record Phases(Libvirt libvirt) {
   }
 
   /** Starts a QEMU that listens there, and that libvirt kills if this client hangs up. */
-  byte[] prepare(String vm, Begun begun, Path socket) throws IOException {
+  byte[] prepare(String vm, Begun begun, Path socket, int multifdChannels) throws IOException {
     var parameters =
         Map.of("migrate_uri", uri(socket), "destination_xml", begun.xml(), "destination_name", vm);
     XdrWriter arguments =
-        new XdrWriter().parameters(parameters).opaque(begun.cookie()).integer(JOB);
+        new XdrWriter().parameters(parameters, parallel(multifdChannels)).opaque(begun.cookie()).integer(JOB | (multifdChannels > 0 ? PARALLEL : 0));
     return libvirt
         .connection
         .await(libvirt.connection.send(Procedure.PREPARE, arguments), START_LIMIT)
@@ -76,16 +77,16 @@ record Phases(Libvirt libvirt) {
    * @param isBegun whether {@link #begin} has opened the job. Otherwise this opens it
    */
   CompletableFuture<Packet> perform(
-      Domain domain, byte[] cookie, Path socket, boolean mayThrottle, boolean isBegun) {
+      Domain domain, byte[] cookie, Path socket, boolean mayThrottle, boolean isBegun, int multifdChannels) {
     return libvirt
         .connection
         .send(
             Procedure.PERFORM,
             on(domain)
                 .optional(null)
-                .parameters(Map.of("migrate_uri", uri(socket)))
+                .parameters(Map.of("migrate_uri", uri(socket)), parallel(multifdChannels))
                 .opaque(withHold(cookie))
-                .integer((isBegun ? JOB : LIVE) | (mayThrottle ? AUTO_CONVERGE : 0)))
+                .integer((isBegun ? JOB : LIVE) | (mayThrottle ? AUTO_CONVERGE : 0) | (multifdChannels > 0 ? PARALLEL : 0)))
         .thenCompose(performed ->
             performed.isOk()
                 ? endJob(domain).thenApply(ended -> ended.isOk() ? performed : ended)
@@ -189,7 +190,11 @@ record Phases(Libvirt libvirt) {
         .integer(cancelled ? 1 : 0);
   }
 
-  private static String uri(Path socket) {
+  private static Map<String, Integer> parallel(int multifdChannels) {
+ return multifdChannels > 0 ? Map.of("parallel.connections", multifdChannels) : Map.of();
+ }
+
+ private static String uri(Path socket) {
     return "unix://" + socket.toUri().getRawPath();
   }
 }

@@ -112,7 +112,7 @@ final class Reception {
   }
 
   /** Starts a QEMU that listens there, and returns Prepare's cookie. */
-  byte[] prepare(Path socket, List<OptionRom> roms) throws IOException {
+  byte[] prepare(Path socket, List<OptionRom> roms, int multifdChannels) throws IOException {
     notes.write(
         new Note(
             vm,
@@ -138,7 +138,7 @@ final class Reception {
     }
     byte[] cookie;
     try {
-      cookie = start(arriving, socket);
+      cookie = start(arriving, socket, multifdChannels);
     } catch (Refused refusal) {
       throw startsAnEmptyGuest(socket)
           ? GuestRefusedException.because(vm, String.valueOf(refusal.getMessage()))
@@ -184,10 +184,10 @@ final class Reception {
     return new BootFiles(Map.of("flash1", DomainDisks.nvram(live)), states);
   }
 
-  private byte[] start(Element domain, Path socket) throws IOException {
+  private byte[] start(Element domain, Path socket, int multifdChannels) throws IOException {
     String marked = Mark.COPY.printWith(domain, Long.toString(attempt));
     return new Phases(libvirt)
-        .prepare(vm, new Phases.Begun(description.begun().cookie(), marked), socket);
+        .prepare(vm, new Phases.Begun(description.begun().cookie(), marked), socket, multifdChannels);
   }
 
   /**
@@ -205,7 +205,7 @@ final class Reception {
         .appendChild(trial.getOwnerDocument().createElement("memory"))
         .setTextContent(TRIAL_MEMORY_KIB);
     try {
-      var _ = start(trial, socket);
+      var _ = start(trial, socket, 0);
     } catch (Refused too) {
       return false;
     }

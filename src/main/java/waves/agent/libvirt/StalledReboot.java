@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import waves.agent.qemu.Multifd;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -62,8 +63,8 @@ final class StalledReboot {
   /** For a copy whose agent is frozen. It is given up only if its guest waits to reboot. */
   void relieve(Polling.Condition performed) throws IOException {
     if (waitsToReboot()) {
-      qmp.call("migrate_cancel");
-      watch(performed);
+ Multifd.cancel(qmp);
+ watch(performed);
     }
   }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a call's arguments in XDR (RFC 4506). */
 final class XdrWriter {
-  private static final int STRING_PARAMETER = 7;
+  private static final int INT_PARAMETER = 1;
+ private static final int STRING_PARAMETER = 7;
 
   private final ByteArrayDataOutput out = ByteStreams.newDataOutput();
 
@@ -59,7 +60,12 @@ final class XdrWriter {
 
   /** libvirt's typed parameters, all of them text. */
   XdrWriter parameters(Map<String, String> values) {
-    integer(values.size());
+    return parameters(values, Map.of());
+  }
+
+  XdrWriter parameters(Map<String, String> values, Map<String, Integer> numbers) {
+    integer(values.size() + numbers.size());
+    numbers.forEach((name, number) -> string(name).integer(INT_PARAMETER).integer(number));
     values.forEach((name, value) -> string(name).integer(STRING_PARAMETER).string(value));
     return this;
   }

@@ -1,5 +1,7 @@
 package waves.agent.qemu;
 
+import java.net.ProtocolException;
+import waves.agent.hypervisor.SideChannels;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -29,7 +31,7 @@ import waves.agent.hypervisor.Progress;
  * <p>An {@link Idle} guest's migration waits at its {@link PreSwitchover} for the order to stop. It
  * then makes its final copy, and is kept waiting for its return path until the driver cancels it.
  */
-public final class Outgoing implements ReadableByteChannel {
+public final class Outgoing implements ReadableByteChannel, SideChannels.Sending {
   public static final String AUTO_CONVERGE = "auto-converge";
   public static final String SWITCHOVER_ACK = "switchover-ack";
 
@@ -92,7 +94,8 @@ public final class Outgoing implements ReadableByteChannel {
   /** Before QEMU 10.0, one can be begun even after the stop. */
   private volatile boolean hasBlockJob;
 
-  private int scraps;
+  private volatile Multifd multifd = new Multifd();
+ private int scraps;
   private volatile int throttlePct;
 
   private Outgoing(
@@ -122,6 +125,11 @@ public final class Outgoing implements ReadableByteChannel {
     /** It turns on {@code switchover-ack}, and {@code auto-converge} for a throttle. */
     void begin(boolean mayThrottle) throws IOException;
 
+    /** How many {@link Multifd} channels it has QEMU open. */
+    default int multifdChannels() {
+      return 0;
+    }
+
     /** Throws if the migration is known to have failed since. */
     default void check() throws IOException {}
 
@@ -136,6 +144,11 @@ public final class Outgoing implements ReadableByteChannel {
 
   /** A launch by QEMU's own commands. */
   public static Launch launch(QemuCommands qmp, Path path) {
+    return launch(qmp, path, 0);
+  }
+
+  /** The same, on so many {@link Multifd} channels. */
+  public static Launch launch(QemuCommands qmp, Path path, int multifdChannels) {
     return new Launch() {
       @Override
       public void begin(boolean mayThrottle) throws IOException {
@@ -144,7 +157,12 @@ public final class Outgoing implements ReadableByteChannel {
             path,
             mayThrottle
                 ? List.of(PreSwitchover.CAPABILITY, AUTO_CONVERGE)
-                : List.of(PreSwitchover.CAPABILITY));
+                : List.of(PreSwitchover.CAPABILITY), multifdChannels);
+      }
+
+      @Override
+      public int multifdChannels() {
+        return multifdChannels;
       }
 
       @Override
@@ -155,10 +173,11 @@ public final class Outgoing implements ReadableByteChannel {
   }
 
   /** Begins a held migration, with these capabilities too. */
-  static void migrate(QemuCommands qmp, Path path, List<String> capabilities) throws IOException {
+  static void migrate(QemuCommands qmp, Path path, List<String> capabilities, int multifdChannels) throws IOException {
     List<String> wanted = new ArrayList<>(HOLD);
     wanted.addAll(capabilities);
     Capabilities.only(qmp, wanted);
+ Multifd.turnOn(qmp, multifdChannels);
     qmp.call("migrate", Map.of("uri", "unix:" + path));
   }
 
@@ -179,7 +198,18 @@ public final class Outgoing implements ReadableByteChannel {
     Watchdog ifThrottled = pacing.expectsThrottle() ? watchdog : null;
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
-    return begin(qmp, path, launch, rounds, ifThrottled, false);
+    try {
+      if (ifThrottled != null && launch.multifdChannels() > 0) {
+        // The watchdog can keep only one channel from blocking.
+        throw new IOException("it will need a throttle, so its next copy will have one channel");
+      }
+      Outgoing begun = begin(qmp, path, launch, rounds, ifThrottled, false);
+      begun.multifd = pacing.multifd;
+      return begun;
+    } catch (IOException e) {
+      pacing.multifd.forgo();
+      throw e;
+    }
   }
 
   /** Begins the migration of an {@link Idle} guest, which QEMU must have in the state paused. */
@@ -319,6 +349,7 @@ public final class Outgoing implements ReadableByteChannel {
     requireOpen();
     stopping = true;
     stopOrdered.countDown();
+ socket.sides.forEach(MultifdSocket::hurry);
     try {
       if (idle && !PreSwitchover.isReached(qmp)) {
         requireOpen();
@@ -401,6 +432,16 @@ public final class Outgoing implements ReadableByteChannel {
     readBytes.addAndGet(Math.max(0, read));
     readAtS = nowS();
     return read;
+  }
+
+  @Override
+  public List<ReadableByteChannel> sides() {
+    return socket.sides.stream().<ReadableByteChannel>map(Side::new).toList();
+  }
+
+  /** Discards what its side channels bring from now on, for a caller that drains the main one. */
+  public void drainSides() {
+    socket.sides.forEach(MultifdSocket::drain);
   }
 
   @Override
@@ -561,5 +602,36 @@ public final class Outgoing implements ReadableByteChannel {
 
   static double nowS() {
     return System.nanoTime() / 1e9;
+  }
+
+  private final class Side implements ReadableByteChannel {
+    private final MultifdSocket side;
+
+    Side(MultifdSocket side) {
+      this.side = side;
+    }
+
+    @Override
+    public int read(ByteBuffer into) throws IOException {
+      try {
+        int read = side.read(into);
+        readBytes.addAndGet(Math.max(0, read));
+        return read;
+      } catch (ProtocolException e) {
+        multifd.forgo();
+        throw e;
+      } catch (IOException e) {
+        requireOpen();
+        throw e;
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return Outgoing.this.isOpen();
+    }
+
+    @Override
+    public void close() {}
   }
 }

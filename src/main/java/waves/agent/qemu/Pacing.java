@@ -4,7 +4,9 @@ import java.io.IOException;
 
 /** What is known of one guest's writes before it is sent, and whether it will need a throttle. */
 public final class Pacing {
-  private volatile boolean throttleExpected;
+  public final Multifd multifd = new Multifd();
+
+ private volatile boolean throttleExpected;
   private volatile double sampledBytesPerS;
 
   /** Returns how many distinct bytes the guest writes in a window. */
@@ -30,6 +32,7 @@ public final class Pacing {
     if (copy.canThrottle()) {
       copy.throttle(percent);
     } else if (percent >= 1 && !copy.isIdle()) {
+ multifd.forgo();
       throw new IOException(
           "QEMU throttles only a copy that was begun for it, as the next will be");
     }

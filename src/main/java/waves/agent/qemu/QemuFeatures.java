@@ -16,8 +16,11 @@ public final class QemuFeatures {
    */
   public static final String HOLD = "migration.switchover-ack-legacy=on";
 
-  /** By QEMU's build and machine type. The list of machine types is long. */
-  private static final Map<String, Boolean> HOLDS = new ConcurrentHashMap<>();
+  /** By QEMU's build. */
+  private static final Map<JsonNode, Boolean> ALWAYS_HOLDS = new ConcurrentHashMap<>();
+
+  /** By QEMU's build, machine type and setting. The list of machine types is long. */
+  private static final Map<String, Boolean> MACHINES_SET = new ConcurrentHashMap<>();
 
   private QemuFeatures() {}
 
@@ -46,27 +49,38 @@ public final class QemuFeatures {
     return !qmp.call("query-kvm").path("enabled").asBoolean();
   }
 
-  private static boolean holdsByItself(QemuCommands qmp, JsonNode build) throws IOException {
+  /** Whether the guest's machine type sets a property, given as {@code -global} takes it. */
+  static boolean machineSets(QemuCommands qmp, String setting) throws IOException {
     String machine = qmp.call("qom-get", Map.of("path", "/machine", "property", "type")).asText();
-    Boolean holds = HOLDS.get(build + machine);
-    if (holds == null) {
-      holds =
-          !qmp.call("qom-list-properties", Map.of("typename", "migration"))
-                  .findValuesAsText("name")
-                  .contains("switchover-ack-legacy")
-              || qmp.call("query-machines", Map.of("compat-props", true))
-                  .valueStream()
-                  .filter(type -> machine.equals(type.path("name").asText() + "-machine"))
-                  .flatMap(type -> type.path("compat-props").valueStream())
-                  .map(set ->
-                      "%s.%s=%s"
-                          .formatted(
-                              set.path("qom-type").asText(),
-                              set.path("property").asText(),
-                              set.path("value").asText()))
-                  .anyMatch(HOLD::equals);
-      HOLDS.put(build + machine, holds);
+    String key = qmp.call("query-version") + machine + setting;
+    Boolean sets = MACHINES_SET.get(key);
+    if (sets == null) {
+      sets =
+          qmp.call("query-machines", Map.of("compat-props", true))
+              .valueStream()
+              .filter(type -> machine.equals(type.path("name").asText() + "-machine"))
+              .flatMap(type -> type.path("compat-props").valueStream())
+              .map(set ->
+                  "%s.%s=%s"
+                      .formatted(
+                          set.path("qom-type").asText(),
+                          set.path("property").asText(),
+                          set.path("value").asText()))
+              .anyMatch(setting::equals);
+      MACHINES_SET.put(key, sets);
     }
-    return holds;
+    return sets;
+  }
+
+  private static boolean holdsByItself(QemuCommands qmp, JsonNode build) throws IOException {
+    Boolean always = ALWAYS_HOLDS.get(build);
+    if (always == null) {
+      always =
+          !qmp.call("qom-list-properties", Map.of("typename", "migration"))
+              .findValuesAsText("name")
+              .contains("switchover-ack-legacy");
+      ALWAYS_HOLDS.put(build, always);
+    }
+    return always || machineSets(qmp, HOLD);
   }
 }

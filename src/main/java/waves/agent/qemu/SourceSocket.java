@@ -1,5 +1,8 @@
 package waves.agent.qemu;
 
+import java.util.ArrayList;
+import java.util.List;
+import waves.agent.reference.QemuPages;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.StandardProtocolFamily;
@@ -22,7 +25,7 @@ import waves.net.SecureSocket;
 /**
  * The agent's end of the socket that a QEMU sends on. Until it is {@linkplain #release released},
  * neither end can finish the migration: QEMU waits for the end of its return path, and the reader
- * is always one byte short.
+ * is one byte short, unless that byte is known not to be the last.
  */
 final class SourceSocket {
   /** The return path's last message: type SHUT, four bytes long, no error. */
@@ -31,15 +34,22 @@ final class SourceSocket {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
   private static final int SCRATCH_BYTES = 256 << 10;
 
-  private final SocketChannel socket;
+  final List<MultifdSocket> sides;
+
+ private final SocketChannel socket;
   private final Selector selector;
   private final ByteBuffer held = ByteBuffer.allocate(1);
-  private volatile boolean released;
+  /** The last eight bytes that were read from the socket before the release. */
+ private long latestWord;
+
+ private volatile boolean released;
   private volatile boolean shut;
   private volatile boolean written;
 
-  SourceSocket(SocketChannel socket) throws IOException {
-    this.socket = socket;
+  /** Takes the main channel, and then any multifd channels. */
+  SourceSocket(List<SocketChannel> channels) throws IOException {
+    socket = channels.getFirst();
+    sides = channels.stream().skip(1).map(MultifdSocket::new).toList();
     selector = Selector.open();
     socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
   }
@@ -49,37 +59,43 @@ final class SourceSocket {
       throws IOException {
     try {
       return new SourceSocket(
-          awaitCaller(qemu, path, () -> launch.begin(mayThrottle), launch::check));
+          awaitCallers(qemu, path, 1 + launch.multifdChannels(), () -> launch.begin(mayThrottle), launch::check));
     } finally {
       Files.deleteIfExists(path);
     }
   }
 
-  /** A step of {@link #awaitCaller}. */
+  /** A step of {@link #awaitCallers}. */
   interface Step {
     void run() throws IOException;
   }
 
-  /** It leaves the socket's file. */
-  static SocketChannel awaitCaller(Object qemu, Path path, Step onListening, Step meanwhile)
+  /** Returns so many connections, in the order of their making. It leaves the socket's file. */
+ static List<SocketChannel> awaitCallers(Object qemu, Path path, int count, Step onListening, Step meanwhile)
       throws IOException {
     Files.deleteIfExists(path);
-    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+    List<SocketChannel> accepted = new ArrayList<>();
+ try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
       // QEMU may run as another user of the folder's group.
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
       onListening.run();
-      var accepted = new AtomicReference<SocketChannel>();
+      
       Polling.await(
           CONNECT_LIMIT,
           qemu,
           "connect to " + path,
           () -> {
             meanwhile.run();
-            accepted.set(server.accept());
-            return accepted.get() != null;
+            while (accepted.size() < count && server.accept() instanceof SocketChannel caller) {
+ accepted.add(caller);
+ }
+ return accepted.size() == count;
           });
-      return Objects.requireNonNull(accepted.get());
+      return accepted;
+    } catch (IOException e) {
+      accepted.forEach(SecureSocket::closeQuietly);
+      throw e;
     }
   }
 
@@ -121,7 +137,7 @@ final class SourceSocket {
       boolean whole = released || isWritten;
       if (shut) {
         throw new ClosedChannelException();
-      } else if (whole && held.position() > 0) {
+      } else if ((whole || endsInSyncMark()) && held.position() > 0) {
         into.put(held.clear().get(0));
       } else {
         long read = whole ? socket.read(into) : readAllButOne(into);
@@ -136,7 +152,27 @@ final class SourceSocket {
     return into.position() - from;
   }
 
+  /**
+   * A destination's multifd channels stand still until it has the mark, and QEMU may write nothing
+   * after it until they move. A stream never ends in one.
+   */
+  private boolean endsInSyncMark() {
+    return !sides.isEmpty() && latestWord == QemuPages.MULTIFD_FLUSH;
+  }
+
   private long readAllButOne(ByteBuffer into) throws IOException {
+    int from = into.position();
+    int read = readKeepingLast(into);
+    for (int at = Math.max(from + 1, from + read - Long.BYTES); at < from + read; at++) {
+      latestWord = latestWord << Byte.SIZE | Byte.toUnsignedLong(into.get(at));
+    }
+    if (read > 0) {
+      latestWord = latestWord << Byte.SIZE | Byte.toUnsignedLong(held.get(0));
+    }
+    return read;
+  }
+
+  private int readKeepingLast(ByteBuffer into) throws IOException {
     if (held.hasRemaining()) {
       return socket.read(held);
     }
@@ -160,7 +196,8 @@ final class SourceSocket {
 
   /** Discards what QEMU sends until it hangs up, and then closes. It follows {@link #shut}. */
   void drain() {
-    ByteBuffer scratch = afterLastRead();
+    sides.forEach(MultifdSocket::drain);
+ ByteBuffer scratch = afterLastRead();
     try {
       while (socket.read(scratch.clear()) >= 0) {
         awaitBytes();
@@ -174,7 +211,8 @@ final class SourceSocket {
 
   /** Fails every read from now on. QEMU notices nothing. */
   void shut() {
-    shut = true;
+ shut = true;
+ sides.forEach(MultifdSocket::shut);
     selector.wakeup();
   }
 
@@ -184,7 +222,8 @@ final class SourceSocket {
 
   /** Breaks the migration, unless it is over. */
   void close() {
-    shut = true;
+ shut = true;
+ sides.forEach(MultifdSocket::close);
     SecureSocket.closeQuietly(selector);
     SecureSocket.closeQuietly(socket);
   }

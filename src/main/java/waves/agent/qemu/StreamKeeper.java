@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A shell that shares the agent's end of a stream, so that the agent's death does not break the
- * migration. It then runs a program, whose standard input is that socket. While the agent is
+ * migration. It then drains any multifd channels, and runs a program whose standard input is the main one. While the agent is
  * frozen, it runs that again and again, with {@link #FROZEN} as a last argument.
  *
  * <p>The C library starts it, since the JDK passes no socket on to a child.
@@ -31,18 +31,21 @@ import org.slf4j.LoggerFactory;
 public final class StreamKeeper {
   public static final String FROZEN = "frozen";
 
-  /** It closes every other file that it has inherited. An empty line of input dismisses it. */
+  /** Its first argument lists the stream's descriptors, the main one first, and it closes every other file that it has inherited. An empty line of input dismisses it. */
   static final String SCRIPT =
       """
       for file in /proc/self/fd/*; do
         n=${file##*/}
-        ((n < 3 || n == $1)) || exec {n}<&-
+        ((n < 3)) || [[ ,$1, == *,$n,* ]] || exec {n}<&-
       done
       exec >/dev/null 2>&1
+      IFS=, read -r main sides <<<"$1"
       while :; do
         if read -r -t 5 beat; then [[ $beat ]] || exit
         elif (($? > 128)); then (exec 2>>"$2"; exec "${@:3}" %s </dev/null)
-        else exec 2>>"$2"; exec "${@:3}" <&"$1"; exit
+        else
+          for n in ${sides//,/ }; do cat <&"$n" {main}<&- & done
+          exec 2>>"$2"; exec "${@:3}" <&"$main"; exit
         fi
       done
       """
@@ -52,6 +55,9 @@ public final class StreamKeeper {
 
   private static final int AF_UNIX = 1;
   private static final int ADDRESS_BYTES = 128;
+  private static final int F_GETFL = 3;
+  private static final int O_NONBLOCK = 0x800;
+  private static final MethodHandle FCNTL = Libc.variadic("fcntl", 2, JAVA_INT, JAVA_INT, JAVA_INT);
   private static final MethodHandle GETSOCKNAME =
       Libc.function("getsockname", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle POPEN = Libc.function("popen", ADDRESS, ADDRESS, ADDRESS);
@@ -68,7 +74,7 @@ public final class StreamKeeper {
     try (var arena = Arena.ofConfined()) {
       List<String> words = new ArrayList<>(OwnSession.PREFIX);
       words.addAll(List.of("bash", "-c", SCRIPT, "waves-stream-keeper"));
-      words.addAll(List.of(descriptor(copy.socketPath(), arena), log.toString()));
+      words.addAll(List.of(descriptors(copy.socketPath(), arena), log.toString()));
       words.addAll(program);
       String line =
           words.stream()
@@ -92,7 +98,7 @@ public final class StreamKeeper {
 
   /** For the program: lets the migration of a stopped guest finish, and discards its stream. */
   public static void drainInherited() throws IOException {
-    var socket = new SourceSocket((SocketChannel) System.inheritedChannel());
+    var socket = new SourceSocket(List.of((SocketChannel) System.inheritedChannel()));
     socket.release();
     socket.drain();
   }
@@ -118,7 +124,9 @@ public final class StreamKeeper {
     }
   }
 
-  private static String descriptor(Path socket, Arena arena) throws IOException {
+  /** The main channel is the one that does not block. */
+ private static String descriptors(Path socket, Arena arena) throws IOException {
+ List<String> found = new ArrayList<>();
     MemorySegment address = arena.allocate(ADDRESS_BYTES, Long.BYTES);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path file : files) {
@@ -127,10 +135,14 @@ public final class StreamKeeper {
         if (call(GETSOCKNAME, Integer.parseInt(number), address.fill((byte) 0), room).equals(0)
             && address.get(JAVA_SHORT, 0) == AF_UNIX
             && address.getString(Short.BYTES).equals(socket.toString())) {
-          return number;
+          int flags = (int) call(FCNTL, Integer.parseInt(number), F_GETFL);
+          found.add((flags & O_NONBLOCK) != 0 ? 0 : found.size(), number);
         }
       }
     }
-    throw new IOException("the stream at " + socket + " is closed");
+    if (found.isEmpty()) {
+      throw new IOException("the stream at " + socket + " is closed");
+    }
+    return String.join(",", found);
   }
 }

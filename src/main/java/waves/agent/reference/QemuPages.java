@@ -36,7 +36,8 @@ public final class QemuPages implements PageFinder {
   private static final int PAGE = 0x08;
   private static final int END_OF_SECTION = 0x10;
   private static final int SAME_BLOCK = 0x20;
-  private static final int MULTIFD_FLUSH = 0x200;
+  /** The whole word of the mark of a sync. */
+ public static final int MULTIFD_FLUSH = 0x200;
 
   /** A QEMU that has caught up writes sections without pages. */
   private static final int MOST_EMPTY_SECTIONS = 4;
@@ -56,7 +57,8 @@ public final class QemuPages implements PageFinder {
   private @Nullable Function<String, byte @Nullable []> keptBlocks;
   private byte @Nullable [] kept;
   private boolean keptLastPage;
-  private boolean inLastSection;
+  private boolean findsSyncs;
+ private boolean inLastSection;
   private boolean found;
   private int ramSection = -1;
   private long unseenBytes;
@@ -88,6 +90,13 @@ public final class QemuPages implements PageFinder {
   public static QemuPages keeping(Function<String, byte @Nullable []> blocks) {
     QemuPages pages = toTheEnd();
     pages.keptBlocks = blocks;
+    return pages;
+  }
+
+  /** Follows every round, and finds only the end of each mark of a sync of multifd channels. */
+  public static QemuPages findingSyncs() {
+    QemuPages pages = toTheEnd();
+    pages.findsSyncs = true;
     return pages;
   }
 
@@ -235,13 +244,16 @@ public final class QemuPages implements PageFinder {
               page(address, flags);
             }
           });
-      case MULTIFD_FLUSH -> recordAfter(0);
+      case MULTIFD_FLUSH -> {
+ found = findsSyncs;
+ recordAfter(0);
+ }
       case END_OF_SECTION -> {
         if (inLastSection) {
           expect(
               1 + Integer.BYTES,
               () -> {
-                found = field.get() == FOOTER;
+                found = field.get() == FOOTER && !findsSyncs;
                 if (keptBlocks != null) {
                   sectionAfter(0); // A source's agent may have added one.
                 }

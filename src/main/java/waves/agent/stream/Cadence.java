@@ -16,6 +16,9 @@ final class Cadence {
    */
   private static final double REFILL_S = 0.02;
 
+  /** With side channels, the destination may hold them all up until it has one's last bytes. */
+  private static final double SIDES_REFILL_S = 0.004;
+
   /** The guest is stopped for the last bytes, so they go in parts of a frame, on every lane. */
   private static final int LAST_FRAME_PARTS = 8;
 
@@ -34,7 +37,7 @@ final class Cadence {
     } else if (strand.channel.ended()) {
       wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
     } else if (readyBytes < wantedBytes && !lane.stream.listener.awaitsNote()) {
-      notBeforeS = strand.channel.takenAtS() + share * REFILL_S;
+      notBeforeS = strand.channel.takenAtS() + share * (lane.stream.sideCount() > 0 ? SIDES_REFILL_S : REFILL_S);
     }
     double wireBytes =
         lane.cost.ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));

@@ -152,7 +152,7 @@ final class IncomingLane implements Pump.Client {
     }
     requireHeard(seat);
     sleepThroughFrame();
-    if (heardAtS - pushedAtS > MOST_BATCH_S) {
+    if (heardAtS - pushedAtS > MOST_BATCH_S || (stream.hasSides() && !fast)) {
       pushedAtS = heardAtS;
       urgentUpTo = Math.max(urgentUpTo, offset);
     }

@@ -135,7 +135,12 @@ public final class IncomingStream implements Closeable {
     lanes.values().remove(lane);
   }
 
-  int laneCount() {
+  /** Its hypervisor may then hold every channel up for the last bytes of one, so none waits for a batch. */
+ boolean hasSides() {
+ return channels.size() > 1;
+ }
+
+ int laneCount() {
     return lanes.size();
   }
 

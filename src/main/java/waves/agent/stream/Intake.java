@@ -111,7 +111,7 @@ final class Intake {
   /** Takes the largest frame and the rate, in real bytes, of the lanes that are sending. */
   void size(int frameBytes, double lanesBytesPerS) {
     bytesPerS = lanesBytesPerS;
-    fast = Frames.isLong(frameBytes);
+    fast = Frames.isLong(frameBytes) && channel.share() > 0;
     long bulkBytes =
         (long)
             Math.min(

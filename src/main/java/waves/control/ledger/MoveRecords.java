@@ -73,6 +73,7 @@ record MoveRecords(
             .setMemoryBytes(tracked.vm().memoryBytes())
             .setBootBytes(move.getBootBytes())
             .setShutOff(tracked.shutOff())
+            .setSideChannels(move.getSideChannels())
             .setHasLocalState(move.getHasLocalState())
             .setVcpus(tracked.listed().vcpus())
             .setSource(tracked.host().name())

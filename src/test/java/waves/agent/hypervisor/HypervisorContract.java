@@ -1,5 +1,6 @@
 package waves.agent.hypervisor;
 
+import java.io.Closeable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -38,6 +39,9 @@ public abstract class HypervisorContract {
   protected final AtomicBoolean destinationLost = new AtomicBoolean();
   protected Hypervisor source;
   protected Hypervisor destination;
+
+ /** How many {@link SideChannels} a source is asked to offer. */
+ protected int sideChannels;
 
   /** Starts both hosts, and {@link #VM} on {@link #SOURCE}. The guest must write all the time. */
   protected abstract void startHosts() throws Exception;
@@ -263,10 +267,10 @@ public abstract class HypervisorContract {
   }
 
   /** Does nothing for a driver that has no handshake. */
-  protected static void shakeHands(Hypervisor from, Hypervisor to) throws IOException {
+  protected final void shakeHands(Hypervisor from, Hypervisor to) throws IOException {
     if (from.capability(Handshake.class).isPresent()) {
       Handshake sender = handshake(from);
-      sender.accept(VM, handshake(to).prepare(VM, 1, sender.describe(VM)));
+      sender.accept(VM, handshake(to).prepare(VM, 1, sender.describe(VM, sideChannels)));
     }
   }
 
@@ -283,15 +287,17 @@ public abstract class HypervisorContract {
   protected final Future<?> copyAndHold(Hypervisor from, Hypervisor to) throws IOException {
     WritableByteChannel in = receive(from, to);
     ReadableByteChannel out = from.startSending(VM, 1);
-    Future<?> relay =
-        beside(() -> {
-          try {
-            relay(out, in);
-          } catch (IOException e) {
-            out.close();
-            in.close();
-          }
-        });
+    List<WritableByteChannel> sides = SideChannels.ofReceiving(in);
+    assertThat(SideChannels.ofSending(out)).hasSize(sideChannels).hasSameSizeAs(sides);
+    for (int i = 0; i < sides.size(); i++) {
+      int side = i;
+      // A side channel's socket must stay blocking, which a virtual thread would change.
+      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+        relayOrClose(SideChannels.ofSending(out).get(side), sides.get(side), out, in);
+        return true;
+      }));
+    }
+    Future<?> relay = beside(() -> relayOrClose(out, in, out, in));
     await()
         .pollInterval(Duration.ofMillis(5))
         .atMost(Duration.ofMinutes(1))
@@ -335,6 +341,16 @@ public abstract class HypervisorContract {
         .failsWithin(Duration.ofSeconds(30))
         .withThrowableOfType(ExecutionException.class)
         .withCauseInstanceOf(IOException.class);
+  }
+
+  /** As an agent does, it closes both ends of the stream if any of its channels fails. */
+  private static void relayOrClose(ReadableByteChannel from, WritableByteChannel to, Closeable out, Closeable in) throws IOException {
+    try {
+      relay(from, to);
+    } catch (IOException e) {
+      out.close();
+      in.close();
+    }
   }
 
   private static void relay(ReadableByteChannel from, WritableByteChannel to) throws IOException {

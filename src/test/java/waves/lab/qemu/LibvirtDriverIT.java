@@ -1,5 +1,6 @@
 package waves.lab.qemu;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -894,7 +895,26 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
 
   @Test
   @Execution(CONCURRENT)
-  void aGuestThatItsOwnerSuspendsInTheCopyStaysSoAndKeepsItsAutostart() throws IOException {
+  void aGuestMovesOnSideChannelsAfterATurnBackAndThenReturnsOnOne() throws IOException {
+    sideChannels = 3;
+    copyAndHold(source, destination);
+    source.cancel(VM);
+    turnBack();
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+    move(source, destination);
+    source.settle(VM, 1, Ending.LEFT);
+    destination.settle(VM, 1, Ending.ARRIVED);
+    assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
+    sideChannels = 0;
+    move(destination, source);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  @Execution(CONCURRENT)
+  void aGuestThatItsOwnerSuspendsInTheCopyStaysSoAndKeepsItsAutostart(int sides) throws IOException {
+    sideChannels = sides;
     Future<?> relay = copyAndHold(source, destination);
     administer(SOURCE, Libvirt::suspend);
     source.cancel(VM);
@@ -1197,9 +1217,11 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
   }
 
-  @Test
-  @Execution(CONCURRENT)
-  void aGuestThatIsSuspendedWhileItsStreamStandsStillStaysSo() throws IOException {
+  @ParameterizedTest
+ @ValueSource(ints = {0, 2})
+ @Execution(CONCURRENT)
+ void aGuestThatIsSuspendedWhileItsStreamStandsStillStaysSo(int sides) throws IOException {
+ sideChannels = sides;
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
       administer(SOURCE, Libvirt::suspend);
@@ -1861,9 +1883,9 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies(boolean throttled)
-      throws IOException {
+  @CsvSource({"false, 0", "true, 0", "false, 2"})
+ void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies(boolean throttled, int sides) throws IOException {
+ sideChannels = sides;
     if (throttled) {
       source.expectThrottle(VM);
     }

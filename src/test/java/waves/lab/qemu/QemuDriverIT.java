@@ -1,5 +1,7 @@
 package waves.lab.qemu;
 
+import com.google.common.io.ByteStreams;
+import waves.agent.hypervisor.SideChannels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
@@ -80,6 +82,63 @@ final class QemuDriverIT extends HypervisorContract {
     assertThat(arrival().state()).isZero();
     assertThat(destination.turnedAt(VM).orElseThrow().toEpochMilli() / 1000.0)
         .isCloseTo(arrival().atS(), within(0.002));
+  }
+
+  @Test
+  void aGuestOnSideChannelsIsHeldUntilItsStopAndFindsItsMemoryIntact() throws IOException {
+    sideChannels = 3;
+    copyAndHold(source, destination);
+    await().atMost(LIMIT).until(() -> source.progress(VM).round() > 20);
+    assertThat(source.progress(VM).sentBytes()).isGreaterThan(MEMORY_BYTES / 3);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+    assertThat(states(destination)).containsExactly(Guest.State.RECEIVING);
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    assertThat(arrival().state()).isZero();
+    source.destroy(VM, 1);
+    sideChannels = 0;
+    move(destination, source);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
+  void aDestinationAnswersWhileItsSideChannelsLagAndIsThenDestroyed() throws IOException {
+    sideChannels = 2;
+    try (WritableByteChannel in = receive(source, destination);
+        ReadableByteChannel out = source.startSending(VM, 1)) {
+      assertThat(states(destination)).containsExactly(Guest.State.RECEIVING);
+      for (int side = 0; side < sideChannels; side++) {
+        var greeting = ByteBuffer.allocate(64);
+        SideChannels.ofSending(out).get(side).read(greeting);
+        SideChannels.ofReceiving(in).get(side).write(greeting.flip());
+      }
+      Future<?> main = beside(() -> ByteStreams.copy(out, in));
+      await()
+          .during(Duration.ofSeconds(1))
+          .until(() -> states(destination).equals(List.of(Guest.State.RECEIVING)) && !main.isDone());
+    }
+    source.cancel(VM);
+    destination.destroy(VM, 1);
+    assertThat(destination.guests()).isEmpty();
+    move(source, destination);
+  }
+
+  @Test
+  void aGuestThatNeedsAThrottleIsOfferedNoMoreSideChannels() throws IOException {
+    sideChannels = 2;
+    source.expectThrottle(VM);
+    try (var _ = receive(source, destination)) {
+      assertThatIOException().isThrownBy(() -> source.startSending(VM, 1)).withMessageContaining("one channel");
+    }
+    source.cancel(VM);
+    destination.destroy(VM, 1);
+    source.expectThrottle(VM);
+    try (var _ = receive(source, destination);
+        ReadableByteChannel out = source.startSending(VM, 1)) {
+      assertThat(SideChannels.ofSending(out)).isEmpty();
+      source.throttle(VM, 60);
+    }
   }
 
   @Test

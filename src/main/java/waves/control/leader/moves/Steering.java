@@ -1,5 +1,6 @@
 package waves.control.leader.moves;
 
+import waves.site.Host;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,7 @@ public final class Steering {
                 .setVm(admission.vm())
                 .setDestination(admission.destination())
                 .setStaged(admission.staged())
+ .setSideChannels(sideChannels(tracked, admission))
                 .setBootBytes(bootBytes == tracked.vm().memoryBytes() ? 0 : bootBytes));
       }
     }
@@ -181,6 +183,12 @@ public final class Steering {
       admitting = true;
       outbox.submit(Entry.newBuilder().setAdmit(admit), (_, _) -> admitting = false);
     }
+  }
+
+  private int sideChannels(VmState vm, Directives.Admission admission) {
+    Host to = Objects.requireNonNullElse(ledger.fleet().findHost(admission.destination()), vm.host());
+    double portBytesPerS = Math.min(vm.host().migrationBytesPerS(), to.migrationBytesPerS());
+    return ledger.fleet().site().limits().sideChannels(portBytesPerS);
   }
 
   private void sample(Directives.Sampling sampling) {
