@@ -9,11 +9,11 @@ final class Demands {
   private static final double STALE_S = 0.5;
 
   /** Cores to fill one or more leases. */
-  record Demand(double quick, double usual, double thorough) {
-    static final Demand NONE = new Demand(0, 0, 0);
+  record Demand(double quick, double usual, double thorough, double utmost) {
+    static final Demand NONE = new Demand(0, 0, 0, 0);
 
     Demand plus(Demand other) {
-      return new Demand(quick + other.quick, usual + other.usual, thorough + other.thorough);
+      return new Demand(quick + other.quick, usual + other.usual, thorough + other.thorough, utmost + other.utmost);
     }
   }
 

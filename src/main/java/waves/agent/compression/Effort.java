@@ -1,13 +1,15 @@
 package waves.agent.compression;
 
-/** How hard a batch is compressed. */
+/** How hard a batch is compressed. See journal/compression-levels.md. */
 public enum Effort {
-  /** For cores that cannot fill the leases: nearly twice as fast, for some 11% more bytes. */
-  QUICK(1, 0.55),
+  /** For cores that cannot fill the leases: a quarter faster, for a quarter more bytes. */
+  QUICK(-3, 0.8),
   /** What samples, plans and reports go by. */
-  USUAL(3, 1),
-  /** For cores that would otherwise idle: some 7% fewer bytes, in three times as long. */
-  THOROUGH(6, 3.2);
+  USUAL(1, 1),
+  /** For cores that would otherwise idle: some 10% fewer bytes, in half as long again. */
+  THOROUGH(3, 1.6),
+  /** For cores that would idle even so: some 7% fewer bytes again, in three times as long. */
+  UTMOST(6, 5);
 
   final int zstdLevel;
 

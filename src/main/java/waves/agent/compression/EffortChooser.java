@@ -1,5 +1,6 @@
 package waves.agent.compression;
 
+import java.util.EnumMap;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ public final class EffortChooser {
   private final Map<Effort, MovingRatio> seconds =
       Maps.toMap(List.of(Effort.values()), _ -> new MovingRatio());
   private Demand host = Demand.NONE;
-  private double unusualDue;
+  private final Map<Effort, Double> due = new EnumMap<>(Effort.class);
   private long inBytes;
   private long outBytes;
   private double coreS;
@@ -44,7 +45,7 @@ public final class EffortChooser {
         new Demand(
             memoryBytesPerS * secondsAByte(Effort.QUICK),
             memoryBytesPerS * secondsAByte(Effort.USUAL),
-            memoryBytesPerS * secondsAByte(Effort.THOROUGH));
+            memoryBytesPerS * secondsAByte(Effort.THOROUGH), memoryBytesPerS * secondsAByte(Effort.UTMOST));
     host = demands.state(this, own, nowS);
   }
 
@@ -63,22 +64,26 @@ public final class EffortChooser {
     if (packed() > MOST_PACKED) {
       return Effort.USUAL;
     } else if (lacking > 0) {
-      return mixIn(Effort.QUICK, lacking, host.usual() - host.quick());
+      return isDue(Effort.QUICK, lacking, host.usual() - host.quick()) ? Effort.QUICK : Effort.USUAL;
     }
-    double spare = mayTakeLong ? MOST_LOAD * cores.allowed() - host.usual() : 0;
-    return mixIn(Effort.THOROUGH, spare, host.thorough() - host.usual());
+    double usable = mayTakeLong ? MOST_LOAD * cores.allowed() : 0;
+    if (!isDue(Effort.THOROUGH, usable - host.usual(), host.thorough() - host.usual())) {
+      return Effort.USUAL;
+    }
+    return isDue(Effort.UTMOST, usable - host.thorough(), host.utmost() - host.thorough())
+        ? Effort.UTMOST
+        : Effort.THOROUGH;
   }
 
   /** Chooses the effort often enough to make the wanted part of the difference that it makes. */
-  private Effort mixIn(Effort effort, double wantedCores, double differenceCores) {
-    if (wantedCores > 0) {
-      unusualDue += Math.min(wantedCores / Math.max(wantedCores, differenceCores), MOST_SHARE);
+  private boolean isDue(Effort effort, double wantedCores, double differenceCores) {
+    if (wantedCores <= 0) {
+      return false;
     }
-    if (unusualDue < 1) {
-      return Effort.USUAL;
-    }
-    unusualDue--;
-    return effort;
+    double share = Math.min(wantedCores / Math.max(wantedCores, differenceCores), MOST_SHARE);
+    double owed = due.merge(effort, share, Double::sum);
+    due.put(effort, owed % 1);
+    return owed >= 1;
   }
 
   /** Takes a batch's result. */

@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import waves.agent.hypervisor.Compatibility.Requirement;
 import waves.agent.qemu.Multifd;
 import com.google.common.collect.Maps;
 import java.io.IOException;

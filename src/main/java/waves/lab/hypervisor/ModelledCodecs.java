@@ -55,7 +55,7 @@ final class ModelledCodecs implements Supplier<Codec> {
     public void compress(ByteBuffer from, ByteBuffer to, Effort effort) throws IOException {
       long beganNanos = System.nanoTime();
       int bytes = from.remaining();
-      real.compress(from, to, Effort.QUICK);
+      real.compress(from, to, Effort.USUAL);
       hold(beganNanos, bytes / realBytesPerS());
     }
 
