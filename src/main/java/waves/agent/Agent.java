@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.sflow.Collector;
+import waves.agent.stream.Rehearsal;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.control.proto.HostDescription;
@@ -56,6 +57,9 @@ public final class Agent implements Closeable {
   public void warmUp() throws IOException, InterruptedException {
     warm = true;
     WarmUp.run(settings.credentials());
+    if (config.scale() == 1) {
+      Rehearsal.run(settings.credentials(), config.clock()::nowS);
+    }
     // Shrinks the heap, which an idle agent would otherwise keep at the size that its start needed.
     System.gc();
   }

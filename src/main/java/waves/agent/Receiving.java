@@ -1,9 +1,8 @@
 package waves.agent;
 
-import java.util.List;
-import waves.agent.hypervisor.SideChannels;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,6 +12,7 @@ import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.SideChannels;
 import waves.agent.reference.BlockFetcher;
 import waves.agent.reference.Rebuilder;
 import waves.agent.stream.IncomingStream;

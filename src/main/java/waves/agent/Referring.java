@@ -49,10 +49,10 @@ final class Referring implements Referrer.Link {
   }
 
   boolean hasIndex() {
- return !table.disks().isEmpty();
- }
+    return !table.disks().isEmpty();
+  }
 
- /** Returns what the stream should read in place of the hypervisor's channel. */
+  /** Returns what the stream should read in place of the hypervisor's channel. */
   ReadableByteChannel around(ReadableByteChannel memory) {
     if (!hasIndex()) {
       return memory;

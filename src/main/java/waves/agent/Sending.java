@@ -1,6 +1,5 @@
 package waves.agent;
 
-import waves.agent.hypervisor.SideChannels;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.SideChannels;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.stream.OutgoingStream;
 import waves.agent.stream.StreamSettings;
@@ -39,7 +39,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final int scale;
   private final String destination;
   private final long booking;
- private final int sideChannels;
+  private final int sideChannels;
   private final @Nullable DiskSending disks;
   private final Optional<Referring> references;
   private boolean described;
@@ -51,7 +51,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     super(attempt, host, attempt.getDestination());
     destination = attempt.getDestination();
     booking = attempt.getBooking();
- sideChannels = attempt.getSideChannels();
+    sideChannels = attempt.getSideChannels();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
     // Until the first poll, which a quarter of a small guest could be sent before.
@@ -101,7 +101,10 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
               .take(id.vm(), booking, id.attempt());
         }
         // Disks and references travel in the main channel, among the pages.
-        boolean oneChannel = sideChannels == 0 || disks != null || references.filter(Referring::hasIndex).isPresent();
+        boolean oneChannel =
+            sideChannels == 0
+                || disks != null
+                || references.filter(Referring::hasIndex).isPresent();
         exchange.offer(handshake.describe(id.vm(), oneChannel ? 0 : sideChannels));
       });
     }
@@ -119,8 +122,8 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       }
       ReadableByteChannel memory = hypervisor.startSending(id.vm(), id.attempt());
       List<ReadableByteChannel> sides = SideChannels.ofSending(memory);
- if (references.isPresent() && sides.isEmpty()) {
- memory = references.get().around(memory);
+      if (references.isPresent() && sides.isEmpty()) {
+        memory = references.get().around(memory);
       }
       if (disks != null) {
         disks.outflow.carry(memory);

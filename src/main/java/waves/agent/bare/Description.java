@@ -19,7 +19,7 @@ import waves.site.Json;
  * What a source tells a destination of a guest, since the start program may give it other files.
  *
  * @param postscript identifies each file that it writes its memory to, and may have {@link
- * Tokens#OFFER} and an offer of {@link Multifd} channels
+ *     Tokens#OFFER} and an offer of {@link Multifd} channels
  * @param idle why the guest is not executing, or null if it is
  */
 record Description(OpenDisks disks, List<String> postscript, @Nullable Idle idle) {
@@ -45,10 +45,11 @@ record Description(OpenDisks disks, List<String> postscript, @Nullable Idle idle
     return Postscript.after(idle == null ? first : first.putPOJO(PAUSED, idle), postscript);
   }
 
-  static Description of(OpenDisks disks, QemuCommands source, @Nullable Idle idle, List<String> offers)
+  static Description of(
+      OpenDisks disks, QemuCommands source, @Nullable Idle idle, List<String> offers)
       throws IOException {
     List<String> files = new ArrayList<>(List.of(Tokens.OFFER));
- files.addAll(offers);
+    files.addAll(offers);
     for (MemoryBackend backend : MemoryBackend.withFiles(source)) {
       files.add(RealPath.of(backend.file()).identity());
     }

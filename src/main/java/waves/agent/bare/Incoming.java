@@ -1,12 +1,8 @@
 package waves.agent.bare;
 
-import waves.agent.hypervisor.SideChannels;
-import waves.agent.qemu.Multifd;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,12 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import waves.agent.disk.BootFiles;
 import waves.agent.disk.Nvram;
+import waves.agent.hypervisor.SideChannels;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DestinationSocket;
 import waves.agent.qemu.Disks;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.Qmp;
-import waves.net.SecureSocket;
 
 /** A stream into a QEMU. If the stream breaks, that QEMU exits. */
 final class Incoming implements WritableByteChannel, SideChannels.Receiving {
@@ -40,14 +37,15 @@ final class Incoming implements WritableByteChannel, SideChannels.Receiving {
   private final AtomicBoolean toldToRun = new AtomicBoolean();
   private volatile boolean hasRun;
 
-  Incoming(Monitor monitor, Qmp qmp, QemuLog log, long memoryBytes, int multifdChannels) throws IOException {
+  Incoming(Monitor monitor, Qmp qmp, QemuLog log, long memoryBytes, int multifdChannels)
+      throws IOException {
     this.memoryBytes = memoryBytes;
     this.monitor = monitor;
     this.qmp = qmp;
     this.log = log;
     bootFiles = BootFiles.of(qmp);
     // A QEMU that cannot load the state hangs up, which says nothing of the cause.
- socket = new DestinationSocket(multifdChannels, hungUp -> isOpen() ? notLoaded() : hungUp);
+    socket = new DestinationSocket(multifdChannels, hungUp -> isOpen() ? notLoaded() : hungUp);
     qmp.ended().thenRun(() -> arrived.complete(false));
   }
 
@@ -60,7 +58,7 @@ final class Incoming implements WritableByteChannel, SideChannels.Receiving {
         Capabilities.add(qmp, List.of("late-block-activate"));
       }
       Multifd.turnOn(qmp, sides().size());
- qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
+      qmp.call("migrate-incoming", Map.of("uri", "unix:" + path));
       socket.connect(path);
     } catch (IOException e) {
       close();

@@ -1,7 +1,5 @@
 package waves.agent.bare;
 
-import java.util.ArrayList;
-import waves.agent.qemu.Multifd;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +41,7 @@ import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.Idle;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryRisks;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.OpenImages;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.Pacing;
@@ -525,7 +525,13 @@ final class QemuGuest implements DrivenGuest {
       diskMoves.requireOpened(attempt, qmp);
       OpenDisks.read(qmp, volumes, _ -> false)
           .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, tokens);
-      var begun = new Incoming(monitor, qmp, starter.log(), Facts.memoryBytes(qmp), Multifd.channelsIn(described.postscript()));
+      var begun =
+          new Incoming(
+              monitor,
+              qmp,
+              starter.log(),
+              Facts.memoryBytes(qmp),
+              Multifd.channelsIn(described.postscript()));
       begun.bootFiles.requireStorable(vm, diskMoves.waivers);
       incoming = begun;
       begun.open(streamSocket());

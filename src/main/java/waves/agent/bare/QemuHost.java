@@ -252,11 +252,11 @@ final class QemuHost extends DrivenHost
   @Override
   public byte[] describe(String vm) throws IOException {
     return describe(vm, 0);
- }
+  }
 
- @Override
- public byte[] describe(String vm, int sideChannels) throws IOException {
- return of(vm).description(sideChannels).write();
+  @Override
+  public byte[] describe(String vm, int sideChannels) throws IOException {
+    return of(vm).description(sideChannels).write();
   }
 
   @Override
@@ -272,7 +272,7 @@ final class QemuHost extends DrivenHost
   public void accept(String vm, byte[] answer) throws IOException {
     Tokens.requireFound(vm, Postscript.of(answer), volumes);
     of(vm).accept(Postscript.of(answer));
- of(vm).requireMendableDisks();
+    of(vm).requireMendableDisks();
   }
 
   @Override

@@ -1,12 +1,12 @@
 package waves.agent.bare;
 
-import waves.agent.qemu.Multifd;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import waves.agent.qemu.Capabilities;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.QemuCommands;
 
 /** A QEMU's migration settings that a sending changes, and that would spoil a later one by hand. */
@@ -20,7 +20,9 @@ record Settings(List<String> capabilities, Map<String, JsonNode> parameters) {
           "max-cpu-throttle",
           "cpu-throttle-increment",
           "cpu-throttle-tailslow",
-          "throttle-trigger-threshold", Multifd.PARAMETER, "multifd-compression");
+          "throttle-trigger-threshold",
+          Multifd.PARAMETER,
+          "multifd-compression");
 
   static Settings read(QemuCommands qmp) throws IOException {
     JsonNode all = qmp.call("query-migrate-parameters");

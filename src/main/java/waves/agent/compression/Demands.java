@@ -13,7 +13,11 @@ final class Demands {
     static final Demand NONE = new Demand(0, 0, 0, 0);
 
     Demand plus(Demand other) {
-      return new Demand(quick + other.quick, usual + other.usual, thorough + other.thorough, utmost + other.utmost);
+      return new Demand(
+          quick + other.quick,
+          usual + other.usual,
+          thorough + other.thorough,
+          utmost + other.utmost);
     }
   }
 

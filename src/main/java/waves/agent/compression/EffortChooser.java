@@ -1,7 +1,7 @@
 package waves.agent.compression;
 
-import java.util.EnumMap;
 import com.google.common.collect.Maps;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +45,8 @@ public final class EffortChooser {
         new Demand(
             memoryBytesPerS * secondsAByte(Effort.QUICK),
             memoryBytesPerS * secondsAByte(Effort.USUAL),
-            memoryBytesPerS * secondsAByte(Effort.THOROUGH), memoryBytesPerS * secondsAByte(Effort.UTMOST));
+            memoryBytesPerS * secondsAByte(Effort.THOROUGH),
+            memoryBytesPerS * secondsAByte(Effort.UTMOST));
     host = demands.state(this, own, nowS);
   }
 
@@ -64,7 +65,9 @@ public final class EffortChooser {
     if (packed() > MOST_PACKED) {
       return Effort.USUAL;
     } else if (lacking > 0) {
-      return isDue(Effort.QUICK, lacking, host.usual() - host.quick()) ? Effort.QUICK : Effort.USUAL;
+      return isDue(Effort.QUICK, lacking, host.usual() - host.quick())
+          ? Effort.QUICK
+          : Effort.USUAL;
     }
     double usable = mayTakeLong ? MOST_LOAD * cores.allowed() : 0;
     if (!isDue(Effort.THOROUGH, usable - host.usual(), host.thorough() - host.usual())) {

@@ -3,6 +3,7 @@ package waves.agent.hypervisor;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
+
 /**
  * A migration stream that has more channels beside itself, which carry most of the guest's memory,
  * so that several cores can. Both ends have as many, by their {@link Handshake}. They end with the

@@ -1,25 +1,21 @@
 package waves.agent.libvirt;
 
-import java.util.List;
-import waves.agent.hypervisor.SideChannels;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import waves.agent.disk.BootFiles;
+import waves.agent.hypervisor.SideChannels;
 import waves.agent.qemu.DestinationSocket;
-import waves.net.SecureSocket;
 import waves.site.Json;
 
 /** The destination's side of one migration, from Prepare until Finish, and the stream it takes. */
@@ -56,7 +52,9 @@ final class Arrival implements WritableByteChannel, SideChannels.Receiving {
   Arrival(
       String vm,
       Libvirt libvirt,
-      Path path, int multifdChannels, DomainLog log,
+      Path path,
+      int multifdChannels,
+      DomainLog log,
       Keeper keeper,
       BootFiles bootFiles,
       BootFiles.Keeper flashKeeper)
@@ -68,7 +66,7 @@ final class Arrival implements WritableByteChannel, SideChannels.Receiving {
     this.libvirt = libvirt;
     this.keeper = keeper;
     socket = new DestinationSocket(multifdChannels, _ -> notLoaded());
- socket.connect(path);
+    socket.connect(path);
     Thread.startVirtualThread(this::readReturnPath);
     // The copy is doomed without this connection, so it must not be confirmed.
     var _ = libvirt.connection.ended().thenRun(this::close);
@@ -189,12 +187,12 @@ final class Arrival implements WritableByteChannel, SideChannels.Receiving {
   }
 
   @Override
- public List<WritableByteChannel> sides() {
- return socket.sides();
- }
+  public List<WritableByteChannel> sides() {
+    return socket.sides();
+  }
 
- @Override
- public boolean isOpen() {
+  @Override
+  public boolean isOpen() {
     return socket.isOpen();
   }
 

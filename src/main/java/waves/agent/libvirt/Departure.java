@@ -1,18 +1,18 @@
 package waves.agent.libvirt;
 
-import java.util.List;
-import waves.agent.hypervisor.SideChannels;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.SideChannels;
 import waves.agent.qemu.Outgoing;
 import waves.agent.reference.QemuPages;
 import waves.site.Json;
@@ -175,12 +175,12 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
   }
 
   @Override
- public List<ReadableByteChannel> sides() {
- return copy().sides();
- }
+  public List<ReadableByteChannel> sides() {
+    return copy().sides();
+  }
 
- @Override
- public boolean isOpen() {
+  @Override
+  public boolean isOpen() {
     return open.get() && copy().isOpen();
   }
 

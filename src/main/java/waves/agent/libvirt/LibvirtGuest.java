@@ -628,12 +628,12 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  /** {@code nvram} is what {@link #arrivingNvram} said at the destination. */
   /** Follows {@link #describe}. */
   List<String> offerMultifd(int channels) throws IOException {
     return pacing.multifd.offer(client().monitor(requireInService()), channels, describedIdle);
   }
 
+  /** {@code nvram} is what {@link #arrivingNvram} said at the destination. */
   void accept(Description.Answer given, List<String> nvram) {
     destinationsNvram = nvram;
     answer = given;
@@ -785,7 +785,11 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   Description.Answer prepare(
-      long attempt, Description description, Tokens tokens, List<OptionRom> roms, int multifdChannels)
+      long attempt,
+      Description description,
+      Tokens tokens,
+      List<OptionRom> roms,
+      int multifdChannels)
       throws IOException {
     jobs.lock();
     try {
@@ -796,7 +800,11 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private Description.Answer beginArrival(
-      long attempt, Description description, Tokens tokens, List<OptionRom> roms, int multifdChannels)
+      long attempt,
+      Description description,
+      Tokens tokens,
+      List<OptionRom> roms,
+      int multifdChannels)
       throws IOException {
     Libvirt libvirt = client();
     if (active() != null) {
@@ -822,7 +830,9 @@ final class LibvirtGuest implements DrivenGuest {
           new Arrival(
               vm,
               libvirt,
-              socket, multifdChannels, DomainLog.of(vm, attachment.folder),
+              socket,
+              multifdChannels,
+              DomainLog.of(vm, attachment.folder),
               reception::keep,
               reception.bootFiles(),
               reception::keepFlash);

@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import waves.agent.qemu.Multifd;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
@@ -49,6 +48,7 @@ import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Definitions.Label;
 import waves.agent.libvirt.Definitions.Origin;
 import waves.agent.qemu.ImageDescriptions;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.Postscript;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuProcess;
@@ -334,14 +334,14 @@ final class LibvirtHost extends DrivenHost
   @Override
   public byte[] describe(String vm) throws IOException {
     return describe(vm, 0);
- }
+  }
 
- @Override
- public byte[] describe(String vm, int sideChannels) throws IOException {
- Description description = of(vm).describe();
+  @Override
+  public byte[] describe(String vm, int sideChannels) throws IOException {
+    Description description = of(vm).describe();
     List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
     postscript.addAll(of(vm).offerMultifd(sideChannels));
- for (OptionRom rom : of(vm).optionRoms()) {
+    for (OptionRom rom : of(vm).optionRoms()) {
       postscript.add(rom.inHandshake());
     }
     return Postscript.after(description, postscript);
@@ -353,10 +353,11 @@ final class LibvirtHost extends DrivenHost
     List<String> told = Postscript.of(description);
     var tokens = new Tokens(attachment.volumes, told);
     int channels = Multifd.channelsIn(told);
- Description.Answer answer = of(vm).prepare(attempt, read, tokens, OptionRom.from(told), channels);
+    Description.Answer answer =
+        of(vm).prepare(attempt, read, tokens, OptionRom.from(told), channels);
     List<String> postscript = new ArrayList<>(of(vm).arrivingNvram());
     postscript.addAll(tokens.inHandshake());
- postscript.addAll(Multifd.inHandshake(channels));
+    postscript.addAll(Multifd.inHandshake(channels));
     return Postscript.after(answer, postscript);
   }
 
@@ -364,11 +365,13 @@ final class LibvirtHost extends DrivenHost
   public void accept(String vm, byte[] answer) throws IOException {
     List<String> postscript = Postscript.of(answer);
     Tokens.requireFound(vm, postscript, attachment.volumes);
- of(vm).pacing.multifd.accept(postscript);
+    of(vm).pacing.multifd.accept(postscript);
     of(vm)
         .accept(
             Json.MAPPER.readValue(answer, Description.Answer.class),
-            postscript.stream().filter(text -> !Tokens.isToken(text) && !Multifd.isInHandshake(text)).toList());
+            postscript.stream()
+                .filter(text -> !Tokens.isToken(text) && !Multifd.isInHandshake(text))
+                .toList());
   }
 
   /** The {@link Handshake} notes the guest as its destination gets it. */

@@ -87,12 +87,12 @@ final class LiveDeparture extends Departure {
           }
 
           @Override
- public int multifdChannels() {
- return pacing.multifd.channels();
- }
+          public int multifdChannels() {
+            return pacing.multifd.channels();
+          }
 
- @Override
- public void check() throws IOException {
+          @Override
+          public void check() throws IOException {
             if (performed.isDone()) {
               var _ = libvirt.await(performed);
             }
@@ -281,7 +281,7 @@ final class LiveDeparture extends Departure {
         copy.stop(() -> {});
       }
       copy.drainSides();
- var scratch = ByteBuffer.allocate(SCRATCH_BYTES);
+      var scratch = ByteBuffer.allocate(SCRATCH_BYTES);
       while (copy.read(scratch) >= 0) {
         scratch.clear();
       }

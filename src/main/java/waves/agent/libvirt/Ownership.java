@@ -109,7 +109,8 @@ record Ownership(Attachment attachment) {
     try {
       var _ =
           new Phases(libvirt)
-              .prepare(HELPER, new Phases.Begun(new byte[0], helper(files, taken.owner())), socket, 0);
+              .prepare(
+                  HELPER, new Phases.Begun(new byte[0], helper(files, taken.owner())), socket, 0);
     } catch (Refused always) {
       LOG.info(
           "had libvirt take shared files again vm={} files={} answer=\"{}\"",

@@ -22,7 +22,7 @@ record Phases(Libvirt libvirt) {
   private static final int OFFLINE = 1 << 10;
   private static final int AUTO_CONVERGE = 1 << 13;
   private static final int PARALLEL = 1 << 17;
- private static final int JOB = LIVE | CHANGE_PROTECTION;
+  private static final int JOB = LIVE | CHANGE_PROTECTION;
   private static final byte[] NO_COOKIE = {};
 
   /** QEMU may touch all of its memory before it answers. */
@@ -60,7 +60,10 @@ record Phases(Libvirt libvirt) {
     var parameters =
         Map.of("migrate_uri", uri(socket), "destination_xml", begun.xml(), "destination_name", vm);
     XdrWriter arguments =
-        new XdrWriter().parameters(parameters, parallel(multifdChannels)).opaque(begun.cookie()).integer(JOB | (multifdChannels > 0 ? PARALLEL : 0));
+        new XdrWriter()
+            .parameters(parameters, parallel(multifdChannels))
+            .opaque(begun.cookie())
+            .integer(JOB | (multifdChannels > 0 ? PARALLEL : 0));
     return libvirt
         .connection
         .await(libvirt.connection.send(Procedure.PREPARE, arguments), START_LIMIT)
@@ -77,7 +80,12 @@ record Phases(Libvirt libvirt) {
    * @param isBegun whether {@link #begin} has opened the job. Otherwise this opens it
    */
   CompletableFuture<Packet> perform(
-      Domain domain, byte[] cookie, Path socket, boolean mayThrottle, boolean isBegun, int multifdChannels) {
+      Domain domain,
+      byte[] cookie,
+      Path socket,
+      boolean mayThrottle,
+      boolean isBegun,
+      int multifdChannels) {
     return libvirt
         .connection
         .send(
@@ -86,7 +94,10 @@ record Phases(Libvirt libvirt) {
                 .optional(null)
                 .parameters(Map.of("migrate_uri", uri(socket)), parallel(multifdChannels))
                 .opaque(withHold(cookie))
-                .integer((isBegun ? JOB : LIVE) | (mayThrottle ? AUTO_CONVERGE : 0) | (multifdChannels > 0 ? PARALLEL : 0)))
+                .integer(
+                    (isBegun ? JOB : LIVE)
+                        | (mayThrottle ? AUTO_CONVERGE : 0)
+                        | (multifdChannels > 0 ? PARALLEL : 0)))
         .thenCompose(performed ->
             performed.isOk()
                 ? endJob(domain).thenApply(ended -> ended.isOk() ? performed : ended)
@@ -191,10 +202,10 @@ record Phases(Libvirt libvirt) {
   }
 
   private static Map<String, Integer> parallel(int multifdChannels) {
- return multifdChannels > 0 ? Map.of("parallel.connections", multifdChannels) : Map.of();
- }
+    return multifdChannels > 0 ? Map.of("parallel.connections", multifdChannels) : Map.of();
+  }
 
- private static String uri(Path socket) {
+  private static String uri(Path socket) {
     return "unix://" + socket.toUri().getRawPath();
   }
 }

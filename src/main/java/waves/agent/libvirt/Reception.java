@@ -187,7 +187,8 @@ final class Reception {
   private byte[] start(Element domain, Path socket, int multifdChannels) throws IOException {
     String marked = Mark.COPY.printWith(domain, Long.toString(attempt));
     return new Phases(libvirt)
-        .prepare(vm, new Phases.Begun(description.begun().cookie(), marked), socket, multifdChannels);
+        .prepare(
+            vm, new Phases.Begun(description.begun().cookie(), marked), socket, multifdChannels);
   }
 
   /**

@@ -1,11 +1,11 @@
 package waves.agent.libvirt;
 
-import waves.agent.qemu.Multifd;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.libvirt.Libvirt.State;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.RunState;
@@ -63,8 +63,8 @@ final class StalledReboot {
   /** For a copy whose agent is frozen. It is given up only if its guest waits to reboot. */
   void relieve(Polling.Condition performed) throws IOException {
     if (waitsToReboot()) {
- Multifd.cancel(qmp);
- watch(performed);
+      Multifd.cancel(qmp);
+      watch(performed);
     }
   }
 

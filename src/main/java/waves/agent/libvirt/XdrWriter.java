@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes a call's arguments in XDR (RFC 4506). */
 final class XdrWriter {
   private static final int INT_PARAMETER = 1;
- private static final int STRING_PARAMETER = 7;
+  private static final int STRING_PARAMETER = 7;
 
   private final ByteArrayDataOutput out = ByteStreams.newDataOutput();
 

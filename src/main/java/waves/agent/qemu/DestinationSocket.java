@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.SideChannels;
 import waves.agent.reference.QemuPages;
 import waves.net.SecureSocket;
+
 /**
  * The agent's end of the socket that a QEMU receives on, and of its multifd channels if it has any.
  *
@@ -175,7 +176,8 @@ public final class DestinationSocket implements WritableByteChannel, SideChannel
         socket.connect(UnixDomainSocketAddress.of(listener));
         forgetPathIfUnused();
       }
-      // QEMU reads nothing after a sync until it has the mark, so each counts as soon as it is written.
+      // QEMU reads nothing after a sync until it has the mark, so each counts as soon as it is
+      // written.
       for (int limit = from.limit(); from.position() < limit; from.limit(limit)) {
         boolean synced = packets.limitToSync(from);
         writeAll(socket, from);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import waves.site.Limits;
+
 /**
  * Whether one guest is sent on QEMU's multifd channels, and on how many. Its source offers them in
  * the {@link Postscript} of its description, and its destination repeats that in its answer. An
@@ -20,7 +21,9 @@ public final class Multifd {
 
   private static final String IN_HANDSHAKE = "multifd-channels=";
 
-  /** Machine types before 8.1 synchronise their channels at points that the stream does not mark. */
+  /**
+   * Machine types before 8.1 synchronise their channels at points that the stream does not mark.
+   */
   private static final String UNMARKED_SYNCS = "migration.multifd-flush-after-each-section=on";
 
   private volatile int offered;
@@ -90,7 +93,9 @@ public final class Multifd {
     return word.startsWith(IN_HANDSHAKE);
   }
 
-  /** Has a QEMU's next migration use so many, in either direction. Its agent does any compressing. */
+  /**
+   * Has a QEMU's next migration use so many, in either direction. Its agent does any compressing.
+   */
   public static void turnOn(QemuCommands qmp, int channels) throws IOException {
     if (channels > 0) {
       qmp.call(

@@ -2,6 +2,7 @@ package waves.agent.qemu;
 
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+
 /**
  * Follows one multifd channel of an x86 guest, and finds its syncs. QEMU sends one on every channel
  * after each pass over memory, and a destination goes on only once it has them all. It steps over

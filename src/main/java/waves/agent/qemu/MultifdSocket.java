@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import waves.net.SecureSocket;
+
 /**
  * The agent's end of one multifd channel of a sending QEMU. It needs no hold of its own, since a
  * destination can finish only by the main channel.
@@ -30,7 +31,10 @@ final class MultifdSocket {
   private long restsUntilNanos = System.nanoTime();
   private volatile boolean shut;
 
-  /** The socket must block, and only platform threads may read it, for a {@link StreamKeeper}'s sake. */
+  /**
+   * The socket must block, and only platform threads may read it, for a {@link StreamKeeper}'s
+   * sake.
+   */
   MultifdSocket(SocketChannel socket) {
     this.socket = socket;
   }
@@ -46,7 +50,9 @@ final class MultifdSocket {
     int read = socket.read(into);
     requireNotShut(); // A drain may have taken bytes before these.
     int syncs = 0;
-    for (ByteBuffer rest = into.slice(from, Math.max(0, read)); packets.limitToSync(rest); syncs++) {
+    for (ByteBuffer rest = into.slice(from, Math.max(0, read));
+        packets.limitToSync(rest);
+        syncs++) {
       rest.position(rest.limit()).limit(read);
     }
     restsUntilNanos = System.nanoTime() + syncs * REST_A_SYNC.toNanos();

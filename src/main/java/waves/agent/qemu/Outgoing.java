@@ -1,10 +1,9 @@
 package waves.agent.qemu;
 
-import java.net.ProtocolException;
-import waves.agent.hypervisor.SideChannels;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.SideChannels;
 
 /**
  * A stream out of a QEMU.
@@ -95,7 +95,7 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
   private volatile boolean hasBlockJob;
 
   private volatile Multifd multifd = new Multifd();
- private int scraps;
+  private int scraps;
   private volatile int throttlePct;
 
   private Outgoing(
@@ -157,7 +157,8 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
             path,
             mayThrottle
                 ? List.of(PreSwitchover.CAPABILITY, AUTO_CONVERGE)
-                : List.of(PreSwitchover.CAPABILITY), multifdChannels);
+                : List.of(PreSwitchover.CAPABILITY),
+            multifdChannels);
       }
 
       @Override
@@ -173,11 +174,12 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
   }
 
   /** Begins a held migration, with these capabilities too. */
-  static void migrate(QemuCommands qmp, Path path, List<String> capabilities, int multifdChannels) throws IOException {
+  static void migrate(QemuCommands qmp, Path path, List<String> capabilities, int multifdChannels)
+      throws IOException {
     List<String> wanted = new ArrayList<>(HOLD);
     wanted.addAll(capabilities);
     Capabilities.only(qmp, wanted);
- Multifd.turnOn(qmp, multifdChannels);
+    Multifd.turnOn(qmp, multifdChannels);
     qmp.call("migrate", Map.of("uri", "unix:" + path));
   }
 
@@ -349,7 +351,7 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
     requireOpen();
     stopping = true;
     stopOrdered.countDown();
- socket.sides.forEach(MultifdSocket::hurry);
+    socket.sides.forEach(MultifdSocket::hurry);
     try {
       if (idle && !PreSwitchover.isReached(qmp)) {
         requireOpen();

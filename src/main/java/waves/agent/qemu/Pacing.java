@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class Pacing {
   public final Multifd multifd = new Multifd();
 
- private volatile boolean throttleExpected;
+  private volatile boolean throttleExpected;
   private volatile double sampledBytesPerS;
 
   /** Returns how many distinct bytes the guest writes in a window. */
@@ -32,7 +32,7 @@ public final class Pacing {
     if (copy.canThrottle()) {
       copy.throttle(percent);
     } else if (percent >= 1 && !copy.isIdle()) {
- multifd.forgo();
+      multifd.forgo();
       throw new IOException(
           "QEMU throttles only a copy that was begun for it, as the next will be");
     }

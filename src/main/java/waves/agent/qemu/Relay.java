@@ -62,10 +62,14 @@ final class Relay {
     var deadMan = new DeadMansSwitch();
     deadMan.killIn(Duration.ZERO); // The first call is slow.
     SocketChannel qemu =
-        SourceSocket.awaitCallers("QEMU", from, 1,
-            onListening::run,
-            // QEMU's timer runs from its connection, which may come at any moment.
-            () -> deadMan.killIn(LONGEST_BLOCK)).getFirst();
+        SourceSocket.awaitCallers(
+                "QEMU",
+                from,
+                1,
+                onListening::run,
+                // QEMU's timer runs from its connection, which may come at any moment.
+                () -> deadMan.killIn(LONGEST_BLOCK))
+            .getFirst();
     var relay = new Relay(qemu, SocketChannel.open(UnixDomainSocketAddress.of(to)), deadMan);
     relay.keeper.start();
     Thread.ofPlatform().daemon().start(relay::forward);

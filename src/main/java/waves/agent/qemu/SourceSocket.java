@@ -1,8 +1,5 @@
 package waves.agent.qemu;
 
-import java.util.ArrayList;
-import java.util.List;
-import waves.agent.reference.QemuPages;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.StandardProtocolFamily;
@@ -18,8 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
+import java.util.List;
+import waves.agent.reference.QemuPages;
 import waves.net.SecureSocket;
 
 /**
@@ -36,13 +34,14 @@ final class SourceSocket {
 
   final List<MultifdSocket> sides;
 
- private final SocketChannel socket;
+  private final SocketChannel socket;
   private final Selector selector;
   private final ByteBuffer held = ByteBuffer.allocate(1);
-  /** The last eight bytes that were read from the socket before the release. */
- private long latestWord;
 
- private volatile boolean released;
+  /** The last eight bytes that were read from the socket before the release. */
+  private long latestWord;
+
+  private volatile boolean released;
   private volatile boolean shut;
   private volatile boolean written;
 
@@ -59,7 +58,12 @@ final class SourceSocket {
       throws IOException {
     try {
       return new SourceSocket(
-          awaitCallers(qemu, path, 1 + launch.multifdChannels(), () -> launch.begin(mayThrottle), launch::check));
+          awaitCallers(
+              qemu,
+              path,
+              1 + launch.multifdChannels(),
+              () -> launch.begin(mayThrottle),
+              launch::check));
     } finally {
       Files.deleteIfExists(path);
     }
@@ -71,16 +75,16 @@ final class SourceSocket {
   }
 
   /** Returns so many connections, in the order of their making. It leaves the socket's file. */
- static List<SocketChannel> awaitCallers(Object qemu, Path path, int count, Step onListening, Step meanwhile)
-      throws IOException {
+  static List<SocketChannel> awaitCallers(
+      Object qemu, Path path, int count, Step onListening, Step meanwhile) throws IOException {
     Files.deleteIfExists(path);
     List<SocketChannel> accepted = new ArrayList<>();
- try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
       // QEMU may run as another user of the folder's group.
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));
       onListening.run();
-      
+
       Polling.await(
           CONNECT_LIMIT,
           qemu,
@@ -88,9 +92,9 @@ final class SourceSocket {
           () -> {
             meanwhile.run();
             while (accepted.size() < count && server.accept() instanceof SocketChannel caller) {
- accepted.add(caller);
- }
- return accepted.size() == count;
+              accepted.add(caller);
+            }
+            return accepted.size() == count;
           });
       return accepted;
     } catch (IOException e) {
@@ -197,7 +201,7 @@ final class SourceSocket {
   /** Discards what QEMU sends until it hangs up, and then closes. It follows {@link #shut}. */
   void drain() {
     sides.forEach(MultifdSocket::drain);
- ByteBuffer scratch = afterLastRead();
+    ByteBuffer scratch = afterLastRead();
     try {
       while (socket.read(scratch.clear()) >= 0) {
         awaitBytes();
@@ -211,8 +215,8 @@ final class SourceSocket {
 
   /** Fails every read from now on. QEMU notices nothing. */
   void shut() {
- shut = true;
- sides.forEach(MultifdSocket::shut);
+    shut = true;
+    sides.forEach(MultifdSocket::shut);
     selector.wakeup();
   }
 
@@ -222,8 +226,8 @@ final class SourceSocket {
 
   /** Breaks the migration, unless it is over. */
   void close() {
- shut = true;
- sides.forEach(MultifdSocket::close);
+    shut = true;
+    sides.forEach(MultifdSocket::close);
     SecureSocket.closeQuietly(selector);
     SecureSocket.closeQuietly(socket);
   }

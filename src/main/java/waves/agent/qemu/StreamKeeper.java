@@ -23,15 +23,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A shell that shares the agent's end of a stream, so that the agent's death does not break the
- * migration. It then drains any multifd channels, and runs a program whose standard input is the main one. While the agent is
- * frozen, it runs that again and again, with {@link #FROZEN} as a last argument.
+ * migration. It then drains any multifd channels, and runs a program whose standard input is the
+ * main one. While the agent is frozen, it runs that again and again, with {@link #FROZEN} as a last
+ * argument.
  *
  * <p>The C library starts it, since the JDK passes no socket on to a child.
  */
 public final class StreamKeeper {
   public static final String FROZEN = "frozen";
 
-  /** Its first argument lists the stream's descriptors, the main one first, and it closes every other file that it has inherited. An empty line of input dismisses it. */
+  /**
+   * Its first argument lists the stream's descriptors, the main one first, and it closes every
+   * other file that it has inherited. An empty line of input dismisses it.
+   */
   static final String SCRIPT =
       """
       for file in /proc/self/fd/*; do
@@ -125,8 +129,8 @@ public final class StreamKeeper {
   }
 
   /** The main channel is the one that does not block. */
- private static String descriptors(Path socket, Arena arena) throws IOException {
- List<String> found = new ArrayList<>();
+  private static String descriptors(Path socket, Arena arena) throws IOException {
+    List<String> found = new ArrayList<>();
     MemorySegment address = arena.allocate(ADDRESS_BYTES, Long.BYTES);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path file : files) {

@@ -37,7 +37,10 @@ public final class SyncTimer {
     }
     List<String> before = new ArrayList<>(Capabilities.on(qmp));
     SourceSocket.accept(
-            qmp, socket, _ -> Outgoing.migrate(qmp, socket, List.of(Outgoing.AUTO_CONVERGE), 0), true)
+            qmp,
+            socket,
+            _ -> Outgoing.migrate(qmp, socket, List.of(Outgoing.AUTO_CONVERGE), 0),
+            true)
         .close();
     Polling.await(END_LIMIT, qmp, "end its migration", () -> RunState.isSettled(qmp));
     before.remove(Outgoing.AUTO_CONVERGE);

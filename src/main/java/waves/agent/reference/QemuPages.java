@@ -36,8 +36,9 @@ public final class QemuPages implements PageFinder {
   private static final int PAGE = 0x08;
   private static final int END_OF_SECTION = 0x10;
   private static final int SAME_BLOCK = 0x20;
+
   /** The whole word of the mark of a sync. */
- public static final int MULTIFD_FLUSH = 0x200;
+  public static final int MULTIFD_FLUSH = 0x200;
 
   /** A QEMU that has caught up writes sections without pages. */
   private static final int MOST_EMPTY_SECTIONS = 4;
@@ -58,7 +59,7 @@ public final class QemuPages implements PageFinder {
   private byte @Nullable [] kept;
   private boolean keptLastPage;
   private boolean findsSyncs;
- private boolean inLastSection;
+  private boolean inLastSection;
   private boolean found;
   private int ramSection = -1;
   private long unseenBytes;
@@ -245,9 +246,9 @@ public final class QemuPages implements PageFinder {
             }
           });
       case MULTIFD_FLUSH -> {
- found = findsSyncs;
- recordAfter(0);
- }
+        found = findsSyncs;
+        recordAfter(0);
+      }
       case END_OF_SECTION -> {
         if (inLastSection) {
           expect(

@@ -37,7 +37,9 @@ final class Cadence {
     } else if (strand.channel.ended()) {
       wantedBytes = Math.ceilDiv(wantedBytes, LAST_FRAME_PARTS);
     } else if (readyBytes < wantedBytes && !lane.stream.listener.awaitsNote()) {
-      notBeforeS = strand.channel.takenAtS() + share * (lane.stream.sideCount() > 0 ? SIDES_REFILL_S : REFILL_S);
+      notBeforeS =
+          strand.channel.takenAtS()
+              + share * (lane.stream.sideCount() > 0 ? SIDES_REFILL_S : REFILL_S);
     }
     double wireBytes =
         lane.cost.ofFrame(Math.min(readyBytes, (int) Math.ceil(share * wantedBytes)));

@@ -47,13 +47,17 @@ final class IncomingLane implements Pump.Client {
    */
   private static final double HELD_TIMER_S = 0.0015;
 
+  /** A longer frame comes from a source that needs several threads, and then so does this end. */
+  private static final int MOST_READ_BYTES =
+      TlsChannel.LEAST_PART_BYTES + Framing.USUAL_PAYLOAD_BYTES + Records.HEADER_BYTES;
+
   private final IncomingStream stream;
   private final IncomingChannel channel;
   private final TlsChannel tls;
   private final boolean timed;
   private final double acceptedAtS;
   private final Runnable onClose;
-  private final TlsChannel.Reader reader = this::take;
+
   private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
   private final ByteBuffer reply = ByteBuffer.allocate(Replies.MOST_BYTES);
   private volatile Pump.@Nullable Seat seat;
@@ -77,7 +81,7 @@ final class IncomingLane implements Pump.Client {
   private long unansweredBytes;
   private double heldSinceS = Double.POSITIVE_INFINITY;
 
-  /** Its latest frame was a long one with much more to follow. */
+  /** Its latest frame was one read of a source's pump, with much more to follow. */
   private boolean fast;
 
   private long toldBytes;
@@ -140,7 +144,8 @@ final class IncomingLane implements Pump.Client {
     readable |= used && stream.settings.nowS() >= heardAtS + SILENT_S;
 
     for (int reads = 0; readable && reads < (fast ? 1 : MOST_READS_AN_ACK); reads++) {
-      readable = tls.read(reader);
+      readable = tls.fetch();
+      takeFetched();
     }
     if (framed) {
       framed = false;
@@ -261,23 +266,43 @@ final class IncomingLane implements Pump.Client {
     return reply.flip().hasRemaining();
   }
 
-  private void take(ByteBuffer plain) throws ProtocolException {
-    heard = true;
-    while (plain.hasRemaining()) {
-      if (offset < frameEnd) {
-        int limit = plain.limit();
-        int length = (int) Math.min(plain.remaining(), frameEnd - offset);
-        channel.reassembly.accept(offset, plain.limit(plain.position() + length));
-        plain.limit(limit);
-        offset += length;
-      } else if (Frames.collect(plain, header)) {
-        begin(header.clear().getLong(0));
-      } else {
-        return;
-      }
-      if (offset == frameEnd) {
+  private void takeFetched() throws IOException {
+    for (boolean more = true; more; ) {
+      long before = offset + header.position();
+      more = offset < frameEnd ? takePayload() : takeHeader();
+      heard |= more || offset + header.position() != before;
+      if (more && offset == frameEnd) {
         unanswered++;
         framed = true;
+      }
+    }
+  }
+
+  /** Returns false if what was fetched has run out. */
+  private boolean takeHeader() throws IOException {
+    ByteBuffer plain = tls.spare(header.remaining());
+    boolean whole = tls.open(plain);
+    header.put(plain.flip());
+    if (whole) {
+      begin(header.clear().getLong(0));
+    }
+    return whole;
+  }
+
+  /**
+   * As {@link #takeHeader}. It decrypts straight into the place from which the bytes are written.
+   */
+  private boolean takePayload() throws IOException {
+    long end = Math.min(frameEnd, offset + TlsChannel.LEAST_PART_BYTES);
+    Reassembly.Gap gap = channel.reassembly.claim(offset, end);
+    long knownBytes = (gap == null ? end : gap.at()) - offset;
+    ByteBuffer into = gap == null || knownBytes > 0 ? tls.spare(knownBytes) : gap.space();
+    try {
+      return tls.open(into);
+    } finally {
+      offset += into.position();
+      if (gap != null) {
+        channel.reassembly.filled(gap);
       }
     }
   }
@@ -287,7 +312,10 @@ final class IncomingLane implements Pump.Client {
     frameEnd = offset + Frames.length(fields);
     used |= frameEnd > offset;
     unansweredBytes += frameEnd - offset;
-    fast = Frames.isBulk(fields) && Frames.isLong(Frames.length(fields));
+    fast =
+        Frames.isBulk(fields)
+            && Frames.isLong(Frames.length(fields))
+            && Frames.length(fields) <= MOST_READ_BYTES;
     if (!Frames.isBulk(fields)) {
       urgentUpTo = Math.max(urgentUpTo, frameEnd);
       if (frameEnd > offset) {

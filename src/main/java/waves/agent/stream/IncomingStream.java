@@ -135,12 +135,15 @@ public final class IncomingStream implements Closeable {
     lanes.values().remove(lane);
   }
 
-  /** Its hypervisor may then hold every channel up for the last bytes of one, so none waits for a batch. */
- boolean hasSides() {
- return channels.size() > 1;
- }
+  /**
+   * Its hypervisor may then hold every channel up for the last bytes of one, so none waits for a
+   * batch.
+   */
+  boolean hasSides() {
+    return channels.size() > 1;
+  }
 
- int laneCount() {
+  int laneCount() {
     return lanes.size();
   }
 

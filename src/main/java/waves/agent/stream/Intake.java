@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.EffortChooser;
+import waves.site.Limits;
 
 /**
  * Reads a source's hypervisor, just ahead of what the leases let the lanes send: straight into the
@@ -16,7 +17,8 @@ import waves.agent.compression.EffortChooser;
  * the end it is a frame and a moment's sending. Guarded by the stream's lock.
  *
  * <p>On a fast lane the pumps {@linkplain #readForPump read for themselves}, and the channel's own
- * thread sleeps. That thread reads whenever the hypervisor may keep it waiting.
+ * thread sleeps. That thread reads whenever the hypervisor may keep it waiting, and for a main
+ * channel that is too fast for one pump.
  */
 final class Intake {
   private static final double READ_AHEAD_S = 0.002;
@@ -111,7 +113,10 @@ final class Intake {
   /** Takes the largest frame and the rate, in real bytes, of the lanes that are sending. */
   void size(int frameBytes, double lanesBytesPerS) {
     bytesPerS = lanesBytesPerS;
-    fast = Frames.isLong(frameBytes) && channel.share() > 0;
+    // Above one thread's rate, pumps that took turns to read would be slower than a reader for
+    // both.
+    boolean onePump = channel.index > 0 || lanesBytesPerS <= Limits.THREAD_BYTES_PER_S;
+    fast = Frames.isLong(frameBytes) && channel.share() > 0 && onePump;
     long bulkBytes =
         (long)
             Math.min(

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.site.Framing;
+import waves.site.Limits;
 
 /**
  * A stream's use of one link: its lease, its bucket, and the connections that share them. Guarded
@@ -14,9 +15,6 @@ import waves.site.Framing;
  */
 final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
-
-  /** One pump carries this many real bytes on any recent core, with some time to spare. */
-  private static final double BYTES_PER_S_A_PUMP = 1e9;
 
   /** No channel carries more, so a lease above this puts no more on the path. */
   private static final double MOST_BYTES_PER_S = 4e9;
@@ -78,7 +76,8 @@ final class Lane {
     for (OutgoingChannel channel : stream.channels()) {
       double bytesPerS =
           Math.min(channel.share() * pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
-      double forCores = Math.min(bytesPerS / BYTES_PER_S_A_PUMP, Pumps.mostFor(channel.index));
+      double forCores =
+          Math.min(bytesPerS / Limits.THREAD_BYTES_PER_S, Pumps.mostFor(channel.index));
       double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
       double most = Math.max(1, Math.floor(channel.share() * MOST_CONNECTIONS));
       double needed = Math.clamp(Math.ceil(Math.max(forCores, forBuffers)), 1, most);

@@ -44,8 +44,9 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   private final Strand strand;
   private final OutgoingChannel channel;
   private final TlsChannel tls;
-  private final TlsChannel.Reader reader = new Replies(this)::read;
+  private final Replies replies = new Replies(this);
   private final Unanswered unanswered;
+  private final Runnable read;
   private volatile Pump.@Nullable Seat seat;
 
   /** Null on a path that has no packets to lose. */
@@ -78,6 +79,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
     this.pacer = lane.pacer;
     this.channel = strand.channel;
     this.tls = tls;
+    this.read = channel.intake::readForPump;
     this.unanswered = new Unanswered(lane, channel.outbox);
   }
 
@@ -198,7 +200,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   public void serve(Pump.Seat seat, boolean readable, boolean tick) throws IOException {
     // After a freeze the timer comes first, and the answers that are waiting must count.
     if (readable || stream.settings.nowS() >= unanswered.sinceS() + DEAD_S) {
-      tls.read(reader);
+      readReplies();
     }
     followKernel();
     for (int writes = 0; writes < MOST_WRITES_A_TURN; writes++) {
@@ -218,6 +220,15 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       }
     }
     seat.comeBack(Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
+  }
+
+  private void readReplies() throws IOException {
+    var _ = tls.fetch();
+    for (boolean more = true; more; ) {
+      ByteBuffer plain = tls.spare(Long.MAX_VALUE);
+      more = tls.open(plain);
+      replies.read(plain.flip());
+    }
   }
 
   private void sealPart() throws IOException {
@@ -304,6 +315,11 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         boolean lacks = readsItself ? !Frames.isLong(ready) : ready < lane.fullPayloadBytes();
         pacer.setHungry(lacks && !channel.outbox.isBackedUp(), nowS);
       }
+      boolean wantsRead = readsItself && channel.intake.needsRead();
+      if (wantsRead && nowS < channel.takenAtS() + Pumps.PROMPT_CALL_S) {
+        seat.runErrand(read); // No ping or short frame can be due yet.
+        return NO_FRAME;
+      }
       double lastSentAtS = unanswered.lastSentAtS();
       boolean bursts = readsItself && Frames.isLong(ready);
       double dueS =
@@ -315,8 +331,8 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       if ((early ? earliestS : dueS) <= 0) {
         return frame(lane.cost.payloadFor(pacer.tokens(nowS), ready), nowS);
       }
-      if (readsItself && channel.intake.needsRead()) {
-        seat.runErrand(channel.intake::readForPump);
+      if (wantsRead) {
+        seat.runErrand(read);
         return NO_FRAME;
       }
       channel.intake.wantMore();

@@ -16,8 +16,9 @@ final class Reassembly {
 
   /** The place for the stream's bytes from an offset on. */
   record Gap(long at, ByteBuffer space) {
+    /** How far it has been filled. */
     long end() {
-      return at + space.remaining();
+      return at + space.position();
     }
   }
 
@@ -57,24 +58,10 @@ final class Reassembly {
     spool = new Spool(mostWindowBytes + 2 * batchBytes, windowBytes, limit);
   }
 
-  /** Takes all that remains in the buffer. Connections copy side by side, outside the lock. */
-  void accept(long offset, ByteBuffer bytes) throws ProtocolException {
-    long end = offset + bytes.remaining();
-    long at = offset;
-    do {
-      Gap gap = claim(at, end);
-      if (gap == null) {
-        break;
-      }
-      ByteBuffer space = gap.space();
-      space.put(space.position(), bytes, bytes.limit() - (int) (end - gap.at()), space.remaining());
-      filled(gap);
-      at = gap.end();
-    } while (at < end);
-    bytes.position(bytes.limit());
-  }
-
-  /** Where the first of these bytes go that are not known to be here. Null if all are. */
+  /**
+   * Where the first of these bytes go that are not known to be here. Null if all are. Connections
+   * fill their gaps side by side, outside the lock.
+   */
   synchronized @Nullable Gap claim(long offset, long end) throws ProtocolException {
     if (end - taken() > mostWindowBytes) {
       throw new ProtocolException("a frame is more than " + mostWindowBytes + " bytes ahead");
@@ -92,10 +79,12 @@ final class Reassembly {
     return new Gap(at, spool.at(at, end - at));
   }
 
-  /** The claimed space now holds its bytes. */
+  /** The claimed space now holds its bytes up to its position, and will be given no more. */
   synchronized void filled(Gap gap) {
     filling.remove(gap.at());
-    if (gap.at() > whole) {
+    if (gap.end() == gap.at()) {
+      return;
+    } else if (gap.at() > whole) {
       early.merge(gap.at(), gap.end(), Math::max);
       return;
     }

@@ -37,27 +37,22 @@ final class TlsChannel implements Closeable {
     void pass(int bytes) throws IOException;
   }
 
-  /** Takes some TLS records' contents, which are gone when it returns. */
-  @FunctionalInterface
-  interface Reader {
-    void take(ByteBuffer plain) throws IOException;
-  }
-
   /**
    * Buffers that one thread's connections share.
    *
-   * @param plain takes what is decrypted, and gathers a record that is sealed from several parts
+   * @param plain takes headers and replies as they are decrypted, and gathers a record that is
+   *     sealed from several parts
    */
   record Scratch(ByteBuffer wire, ByteBuffer plain) {
     static Scratch forFrames(int scale) {
       int wireBytes =
           scale == 1 ? LEAST_PART_BYTES + 2 * RECORD_BYTES : 2 * Framing.USUAL_PAYLOAD_BYTES;
-      return of(wireBytes, scale == 1 ? wireBytes + RECORD_BYTES : RECORD_BYTES);
+      return of(wireBytes);
     }
 
-    private static Scratch of(int wireBytes, int plainBytes) {
+    private static Scratch of(int wireBytes) {
       return new Scratch(
-          ByteBuffer.allocateDirect(wireBytes), ByteBuffer.allocateDirect(plainBytes));
+          ByteBuffer.allocateDirect(wireBytes), ByteBuffer.allocateDirect(RECORD_BYTES));
     }
   }
 
@@ -81,7 +76,7 @@ final class TlsChannel implements Closeable {
   private final BoringTls tls;
   private final Credentials credentials;
   private Revocations checked = Revocations.NONE;
-  private Scratch scratch = Scratch.of(2 * RECORD_BYTES, RECORD_BYTES);
+  private Scratch scratch = Scratch.of(2 * RECORD_BYTES);
   private @Nullable KernelSocket kernel;
   private ByteBuffer unsent = NOTHING;
   private volatile boolean blocked;
@@ -193,24 +188,32 @@ final class TlsChannel implements Closeable {
     return SelectionKey.OP_READ | (blocked ? SelectionKey.OP_WRITE : 0);
   }
 
-  /** Reads once from the kernel. Returns whether it seems to hold more. */
-  boolean read(Reader reader) throws IOException {
+  /**
+   * Reads once from the kernel, and returns whether it seems to hold more. The caller must then
+   * {@link #open} all of that.
+   */
+  boolean fetch() throws IOException {
     refuseIfRevoked();
     ByteBuffer wire = scratch.wire.clear();
     if (tcp.read(wire) < 0) {
       throw closedByPeer();
     }
-    boolean full = !wire.hasRemaining();
-    wire.flip();
-    for (boolean more = wire.hasRemaining(); more; ) {
-      ByteBuffer plain = scratch.plain.clear();
-      tls.open(wire, plain);
-      more = !plain.hasRemaining();
-      if (plain.position() > 0) {
-        reader.take(plain.flip());
-      }
-    }
-    return full;
+    return wire.flip().limit() == wire.capacity();
+  }
+
+  /**
+   * Decrypts what was fetched into a buffer outside the heap. Returns false if that ran out first.
+   */
+  boolean open(ByteBuffer into) throws IOException {
+    tls.open(scratch.wire, into);
+    return !into.hasRemaining();
+  }
+
+  /**
+   * A buffer for {@link #open}, of up to so many bytes, whose contents are gone at the next seal.
+   */
+  ByteBuffer spare(long mostBytes) {
+    return scratch.plain.clear().limit((int) Math.min(mostBytes, RECORD_BYTES));
   }
 
   /**

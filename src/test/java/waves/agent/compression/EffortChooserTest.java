@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Four cores, each of which compresses 250 MB/s as usual, 500 quickly, 62.5 thoroughly and half that at the utmost. */
+/**
+ * Four cores, each of which compresses 250 MB/s as usual, 500 quickly, 62.5 thoroughly and half
+ * that at the utmost.
+ */
 class EffortChooserTest {
   private static final int BATCH_BYTES = 1_000_000;
   private static final int BATCHES = 1_000;
@@ -21,7 +24,7 @@ class EffortChooserTest {
   @ParameterizedTest
   @CsvSource({
     "0.4, 40, 0, 0.09, 0.81, false",
- "0.4, 60, 0, 0.525, 0.375, false",
+    "0.4, 60, 0, 0.525, 0.375, false",
     "0.4, 160, 0, 0.375, 0, false",
     "0.4, 360, 0, 0, 0, false",
     "0.4, 500, 0.4, 0, 0, false",
@@ -30,12 +33,17 @@ class EffortChooserTest {
     "0.95, 1200, 0, 0, 0, true"
   })
   void fillsItsLeaseFirstAndSpendsWhatIsLeftOnFewerBytes(
-      double packed, double leaseMbS, double quick, double thorough, double utmost, boolean isShort) {
+      double packed,
+      double leaseMbS,
+      double quick,
+      double thorough,
+      double utmost,
+      boolean isShort) {
     Multiset<Effort> efforts = run(chooser, packed, leaseMbS, 0);
     assertThat((double) efforts.count(Effort.QUICK) / BATCHES).isCloseTo(quick, within(0.01));
     assertThat((double) efforts.count(Effort.THOROUGH) / BATCHES).isCloseTo(thorough, within(0.01));
     assertThat((double) efforts.count(Effort.UTMOST) / BATCHES).isCloseTo(utmost, within(0.01));
- assertThat(chooser.isShortOfCores()).isEqualTo(isShort);
+    assertThat(chooser.isShortOfCores()).isEqualTo(isShort);
     EffortChooser.Totals totals = chooser.totals(1);
     assertThat(totals.inBytes() / totals.coreS()).isCloseTo(250e6, within(1e3));
   }
@@ -43,7 +51,9 @@ class EffortChooserTest {
   @Test
   void anotherStreamsSpeedComesFirstForAsLongAsItSends() {
     run(stage.newChooser(), 0.4, 380, 0);
-    assertThat(run(chooser, 0.4, 40, 0)).contains(Effort.QUICK).doesNotContain(Effort.THOROUGH, Effort.UTMOST);
+    assertThat(run(chooser, 0.4, 40, 0))
+        .contains(Effort.QUICK)
+        .doesNotContain(Effort.THOROUGH, Effort.UTMOST);
     assertThat(run(chooser, 0.4, 40, 1).count(Effort.USUAL)).isLessThan(BATCHES * 2 / 10);
   }
 
@@ -65,7 +75,7 @@ class EffortChooserTest {
             case QUICK -> 0.002;
             case USUAL -> 0.004;
             case THOROUGH -> 0.016;
- case UTMOST -> 0.032;
+            case UTMOST -> 0.032;
           };
       stream.measured(effort, BATCH_BYTES, (int) (packed * BATCH_BYTES), tookS);
     }

@@ -1,6 +1,5 @@
 package waves.agent.hypervisor;
 
-import java.io.Closeable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -8,6 +7,7 @@ import static waves.agent.hypervisor.Capable.handshake;
 import static waves.agent.hypervisor.Capable.monitoring;
 import static waves.agent.hypervisor.Capable.recovery;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -40,8 +40,8 @@ public abstract class HypervisorContract {
   protected Hypervisor source;
   protected Hypervisor destination;
 
- /** How many {@link SideChannels} a source is asked to offer. */
- protected int sideChannels;
+  /** How many {@link SideChannels} a source is asked to offer. */
+  protected int sideChannels;
 
   /** Starts both hosts, and {@link #VM} on {@link #SOURCE}. The guest must write all the time. */
   protected abstract void startHosts() throws Exception;
@@ -292,10 +292,13 @@ public abstract class HypervisorContract {
     for (int i = 0; i < sides.size(); i++) {
       int side = i;
       // A side channel's socket must stay blocking, which a virtual thread would change.
-      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
-        relayOrClose(SideChannels.ofSending(out).get(side), sides.get(side), out, in);
-        return true;
-      }));
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              new FutureTask<>(() -> {
+                relayOrClose(SideChannels.ofSending(out).get(side), sides.get(side), out, in);
+                return true;
+              }));
     }
     Future<?> relay = beside(() -> relayOrClose(out, in, out, in));
     await()
@@ -344,7 +347,9 @@ public abstract class HypervisorContract {
   }
 
   /** As an agent does, it closes both ends of the stream if any of its channels fails. */
-  private static void relayOrClose(ReadableByteChannel from, WritableByteChannel to, Closeable out, Closeable in) throws IOException {
+  private static void relayOrClose(
+      ReadableByteChannel from, WritableByteChannel to, Closeable out, Closeable in)
+      throws IOException {
     try {
       relay(from, to);
     } catch (IOException e) {

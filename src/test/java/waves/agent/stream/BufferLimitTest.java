@@ -85,14 +85,14 @@ class BufferLimitTest {
 
   @Test
   void aFullDestinationTakesOnlyWhatItsHypervisorNeedsNext() throws Exception {
-    new Reassembly(WINDOW, 8 * WINDOW, limit).accept(0, ByteBuffer.allocate(20 * MIB));
+    Pieces.accept(new Reassembly(WINDOW, 8 * WINDOW, limit), 0, ByteBuffer.allocate(20 * MIB));
     var reassembly = new Reassembly(WINDOW, 8 * WINDOW, limit);
-    assertThatThrownBy(() -> reassembly.accept(8 * MIB, ByteBuffer.allocate(1000)))
+    assertThatThrownBy(() -> Pieces.accept(reassembly, 8 * MIB, ByteBuffer.allocate(1000)))
         .hasMessageContaining("buffers are full");
     byte[] record =
         RecordsTest.record(Records.Kind.MEMORY, new byte[MIB / 4 - Records.HEADER_BYTES]);
     for (long offset = 0; offset < 10 * MIB; offset += MIB / 4) {
-      reassembly.accept(offset, ByteBuffer.wrap(record));
+      Pieces.accept(reassembly, offset, ByteBuffer.wrap(record));
       reassembly.push(offset + MIB / 4);
       reassembly.written(reassembly.arrived(offset, Long.MAX_VALUE).remaining());
     }

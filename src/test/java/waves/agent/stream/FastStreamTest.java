@@ -34,6 +34,7 @@ import waves.net.ProcessClock;
 class FastStreamTest implements OutgoingStream.Listener {
   private static final StreamId ID = new StreamId("vm-1", 7);
   private static final int BYTES = 40 << 20;
+  private static final Lease HALF_A_PUMP = new Lease(0.2e9, 2e6, POSITIVE_INFINITY);
   private static final Lease ONE_PUMP = new Lease(0.4e9, 4e6, POSITIVE_INFINITY);
   private static final Lease TWO_PUMPS = new Lease(2e9, 10e6, POSITIVE_INFINITY);
 
@@ -110,10 +111,14 @@ class FastStreamTest implements OutgoingStream.Listener {
     tap.close();
   }
 
-  @Test
-  void twoPumpsTakeTurnsThroughResetsAndPayForEveryByte() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoConnectionsCarryOnThroughResetsAndPayForEveryByte(boolean onTwoLinks) {
     prepare(0);
-    start(TWO_PUMPS);
+    start(onTwoLinks ? HALF_A_PUMP : TWO_PUMPS);
+    if (onTwoLinks) {
+      outgoing.lease(Map.of(tap.route("one", 0), HALF_A_PUMP, tap.route("two", 0), HALF_A_PUMP));
+    }
     await(() -> destinations.getFirst().channel.keptBytes() > 0);
     tap.reset();
     awaitWholeStream();

@@ -63,7 +63,7 @@ class ReassemblyTest {
         if (fate == 0) {
           network.add(frame);
         } else if (fate > 1) {
-          reassembly.accept(piece.offset(), ByteBuffer.wrap(frame.bytes()));
+          Pieces.accept(reassembly, piece.offset(), ByteBuffer.wrap(frame.bytes()));
           reassembly.push(
               random.nextBoolean() || source.givenBytes() == memory.length ? piece.end() : 0);
         }
@@ -84,8 +84,8 @@ class ReassemblyTest {
     int half = WINDOW / 2;
     Reassembly.Gap slow = requireNonNull(reassembly.claim(0, half));
     for (int at = 0; at < stream.length; at += half) {
-      reassembly.accept(at, ByteBuffer.wrap(stream, at, half));
-      slow.space().put(slow.space().position(), stream, 0, slow.space().remaining());
+      Pieces.accept(reassembly, at, ByteBuffer.wrap(stream, at, half));
+      slow.space().rewind().put(stream, 0, slow.space().remaining());
       reassembly.push(stream.length);
       while (reassembly.hasWork()) {
         writeNext();
@@ -98,7 +98,7 @@ class ReassemblyTest {
 
   @Test
   void refusesAPiecePastItsWindow() {
-    assertThatThrownBy(() -> reassembly.accept(WINDOW, ByteBuffer.allocate(1)))
+    assertThatThrownBy(() -> Pieces.accept(reassembly, WINDOW, ByteBuffer.allocate(1)))
         .hasMessageContaining("more than 100 bytes ahead");
   }
 

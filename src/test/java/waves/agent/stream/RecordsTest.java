@@ -52,8 +52,8 @@ class RecordsTest {
     try (var thread = Executors.newSingleThreadExecutor()) {
       Future<Boolean> ended = thread.submit(this::deliver);
       for (int at = 0; at < stream.length; at += pieceBytes) {
-        reassembly.accept(
-            at, ByteBuffer.wrap(stream, at, Math.min(pieceBytes, stream.length - at)));
+        Pieces.accept(
+            reassembly, at, ByteBuffer.wrap(stream, at, Math.min(pieceBytes, stream.length - at)));
         reassembly.push(stream.length);
         Thread.yield();
       }
@@ -66,7 +66,8 @@ class RecordsTest {
   @Test
   void onlyRawMemoryIsTakenBeforeItIsWritten() throws IOException {
     byte[] raw = record(Kind.MEMORY, new byte[100]);
-    reassembly.accept(0, ByteBuffer.wrap(Bytes.concat(raw, raw, compressed(new byte[100]), raw)));
+    Pieces.accept(
+        reassembly, 0, ByteBuffer.wrap(Bytes.concat(raw, raw, compressed(new byte[100]), raw)));
     assertThat(reassembly.taken()).isEqualTo(2L * raw.length);
   }
 
@@ -190,7 +191,7 @@ class RecordsTest {
   }
 
   private void assertFails(byte[] stream, String words) throws IOException {
-    reassembly.accept(0, ByteBuffer.wrap(stream));
+    Pieces.accept(reassembly, 0, ByteBuffer.wrap(stream));
     assertThatIOException().isThrownBy(this::deliver).withMessageContaining(words);
   }
 

@@ -1,6 +1,5 @@
 package waves.lab.qemu;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -54,6 +53,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.DeadAgent;
@@ -913,7 +913,8 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   @Execution(CONCURRENT)
-  void aGuestThatItsOwnerSuspendsInTheCopyStaysSoAndKeepsItsAutostart(int sides) throws IOException {
+  void aGuestThatItsOwnerSuspendsInTheCopyStaysSoAndKeepsItsAutostart(int sides)
+      throws IOException {
     sideChannels = sides;
     Future<?> relay = copyAndHold(source, destination);
     administer(SOURCE, Libvirt::suspend);
@@ -1218,10 +1219,10 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
   }
 
   @ParameterizedTest
- @ValueSource(ints = {0, 2})
- @Execution(CONCURRENT)
- void aGuestThatIsSuspendedWhileItsStreamStandsStillStaysSo(int sides) throws IOException {
- sideChannels = sides;
+  @ValueSource(ints = {0, 2})
+  @Execution(CONCURRENT)
+  void aGuestThatIsSuspendedWhileItsStreamStandsStillStaysSo(int sides) throws IOException {
+    sideChannels = sides;
     shakeHands(source, destination);
     try (var _ = source.startSending(VM, 1)) {
       administer(SOURCE, Libvirt::suspend);
@@ -1884,8 +1885,9 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
 
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "false, 2"})
- void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies(boolean throttled, int sides) throws IOException {
- sideChannels = sides;
+  void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies(boolean throttled, int sides)
+      throws IOException {
+    sideChannels = sides;
     if (throttled) {
       source.expectThrottle(VM);
     }

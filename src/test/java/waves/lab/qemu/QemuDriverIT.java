@@ -1,7 +1,5 @@
 package waves.lab.qemu;
 
-import com.google.common.io.ByteStreams;
-import waves.agent.hypervisor.SideChannels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.hypervisor.Capable.monitoring;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
@@ -29,6 +28,7 @@ import waves.KnownBug;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.hypervisor.SideChannels;
 import waves.audit.evidence.Event;
 import waves.lab.hypervisor.Traps;
 import waves.world.GuestLoad;
@@ -116,7 +116,8 @@ final class QemuDriverIT extends HypervisorContract {
       Future<?> main = beside(() -> ByteStreams.copy(out, in));
       await()
           .during(Duration.ofSeconds(1))
-          .until(() -> states(destination).equals(List.of(Guest.State.RECEIVING)) && !main.isDone());
+          .until(
+              () -> states(destination).equals(List.of(Guest.State.RECEIVING)) && !main.isDone());
     }
     source.cancel(VM);
     destination.destroy(VM, 1);
@@ -129,7 +130,9 @@ final class QemuDriverIT extends HypervisorContract {
     sideChannels = 2;
     source.expectThrottle(VM);
     try (var _ = receive(source, destination)) {
-      assertThatIOException().isThrownBy(() -> source.startSending(VM, 1)).withMessageContaining("one channel");
+      assertThatIOException()
+          .isThrownBy(() -> source.startSending(VM, 1))
+          .withMessageContaining("one channel");
     }
     source.cancel(VM);
     destination.destroy(VM, 1);

@@ -1,6 +1,5 @@
 package waves.control.leader.moves;
 
-import waves.site.Host;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import waves.control.proto.SampleCompression;
 import waves.control.proto.ToAgent;
 import waves.planner.api.Directives;
 import waves.planner.api.Pace;
+import waves.site.Host;
 
 /** Turns a dispatcher's directives into records, messages and paces. */
 public final class Steering {
@@ -175,7 +175,7 @@ public final class Steering {
                 .setVm(admission.vm())
                 .setDestination(admission.destination())
                 .setStaged(admission.staged())
- .setSideChannels(sideChannels(tracked, admission))
+                .setSideChannels(sideChannels(tracked, admission))
                 .setBootBytes(bootBytes == tracked.vm().memoryBytes() ? 0 : bootBytes));
       }
     }
@@ -186,7 +186,8 @@ public final class Steering {
   }
 
   private int sideChannels(VmState vm, Directives.Admission admission) {
-    Host to = Objects.requireNonNullElse(ledger.fleet().findHost(admission.destination()), vm.host());
+    Host to =
+        Objects.requireNonNullElse(ledger.fleet().findHost(admission.destination()), vm.host());
     double portBytesPerS = Math.min(vm.host().migrationBytesPerS(), to.migrationBytesPerS());
     return ledger.fleet().site().limits().sideChannels(portBytesPerS);
   }
