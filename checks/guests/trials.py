@@ -8,6 +8,7 @@ import signal
 import sys
 import threading
 from abc import ABC, abstractmethod
+from pathlib import Path
 from typing import Callable, NoReturn, Sequence
 
 from .guest import Guest, domains
@@ -125,6 +126,9 @@ def play_all(zoo: Zoo, trials: list[Trial]) -> int:
     each(lambda trial: trial.build(), trials)
     for host in zoo.hosts.values():
         host.start_agent()
+    if not until(lambda: all("connected" in Path(f"{zoo.hall.dir}/{name}-agent.log").read_text(errors="replace")
+                             for name in zoo.hosts), 90):
+        raise Fault("an agent does not connect")
     trials[0].waves("survey", write_site(zoo), "--for", "5s")
     failures = 0
     for trial in trials:

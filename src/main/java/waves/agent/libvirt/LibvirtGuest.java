@@ -528,7 +528,9 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   private Optional<String> snapshotObstacle(Domain domain) throws IOException {
-    return Snapshots.read(client(), domain).obstacle(attachment.host(client()).places()::isShared);
+    return Snapshots.exist(client(), domain)
+        ? Snapshots.read(client(), domain).obstacle(attachment.host(client()).places()::isShared)
+        : Optional.empty();
   }
 
   private SharedFiles sharedFiles(Domain domain, Predicate<String> copied) throws IOException {

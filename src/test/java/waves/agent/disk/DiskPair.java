@@ -60,6 +60,14 @@ final class DiskPair implements Closeable {
   /** What shut-off guests of either host name. */
   final List<Disk> defined = new ArrayList<>();
 
+  /** The guest's belongings, and those that it has only if its chains are kept. */
+  final List<Belonging> belongings = new ArrayList<>();
+
+  final List<Belonging> ifChainsAreKept = new ArrayList<>();
+
+  /** What all streams have carried. */
+  long streamedBytes;
+
   QemuDiskMoves source;
   QemuDiskMoves destination;
 
@@ -146,6 +154,16 @@ final class DiskPair implements Closeable {
           }
 
           @Override
+          public List<Belonging> belongings(String vm, Set<String> unflattenable) {
+            return unflattenable.isEmpty() || ifChainsAreKept.isEmpty() ? belongings : ifChainsAreKept;
+          }
+
+          @Override
+          public boolean hasItsBackingImages(String vm) {
+            return !ifChainsAreKept.isEmpty();
+          }
+
+          @Override
           public List<Disk> definedDisks() {
             return defined;
           }
@@ -214,7 +232,7 @@ final class DiskPair implements Closeable {
         var bytes = ByteBuffer.allocate(DISK_BYTES);
         while ((moves || sender.backlog().stage() != Stage.SEEDED)
             && sender.read(bytes.clear()) >= 0) {
-          receiver.write(bytes.flip());
+          streamedBytes += receiver.write(bytes.flip());
         }
         if (moves) {
           receiver.awaitWhole();
