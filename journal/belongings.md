@@ -1,73 +1,87 @@
 # Moving a guest's belongings
 
-**Nothing here is built.** `checks/zoo` has six running kinds that stay behind because of a file or a record that is not one of their writable disks:
-`isos`, `kernel`, `same-name`, `luks`, `snapshots-internal` and `snapshot-external`. Each is refused with its reason. This is the design for them.
-Facts are marked **[run]** if they were tried on QEMU 10.0.2, **[code]** if they were read in this project's code, and are otherwise untested.
+**The problem.** `checks/zoo` had six running kinds that stayed behind because of a file or a record that is not one of their writable disks: `isos`, `kernel`,
+`same-name`, `luks`, `snapshots-internal` and `snapshot-external`. A disk's copy held what the guest can read, taken from the top node through QEMU's NBD server.
+That flattens a chain, drops snapshots and would decrypt. All six now move, and so do the local disks of [shut-off guests](shut-off-vms.md), by the same code.
 
-## Two mechanisms
+Facts are of QEMU 10.0.2 and libvirt 11.3 under emulation. Options marked "not built" were only reasoned about.
 
-A disk's copy today holds what the guest can read, taken from the top node through QEMU's NBD server. That flattens a chain, drops snapshots and would
-decrypt. The six kinds need the other sort of copy, of a **file as it is**, and a way to **rename** what arrives.
+## Two classes of file
 
-| kind | files copied as they are | renamed |
+`Belongings` reads the live definition, the stored one, each snapshot's, and the images' headers. It asks QEMU nothing.
+
+| class | which files | how it is copied | at the source |
+| --- | --- | --- | --- |
+| the guest's own | an image that a next boot or a snapshot would write, an encrypted one, one with internal snapshots, any image above those, and memory files | as a disk of the seed, byte for byte | set aside |
+| read-only | ISOs, kernels, and whatever lies beneath the guest's own images | once for each store, by its hash | stays |
+
+The first design made the lower images of an external snapshot read-only files too. But deleting that snapshot commits into them. Two guests with equal lower images would
+then have shared one file at the destination, and one's commit would have damaged the other. As disks of the seed they also get its rules for aborts, doubts and setting aside for nothing.
+
+## What the ledger knows
+
+The first design had a hash and a size for each file in the log, and called that its main cost. It turned out to need no new rule. An own file is one more disk of the listing.
+A read-only file is not listed by itself: its bytes are added to a disk of its store, because a transfer ends whenever its list of disks changes, and a change of CD would have thrown terabytes of seed away.
+A guest with no local disk lists an empty one for its local files to ride with. It lists none for a store, since the ledger would then take that for the store of its disks.
+
+The price is that a plan counts a shared ISO once for each guest. That errs on the safe side.
+
+No bitmap says what the destination holds of such files. So they count as seeded only while the source's latest stream says so. After an attempt or a restart, one short stream asks again.
+
+## A written image, byte for byte
+
+QEMU will not export the file beneath an open qcow2 image, since the export forbids the resizing that the image needs. But it does keep a dirty bitmap on that file's node, which follows the file as it grows.
+So the agent reads the file itself, and takes only the bitmap from QEMU. Tables that QEMU has in its cache reach the file when it gives the image up, so the last round has them.
+
+| question | chosen | the other way |
 | --- | --- | --- |
-| `isos`, `kernel` | read-only ones | if the name is taken by other content |
-| `snapshot-external`, and a chain whose base the destination has | each lower image, read-only. The top one is written, and is copied as in the next row | likewise |
-| `luks`, `snapshots-internal` | the image that the guest writes | likewise |
-| `same-name` | none | the disk |
+| How is the bitmap of a growing file read? | It is copied to an empty node of the file's size, again and again until the file has kept its size for three commands. | Serving the file's own bitmap marks it busy, and QEMU's source asserts that no busy bitmap is resized. A bitmap of guest offsets would need the tables mapped and compared. Neither was built. |
+| Who writes the copy? | The agent, with the locks that `qemu-nbd` would take. | `qemu-nbd` cannot lengthen a raw file, and a chain of twenty would need twenty of them. |
+| Where does a growing file lie among a stream's positions? | In a span of 2^50 bytes, with a record for its length. | With its real length, each growth would move every later disk and void the checkpoints. |
+| What tracks a file that no QEMU writes? | Its inode, length and time, whose hash is part of each checkpoint's name. | A note at the source could outlive what it speaks of. |
+
+QEMU reads an image's tables again when it takes the image over, but its source shows that it **keeps the key** that it found when it opened the file. An attempt that began on a stale seed, and mended it by hashes,
+could so run the guest with another master key. An attempt therefore goes on only from a checkpoint that is still valid. Otherwise it fails, and a seed's stream does the check.
+
+A guest that appends to its file without any break holds its rounds up, and so its move. That was accepted, since the growth ends with the disk.
 
 ## Read-only files
 
-Name each by its SHA-256, which the source's agent computes once for each inode, size and time of change. A transfer then lists hashes.
+A stream asks for one file at a time, and the destination gives it to whichever stream has locked the partial copy. So ten guests that need one ISO at once send it once, even to ten hosts of one store.
+Each seed holds a hard link to the copy, and a copy with no other link is deleted. That needs no count that could be lost in a crash.
 
-- The destination keeps them in its disk folder's `.waves/files/HASH`, and asks only for those that it lacks. So a file crosses once for each folder or store, and an
-  interrupted copy goes on from its length. The hash is checked before the file gets that name.
-- At the attempt's start the file is hard-linked to its path. If the path has that content already, nothing is done. If it has other content, the file is renamed as below.
-- The source keeps its file, since other guests may name it. It counts as keeping the store occupied only while one does.
-- A file that no transfer and no definition names is deleted from `.waves/files`. The link count tells whether it was ever used.
-- The file must be the one that QEMU has open. `OpenImages` checks that already. **[code]**
-- `/var/lib/libvirt/boot` is no disk folder, and an unprivileged agent cannot write it. So a kernel arrives in the disk folder, and its definition follows.
-  `DefinitionCheck` must then allow a read-only file that this attempt has brought.
-- QEMU reads a kernel and an initrd only at its start. If they were replaced since, the destination's sizes differ from the stream's, and the load fails. They must be
-  refused, as a replaced ISO is.
+The hash of a qcow2 image leaves out the name of its backing image. Otherwise a template whose header had been rewritten would never match its original, and would cross again with every guest and on the way back.
 
-The ledger needs the hash and size of each file in a transfer, so that a plan counts a shared file once. That is a change of the log's format, and the main cost.
+## Chains
 
-## A written image, as it is
-
-The bytes of an encrypted qcow2 file are ciphertext, and hold its internal snapshots too. So one copy of the file serves both kinds, and no key leaves QEMU.
-
-- **QEMU will not export the file beneath an open qcow2 image.** The export forbids resizing, which the image needs. **[run]**
-- A dirty bitmap can be put on that file's node, and follows the file as it grows. It counted 2.1 MiB for a write of 2 MiB to new clusters, and grew with an internal snapshot. **[run]**
-- Once the image has been given up, the export is allowed. But QEMU then refuses to tell its block status, so `qemu-img convert` fails on it. **[run]**
-
-So the agent should read the file itself, as it does for references, and take only the bitmap from QEMU, through an empty node as now. That node's size must follow the
-file's. It needs `O_DIRECT` where QEMU uses it. Tables that QEMU has only in its cache reach the file when it gives the image up, so the last round has them, and
-only that round leaves a sound image. The destination must therefore not start its QEMU on the seed as it does today: it would read a header in mid-change.
-It needs a flushed round first, and QEMU reads the tables again when it takes the image. Whether it also reads a changed LUKS header again is the first thing to try.
-
-The destination must have the secret under the same UUID, which `Needs` already asks. **[code]** A wrong value shows when its QEMU starts, before any stop.
-
-## Snapshots' records
-
-libvirt refuses Begin for a domain that has any snapshot. A paused guest's copy [needs no job](paused-guests.md), but still takes its definition from Begin's dry run.
-
-| option | cost |
-| --- | --- |
-| delete the records at the source before the copy, and keep them in the agent's folder | A source that loses power for good loses them, and the owner sees none during the copy. |
-| **send every such guest by monitor commands**, with the definition from `dumpxml --migratable` | No job keeps others out, so the final check must also compare the snapshots. libvirt's own refusals must be asked another way. |
-
-The records travel as checkpoints' do, and are defined again at the destination before the commit, parents first, with the current one marked. Each holds a whole
-definition, which must pass `DefinitionCheck` and be renamed like the live one: a revert runs it as root.
+Always keeping chains would have been simplest. It was not built: it sends what the guest has overwritten, gives no references, refuses a guest whose base was replaced under it, and an agent of the first release could take none of those guests.
+Only the destination knows whether it has the base, so it decides. The source offers flattened disks with the names and lengths of their backing images, and the destination may ask for chains instead.
+That costs one stream, and a second before the next. In `BelongingsIT` a guest on a base of 1 MiB that the destination has sends less than that base.
 
 ## Renaming
 
-The leader picks the name when it opens the transfer, so that both hosts and every later agent agree: the old stem, the first eight digits of the guest's UUID, and the old extension.
-`Relocation` already rewrites a definition for a copy in another folder, and needs only that name. **[code]** A lower image that is renamed is also named in its overlay's header,
-so the definition must spell out the chain, and the header must be rewritten before the guest's next boot by any other tool.
+The first design had the leader pick names. The destination picks them instead, each time that it opens a seed, since only it sees its folder, and nobody else needs the name.
+It rewrites the name of the backing image in a header itself, because `qemu-img rebase -u` cannot open an image whose tables are in mid-change, or an encrypted one without its key. That also keeps a source from naming a file of the destination in a header.
 
-Under Nova, and under bare QEMU whose start program names the files, the path is fixed. There a taken name stays a reason to choose another host.
+A hostile source can still choose the names of new files in the disk folder (`source-names-the-files-of-its-destination`). Closing that would mean renaming every disk on every move, which Nova and bare QEMU do not allow, and which would break owners' scripts for nothing.
 
-## Order
+## Snapshots' records
 
-Renaming is the smallest, and the others need it. Read-only files come next, then written images, and snapshots last.
+libvirt refuses Begin for a domain that has any snapshot.
+
+| option | outcome |
+| --- | --- |
+| Delete the records before the copy, and keep them in the agent's folder | Not built. A source that died would lose them, and the owner would see none during the copy. |
+| Send the guest by monitor commands, as a [paused one](paused-guests.md) is | Not built. It would need a second live switchover, with no job to keep others out. |
+| **Skip Begin** | Perform opens the job itself if it is not told that one is open, and does not look at snapshots. The agent makes Begin's other checks, and writes its cookie. |
+
+Between the description and Perform no job keeps the owner out. So the live definition is compared again before the stop, and the records in the pause. The cookie must end in a zero byte, which cost the first run.
+The records are defined at the destination before its QEMU starts, parents first, each checked and renamed like the live definition. Dropping the source's copy through a job needs Begin too, so its records are deleted first, once the guest has landed.
+
+## What the trials showed
+
+`checks/belongings` moves eight harder kinds there and back, each with one fault at one of nine steps, and then boots and reverts them.
+
+TRIALS
+
+Two failures were the tools' own. QEMU 10.0.2 aborts when it saves a guest's memory into an encrypted qcow2 image, with no move at all. And libvirt names the overlays of a revert by the second, and also by the stem of a CD's name, so two quick reverts collide.
