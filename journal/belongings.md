@@ -80,8 +80,6 @@ The records are defined at the destination before its QEMU starts, parents first
 
 ## What the trials showed
 
-`checks/belongings` moves eight harder kinds there and back, each with one fault at one of nine steps, and then boots and reverts them.
-
-TRIALS
+`checks/belongings` moves nine harder kinds there and back, each with one fault at one of nine steps, and then boots and reverts them.
 
 Two failures were the tools' own. QEMU 10.0.2 aborts when it saves a guest's memory into an encrypted qcow2 image, with no move at all. And libvirt names the overlays of a revert by the second, and also by the stem of a CD's name, so two quick reverts collide.

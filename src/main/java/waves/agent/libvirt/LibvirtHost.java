@@ -525,19 +525,29 @@ final class LibvirtHost extends DrivenHost
   public Map<String, List<Disk>> disksOfOthers(String vm) throws IOException {
     Map<String, List<Disk>> disks = new TreeMap<>();
     try (Libvirt libvirt = attachment.connect()) {
-      attachment
-          .stateFiles
-          .definitionsOfOthers(vm, libvirt, false)
-          .forEach((name, definitions) ->
-              disks.put(
-                  name,
-                  definitions.stream()
-                      .flatMap(xml -> DomainDisks.asFarAsKnown(xml, libvirt).stream())
-                      .flatMap(LibvirtHost::chainAsFarAsKnown)
-                      .distinct()
-                      .toList()));
+      for (var other : attachment.stateFiles.definitionsOfOthers(vm, libvirt, false).entrySet()) {
+        Stream<Disk> named =
+            other.getValue().stream()
+                .flatMap(xml -> DomainDisks.asFarAsKnown(xml, libvirt).stream())
+                .flatMap(LibvirtHost::chainAsFarAsKnown);
+        disks.put(
+            other.getKey(),
+            Stream.concat(named, filesOfSnapshots(other.getKey(), libvirt)).distinct().toList());
+      }
     }
     return disks;
+  }
+
+  /** Deleting a snapshot writes these, though the guest may only read them now. */
+  private static Stream<Disk> filesOfSnapshots(String vm, Libvirt libvirt) throws IOException {
+    try {
+      return libvirt.find(vm).orElse(null) instanceof Domain domain
+          ? Snapshots.read(libvirt, domain).writtenFiles().stream()
+              .map(path -> Disk.file(path, false))
+          : Stream.empty();
+    } catch (Refused goneMeanwhile) {
+      return Stream.empty();
+    }
   }
 
   /** A stored definition need not name backing images, and its guest still rests on them. */

@@ -99,6 +99,9 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     for (Element definition : definitions) {
       var _ = check.admit(Xml.print(definition));
     }
+    for (Element record : Snapshots.read(source.libvirt(), domain).parsed()) {
+      var _ = check.admitSnapshot(Xml.print(withoutCarried(record)));
+    }
     needs.addAll(Resource.of(definitions.getFirst()));
     needs.addAll(ofNextBoot(definitions));
     Optional.of(Allotment.of(definitions.getFirst()).withoutPlainMemory())
@@ -194,12 +197,14 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     if (libvirt.isStored(domain)) {
       found.add(Xml.parse(libvirt.xml(domain, Libvirt.XML_MIGRATABLE | Libvirt.XML_INACTIVE)));
     }
-    for (Element definition : found) {
-      FileReference.all(definition).stream()
-          .filter(reference -> isCarried(reference.file()))
-          .forEach(FileReference::clear);
-    }
-    return found;
+    return found.stream().map(this::withoutCarried).toList();
+  }
+
+  private Element withoutCarried(Element root) {
+    FileReference.all(root).stream()
+        .filter(reference -> isCarried(reference.file()))
+        .forEach(FileReference::clear);
+    return root;
   }
 
   private Reach widened(Reach reach) {

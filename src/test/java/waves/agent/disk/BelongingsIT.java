@@ -6,7 +6,6 @@ import static waves.agent.disk.DiskPair.VM;
 import static waves.agent.disk.DiskPair.run;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import org.junit.jupiter.api.Timeout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.DiskMoves;
@@ -277,7 +277,10 @@ class BelongingsIT {
   /** A qcow2 image with a block of its own. */
   private Path image(String name, String... options) throws IOException {
     Path image = folder.resolve(name);
-    run(String.join(" ", "qemu-img create -q -f qcow2", String.join(" ", options)).strip(), image, "1M");
+    run(
+        String.join(" ", "qemu-img create -q -f qcow2", String.join(" ", options)).strip(),
+        image,
+        "1M");
     run("qemu-io -f qcow2 -c", "write -q -P 9 %dk 4k".formatted(64 * random.nextInt(16)), image);
     return image;
   }

@@ -155,7 +155,9 @@ final class DiskPair implements Closeable {
 
           @Override
           public List<Belonging> belongings(String vm, Set<String> unflattenable) {
-            return unflattenable.isEmpty() || ifChainsAreKept.isEmpty() ? belongings : ifChainsAreKept;
+            return unflattenable.isEmpty() || ifChainsAreKept.isEmpty()
+                ? belongings
+                : ifChainsAreKept;
           }
 
           @Override
