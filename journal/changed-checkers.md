@@ -191,3 +191,4 @@ No fault trial gives `return --drain` yet.
 | --- | --- | --- |
 | the faults of a trial's preparation (mixed 89120098) | A fault's time is rounded to 10 ms, so the last could begin just after the trial had found the cluster calm, and have its first request refused. | The preparation lasts until its last fault has begun, and then waits for calm as before. No fault is dropped, and other seeds take the same course. The audit is unchanged. |
 | `DrainReachTest.aRackThatTheEvacuationEmptiedStaysSafe…` | It opened closed hosts by a `drain --to` of one host, which no longer does. | It opens them by `cordon --undo --hall`, with the same assertions. `CommandsAloneTest` holds the drain to opening none. |
+| `LinkLimitsTest.movesThatGoBothWaysLeaveRoomForEachOthersReplies` | Its range for a link that is full both ways, 93 to 97%, held the cost of a reserve that [was too small](bugs/replies-pass-budget.md). | The range is 90.5 to 94.5%, lower by the 2.5% that was added. It is stricter on the budget, and looser on speed. |

@@ -18,3 +18,6 @@ Plans do not count that.
 
 **Still open: the estimate can be short.** The answers to pings come to 3,080 bytes a second, with room for 2,500. A path that reorders draws an ack for every packet, 77 MB for each GB, with room for 52. Both tests in `ReplyRateTest` are expected to fail.
 They go by sums, and no run has shown either. The destination's kernel sends acks unasked, so no lease can hold them, and only a larger reserve could. That would cost another 2.5% of every night that goes both ways, and was not tried.
+
+**The larger reserve was then taken.** The room now holds an ack for every packet, and up to 70% of a slow lane's own bytes, which covers the answers to pings. Both tests pass. A night that fills both
+directions loses that further 2.5% at an MTU of 1,500, and 0.4% at 9,000. One that goes one way loses nothing. A fast lane now also draws fewer answers than the estimate counts, about one for each MiB.

@@ -156,7 +156,7 @@ class LinkLimitsTest {
     assertThat(carriedGbps(drill.pass(20), 5) / 2).as("one way").isBetween(0.98, 1.0);
 
     drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm1").setBack(true)));
-    assertThat(carriedGbps(drill.pass(20), 5) / 4).as("both ways").isBetween(0.93, 0.97);
+    assertThat(carriedGbps(drill.pass(20), 5) / 4).as("both ways").isBetween(0.905, 0.945);
   }
 
   @Test

@@ -12,13 +12,17 @@ final class ReplyRate {
   /** One as the frame arrives, and one when the hypervisor has taken it. */
   private static final int REPLIES_A_FRAME = 2;
 
-  private static final double TCP_ACKS_A_PACKET = 0.5;
+  /** TCP acknowledges every second packet, but each one on a path that reorders them. */
+  private static final double TCP_ACKS_A_PACKET = 1;
 
   /** Pings and short frames go by timers. */
   private static final double TIMED_FRAMES_PER_S = 140;
 
-  /** Of the lane's own bytes. With more, a trickle could shut the other way. */
-  private static final double MOST_SHARE = 0.5;
+  /**
+   * Of the lane's own bytes. A ping draws the most for its size, which is just under this. With no
+   * such limit, a trickle could shut the other way.
+   */
+  private static final double MOST_SHARE = 0.7;
 
   private ReplyRate() {}
 

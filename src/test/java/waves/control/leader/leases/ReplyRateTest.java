@@ -3,7 +3,6 @@ package waves.control.leader.leases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.Tuning;
 import waves.site.Framing;
 import waves.site.Link;
@@ -18,7 +17,6 @@ class ReplyRateTest {
 
   /** A lane with nothing to send pings twenty times a second, and each ping is answered. */
   @Test
-  @KnownBug(value = "replies-pass-budget", failsWith = "the room for replies")
   void theOtherWayLeavesRoomForTheAnswersToPings() {
     assertThat(roomFor(20 * PACKETS.ofFrame(Framing.socketBytes(0))))
         .as("the room for replies")
@@ -27,7 +25,6 @@ class ReplyRateTest {
 
   /** TCP acknowledges each packet that arrives out of order. */
   @Test
-  @KnownBug(value = "replies-pass-budget", failsWith = "the room for replies")
   void andForTheAcksOfAPathThatReorders() {
     double payloadBytes = 1e9;
     double sentBytes = PACKETS.ofWrite(payloadBytes);
