@@ -172,7 +172,7 @@ final class Figures {
                 && wanted.most(pause.stopS(), pause.resumeS()) > 0)) {
           lastSwitchS = Math.max(lastSwitchS, pause.resumeS());
         } else if (!night.behind(pause.from()) || night.behind(pause.to())) {
-          movedBytes += guest.vm().memoryBytes();
+          movedBytes += guest.memoryToMove();
         }
       }
     }
@@ -186,7 +186,7 @@ final class Figures {
       left.add(new Summary.Blocked(guest.vm().name(), whyLeft(guest)));
     } else {
       moved++;
-      movedBytes += guest.vm().memoryBytes();
+      movedBytes += guest.memoryToMove();
     }
   }
 

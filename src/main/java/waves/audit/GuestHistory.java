@@ -1,5 +1,6 @@
 package waves.audit;
 
+import waves.site.Power;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -166,6 +167,16 @@ public final class GuestHistory {
         .sum();
   }
 
+  /** The memory that a move of it sends at the least, in the state in which the records leave it. */
+  public long memoryToMove() {
+    boolean keepsState = vm.isShutOff() && !shutOffAt.containsValue(false);
+    return isShutOff() ? vm.withPower(keepsState ? vm.power() : Power.SHUT_OFF).asItMoves().memoryBytes() : vm.memoryBytes();
+  }
+
+  private boolean isShutOff() {
+    return !shutOffAt.isEmpty() && shutOffAt.lastEntry().getValue();
+  }
+
   /** Whether it was defined with no process at some time in this span. */
   boolean wasShutOff(double fromS, double toS) {
     Map.Entry<Double, Boolean> before = shutOffAt.floorEntry(fromS);
@@ -287,7 +298,7 @@ public final class GuestHistory {
     if (!runs.isEmpty()) {
       Run last = runs.getLast();
       events.add(last.start);
-      if (last.paused && wasShutOff(Double.MAX_VALUE, Double.MAX_VALUE)) {
+      if (last.paused && isShutOff()) {
         events.add(new Event.ShutOff(last.start.atS(), vm.name(), host()));
       } else if (last.start.paused() && !last.paused) {
         events.add(new Event.Resumed(last.start.atS(), vm.name(), host()));

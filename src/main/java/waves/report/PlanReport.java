@@ -137,7 +137,7 @@ public final class PlanReport {
               null,
               move == null ? null : move.pauseS(),
               null,
-              reason == null ? "" : reason,
+              reason != null ? reason : vm.isShutOff() ? "It is shut off." : "",
               null,
               null,
               ""));

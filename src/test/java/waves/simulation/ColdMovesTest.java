@@ -1,5 +1,7 @@
 package waves.simulation;
 
+import waves.planner.assessment.Assessment;
+import waves.site.Host;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,17 +55,24 @@ class ColdMovesTest {
   }
 
   @Test
-  void itNeedsNoMemoryAtItsDestination() {
-    World world = Drill.hall(1, vm -> vm.withPower(Power.SAVED));
+  void theyShareAHostThatCouldStartOnlyOneAndShunThoseThatCouldStartNone() {
+    World world = Drill.hall(3, vm -> vm.withPower(Power.SAVED));
     Site site = world.site();
-    Site small =
-        site.withHosts(
-            site.hosts().stream()
-                .map(host ->
-                    host.hall().equals(site.evacuation().from()) ? host : host.withMemory(1 << 20))
-                .toList());
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    hosts.replaceAll(host -> host.hall().equals("a") ? host : host.withMemory(host.name().equals("b2") ? 4L << 30 : 3L << 30));
+    var drill = new Drill(world.withSite(site.withHosts(hosts)));
 
-    assertThat(new Drill(world.withSite(small)).evacuate().finish().moved()).isEqualTo(1);
+    assertThat(drill.evacuate().finish().moved()).isEqualTo(3);
+    assertThat(host(drill, "b2").hypervisor.shutOff()).hasSize(3);
+  }
+
+  @Test
+  void aSurveyWaitsForNoMeasurementOfIt() {
+    World world = Drill.hall(2, ColdMovesTest::firstOff);
+
+    Assessment plan = new Drill(world).survey(world.site());
+
+    assertThat(plan).returns(2, Assessment::vms).returns(1.0, Assessment::measuredShare);
   }
 
   @Test

@@ -151,14 +151,14 @@ public final class RunReport {
     Double longestS = null;
     for (Pause pause : guest.pauses()) {
       last = pause.moved() ? pause : last;
-      longestS = Math.max(pause.lengthS(), longestS == null ? 0 : longestS);
+      longestS = Math.max(pause.downtimeS(), longestS == null ? 0 : longestS);
     }
     return new VmRow(
         guest.vm().name(),
         whyLeft == null ? VmRow.MOVED : VmRow.BLOCKED,
         guest.vm().app(),
         guest.vm().affinityGroup(),
-        guest.vm().memoryBytes(),
+        guest.memoryToMove(),
         guest.vm().host(),
         last == null ? null : guest.host(),
         firstSentS == null ? null : night.since(firstSentS),

@@ -55,7 +55,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   private final Ledger ledger;
   private final CloudLimits cloud;
   private final Rivals rivals;
-  private final ShutOffRefusals shutOff = new ShutOffRefusals();
+  private final ShutOffRefusals shutOff;
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
   private final Map<String, Obstacle> listed = new HashMap<>();
@@ -71,7 +71,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     this.reachable = reachable;
     networks = new UnprovedNetworks(ledger, this::changed);
     cloud = new CloudLimits(ledger);
-    rivals = new Rivals(ledger);
+    rivals = new Rivals(ledger); shutOff = new ShutOffRefusals(ledger);
   }
 
   public Impediments current() {
@@ -363,7 +363,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
       changed();
     }
     // A guest's failures in one kind of move say nothing of the other, and nor do its needs.
-    for (String vm : shutOff.follow(fleet.shutOff())) {
+    for (String vm : shutOff.follow()) {
       refitted(vm);
       misfits.review();
     }
