@@ -1,6 +1,5 @@
 package waves.audit;
 
-import waves.site.Power;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.function.DoublePredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
+import waves.site.Power;
 import waves.site.Vm;
 
 /** All that the hypervisors and status reads recorded of one VM. */
@@ -167,10 +167,14 @@ public final class GuestHistory {
         .sum();
   }
 
-  /** The memory that a move of it sends at the least, in the state in which the records leave it. */
+  /**
+   * The memory that a move of it sends at the least, in the state in which the records leave it.
+   */
   public long memoryToMove() {
     boolean keepsState = vm.isShutOff() && !shutOffAt.containsValue(false);
-    return isShutOff() ? vm.withPower(keepsState ? vm.power() : Power.SHUT_OFF).asItMoves().memoryBytes() : vm.memoryBytes();
+    return isShutOff()
+        ? vm.withPower(keepsState ? vm.power() : Power.SHUT_OFF).asItMoves().memoryBytes()
+        : vm.memoryBytes();
   }
 
   private boolean isShutOff() {

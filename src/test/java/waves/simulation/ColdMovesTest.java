@@ -1,7 +1,5 @@
 package waves.simulation;
 
-import waves.planner.assessment.Assessment;
-import waves.site.Host;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +18,9 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.EventRecord;
 import waves.control.proto.Guest;
 import waves.control.proto.Leave;
+import waves.planner.assessment.Assessment;
 import waves.scheduler.api.VmStatus;
+import waves.site.Host;
 import waves.site.Power;
 import waves.site.Site;
 import waves.site.Vm;
@@ -59,7 +59,10 @@ class ColdMovesTest {
     World world = Drill.hall(3, vm -> vm.withPower(Power.SAVED));
     Site site = world.site();
     List<Host> hosts = new ArrayList<>(site.hosts());
-    hosts.replaceAll(host -> host.hall().equals("a") ? host : host.withMemory(host.name().equals("b2") ? 4L << 30 : 3L << 30));
+    hosts.replaceAll(host ->
+        host.hall().equals("a")
+            ? host
+            : host.withMemory(host.name().equals("b2") ? 4L << 30 : 3L << 30));
     var drill = new Drill(world.withSite(site.withHosts(hosts)));
 
     assertThat(drill.evacuate().finish().moved()).isEqualTo(3);

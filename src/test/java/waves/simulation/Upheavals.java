@@ -47,6 +47,8 @@ final class Upheavals {
   /** The VMs that churn creates or deletes. Nobody boots those again. */
   private final Set<String> churned = new HashSet<>();
 
+  private final ForgottenBars forgottenBars;
+
   private boolean cutsAtResume;
   private boolean over;
 
@@ -57,6 +59,7 @@ final class Upheavals {
     this.files = files;
     site = simulation.scene.world.site();
     simulation.halls.watchSteps(this::reached);
+    forgottenBars = new ForgottenBars(simulation);
     simulation.scene.world.script().churn().forEach(churn -> churned.add(churn.vm()));
     churned.forEach(files::noteMisreported);
     simulation.scene.agenda.every(1, this::tendRefusedCopies);
@@ -247,7 +250,12 @@ final class Upheavals {
   void end() {
     over = true;
     hostsOff().forEach(this::restorePower);
-    simulation.scene.agenda.every(1, this::endOutdatedCopies);
+    simulation.scene.agenda.every(
+        1,
+        () -> {
+          endOutdatedCopies();
+          forgottenBars.tend();
+        });
   }
 
   private void noteDeath(Ledger ledger, Vm vm) {

@@ -195,6 +195,11 @@ public final class Fleet {
     return Collections.unmodifiableSet(index.declaredCold);
   }
 
+  /** Changes whenever {@link #shutOff} does. */
+  public long shutOffDigest() {
+    return index.shutOffDigest;
+  }
+
   /** The VMs that are defined on their hosts, and have no process. */
   public Set<String> shutOff() {
     return Collections.unmodifiableSet(index.shutOff);

@@ -199,7 +199,9 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     fleet.observe(
         guest.getVm(),
         row -> {
-          Powers.note(row, guest);
+          if (guest.getState() == GuestState.RUNNING) {
+            Powers.note(row, guest);
+          }
           if (guest.getShutOff() && unproved) {
             row.getShutOffBuilder().setUnproved(true);
           }

@@ -183,7 +183,8 @@ public record Assessment(
     double earliestS = Math.max(0, ranged.earliestS() - laterS);
     double latestS = ranged.latestS() - laterS;
     List<Vm> moving = backlog.site().vms().stream().filter(backlog::isOfNight).toList();
-    List<Vm> unmeasured = moving.stream().filter(vm -> !vm.isShutOff() && !measured.containsKey(vm.name())).toList();
+    List<Vm> unmeasured =
+        moving.stream().filter(vm -> !vm.isShutOff() && !measured.containsKey(vm.name())).toList();
     long guessed = unmeasured.stream().filter(vm -> vm.dirtyBytesPerS() != null).count();
     double deadlineS = Fit.deadlineS(backlog);
     double memoryBytes = moving.stream().mapToDouble(Vm::memoryBytes).sum();

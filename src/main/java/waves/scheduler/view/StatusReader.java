@@ -178,7 +178,8 @@ public final class StatusReader {
       int wanted = 0;
       List<Measurements.Guest> guests = new ArrayList<>();
       for (VmState vm : vms) {
-        if (vm.present() && !vm.shutOff() && vm.host().hall().equals(hall)) { Writes writes = measured.get(vm.name());
+        if (vm.present() && !vm.shutOff() && vm.host().hall().equals(hall)) {
+          Writes writes = measured.get(vm.name());
           wanted += writes != null || impediments.holding(vm.name()) == null ? 1 : 0;
           if (writes != null) {
             guests.add(

@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,13 @@ class DecidedRowsTest {
     Set<TableName> unchanged = EnumSet.allOf(TableName.class);
     LongStream.range(0, Long.getLong("replay.seeds", 30))
         .forEach(seed -> {
-          for (Entry entry : randomLog(seed)) {
+          for (Entry entry :
+              randomLog(
+                  seed,
+                  entries ->
+                      seed % 3 == 0
+                          ? entries
+                          : seed % 3 == 1 ? entries.withLandings() : entries.withDrains())) {
             entry.getDecision().getTablesList().forEach(rows -> unchanged.remove(rows.getTable()));
           }
         });
@@ -47,12 +54,16 @@ class DecidedRowsTest {
         .isSubsetOf(TableName.NO_TABLE, TableName.UNRECOGNIZED, TableName.RETIRED_IDS);
   }
 
-  private static List<Entry> randomLog(long seed) {
+  @Test
+  void theyAgreeOnShutOffVmsToo() {
+    LongStream.range(0, Long.getLong("replay.seeds", 10))
+        .forEach(seed -> assertThat(randomLog(seed, RandomEntries::withShutOffVms)).isNotEmpty());
+  }
+
+  private static List<Entry> randomLog(long seed, UnaryOperator<RandomEntries> kinds) {
     var cluster = new Cluster();
     var random = new Random(seed);
-    var entries = new RandomEntries(seed, cluster.shadow);
-    entries =
-        seed % 3 == 0 ? entries : seed % 3 == 1 ? entries.withLandings() : entries.withDrains();
+    RandomEntries entries = kinds.apply(new RandomEntries(seed, cluster.shadow));
     try {
       for (int step = 0; step < STEPS; step++) {
         int draw = random.nextInt(100);

@@ -40,6 +40,7 @@ public final class RandomEntries {
   private long epochMs = 1_000_000;
   private int commands;
   private boolean drains;
+  private boolean shutOff;
   private boolean landings;
   private @Nullable RandomDisksAndClouds more;
 
@@ -67,6 +68,12 @@ public final class RandomEntries {
   RandomEntries withLandings() {
     landings = true;
     return withEverything();
+  }
+
+  /** The same, and VMs that are shut off, started and left on their hosts. */
+  RandomEntries withShutOffVms() {
+    shutOff = true;
+    return withLandings();
   }
 
   private void advance(Entry.Builder entry) {
@@ -240,7 +247,21 @@ public final class RandomEntries {
       record.addGone(any(VMS));
     } else {
       Guest.Builder guest = record.addFoundBuilder().setVm(any(VMS));
-      guest.setState(GuestState.RUNNING).setMemoryBytes(GIB).setVcpus(1);
+      guest
+          .setState(GuestState.RUNNING)
+          .setMemoryBytes(GIB)
+          .setVcpus(1)
+          .setShutOff(shutOff && oneIn(5));
+    }
+    if (shutOff && oneIn(2)) {
+      String vm = any(VMS);
+      record
+          .addPowersBuilder()
+          .setVm(vm)
+          .setShutOff(!oneIn(3))
+          .setSaved(oneIn(4))
+          .setStateBytes(random.nextInt(2) * GIB);
+      record.getShutOffBuilder().addVms(vm);
     }
   }
 
@@ -249,13 +270,14 @@ public final class RandomEntries {
     Command.Builder command = entry.getCommandBuilder().setId("c" + id).setUser("ops");
     // Only a certificate of the first epoch is ever revoked, so most commands go on being taken.
     command.setUserIssuedEpochMs(oneIn(30) ? 0 : Long.MAX_VALUE);
-    switch (random.nextInt(drains ? 32 : 22)) {
+    switch (random.nextInt(shutOff ? 33 : drains ? 32 : 22)) {
       case 0, 1, 2 -> command.setSurvey(inventory());
       case 3, 4, 5, 6, 7 -> evacuate(command);
       case 8, 9 -> command.getMoveBuilder().addVms(any(VMS)).setBack(oneIn(2)).setFirst(oneIn(2));
       case 10 -> command.getCancelBuilder().addVms(any(VMS));
       case 11 -> command.getCancelBuilder().addGroups(any(GROUPS));
       case 12 -> command.getCancelBuilder().setEverything(true);
+      case 32 -> command.getLeaveBuilder().addHosts(any(HOSTS)).setUndo(oneIn(3));
       case 13 -> command.getExcludeBuilder().addVms(any(VMS)).setExcluded(oneIn(3));
       case 14 -> command.getCordonBuilder().setHost(any(HOSTS)).setCordoned(oneIn(4));
       case 15 -> command.getAllowStagingBuilder().setGroup(any(GROUPS)).setAllowed(!oneIn(3));

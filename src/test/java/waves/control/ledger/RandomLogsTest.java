@@ -40,6 +40,12 @@ class RandomLogsTest {
         .forEach(seed -> replayTwice(seed, RandomEntries::withDrains));
   }
 
+  @Test
+  void soItDoesWithVmsThatAreShutOffStartedAndLeft() {
+    LongStream.range(0, Long.getLong("replay.seeds", 60))
+        .forEach(seed -> replayTwice(seed, RandomEntries::withShutOffVms));
+  }
+
   /** The hosts that a read could call empty, of those that are out or in the hall to evacuate. */
   static Set<String> emptyHosts(Ledger ledger) {
     if (!ledger.hasInventory()) {

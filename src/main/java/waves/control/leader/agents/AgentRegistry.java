@@ -524,7 +524,10 @@ public final class AgentRegistry {
       return;
     }
     Set<String> residents = ledger.fleet().residents(session.host);
-    if (Stream.concat(listing.getGuestsList().stream(), listing.getShutOffGuestsList().stream())
+    if (Stream.concat(
+            listing.getGuestsList().stream(),
+            listing.getShutOffGuestsList().stream()
+                .filter(guest -> isElsewhere(guest.getVm(), session.host)))
         .allMatch(guest ->
             residents.contains(guest.getVm())
                 || ledger.attempts().ofVm(guest.getVm()).stream()

@@ -71,7 +71,8 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     this.reachable = reachable;
     networks = new UnprovedNetworks(ledger, this::changed);
     cloud = new CloudLimits(ledger);
-    rivals = new Rivals(ledger); shutOff = new ShutOffRefusals(ledger);
+    rivals = new Rivals(ledger);
+    shutOff = new ShutOffRefusals(ledger);
   }
 
   public Impediments current() {

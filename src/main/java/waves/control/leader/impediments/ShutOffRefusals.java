@@ -1,11 +1,11 @@
 package waves.control.leader.impediments;
 
-import java.util.List;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,12 +17,14 @@ import waves.site.Units;
 
 /**
  * Keeps a shut-off VM from the hosts that could never start it, even empty, and from those whose
- * agents cannot take one in. An agent of an earlier release would wait for a running guest's memory.
+ * agents cannot take one in. An agent of an earlier release would wait for a running guest's
+ * memory.
  */
 final class ShutOffRefusals {
   private final Ledger ledger;
   private final Set<String> unable = new TreeSet<>();
   private Set<String> vms = Set.of();
+  private long digest;
 
   ShutOffRefusals(Ledger ledger) {
     this.ledger = ledger;
@@ -35,10 +37,11 @@ final class ShutOffRefusals {
 
   /** Returns the VMs that have begun or ceased to be shut off since the last call. */
   Set<String> follow() {
-    Set<String> before = vms;
-    if (before.equals(ledger.fleet().shutOff())) {
+    if (digest == ledger.fleet().shutOffDigest()) {
       return Set.of();
     }
+    digest = ledger.fleet().shutOffDigest();
+    Set<String> before = vms;
     vms = ImmutableSet.copyOf(ledger.fleet().shutOff());
     return Sets.symmetricDifference(before, vms);
   }
@@ -46,7 +49,8 @@ final class ShutOffRefusals {
   boolean bars(String vm, String host) {
     return vms.contains(vm)
         && (unable.contains(host)
-            || (ledger.fleet().findHost(host) instanceof Host known && known.memoryBytes() < bootBytes(vm)));
+            || (ledger.fleet().findHost(host) instanceof Host known
+                && known.memoryBytes() < bootBytes(vm)));
   }
 
   private long bootBytes(String vm) {
@@ -69,6 +73,9 @@ final class ShutOffRefusals {
   private Refusal ofHostsBelow(long bytes) {
     return new Refusal(
         "%.1f GiB of memory in all, to start it".formatted(bytes / Units.GIB),
-        ledger.fleet().site().hosts().stream().filter(host -> host.memoryBytes() < bytes).map(Host::name).collect(toImmutableSet()));
+        ledger.fleet().site().hosts().stream()
+            .filter(host -> host.memoryBytes() < bytes)
+            .map(Host::name)
+            .collect(toImmutableSet()));
   }
 }

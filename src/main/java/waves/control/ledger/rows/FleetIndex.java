@@ -7,6 +7,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import com.google.common.hash.Hashing;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.ObservedVm.Check;
-import waves.site.Power;
 import waves.site.Subnets;
 import waves.site.Vm;
 
@@ -70,6 +70,9 @@ public final class FleetIndex {
   /** Those that are defined on their hosts, and have no process. */
   public final Set<String> shutOff = new TreeSet<>();
 
+  /** Of their names, so that a change of that set shows without a comparison of all. */
+  public long shutOffDigest;
+
   /** How many a return has asked for. */
   public int returning;
 
@@ -108,7 +111,10 @@ public final class FleetIndex {
     list(undoing, name, next != null && next.hasMove());
     list(withDisks, name, next != null && next.vm().disks().mayMove());
     list(declaredCold, name, next != null && next.vm().coldMoveReason() != null);
-    list(shutOff, name, next != null && next.present() && next.shutOff());
+    if (change(old, next, vm -> vm.present() && vm.shutOff()) != 0) {
+      list(shutOff, name, !shutOff.contains(name));
+      shutOffDigest ^= Hashing.farmHashFingerprint64().hashUnencodedChars(name).asLong();
+    }
     list(offRow, name, next != null && isOffRow(next));
   }
 
@@ -147,7 +153,7 @@ public final class FleetIndex {
     String name = vm.name();
     String host = vm.host().name();
     if (vm.present()) {
-      Vm row = vm.shutOff() ? vm.vm() : vm.listed().withPower(Power.ON);
+      Vm row = vm.listed().withPower(vm.vm().power()).asItMoves();
       residents
           .computeIfAbsent(host, _ -> new TreeMap<>())
           .compute(name, (_, _) -> in ? row : null);
