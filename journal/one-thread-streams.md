@@ -60,3 +60,8 @@ One pump at each end, in % of each agent's profile:
 | destination | 48 | 16 | 12 | 20 | 6 | 11 | 13 |
 
 So on these cores the kernel and the cipher alone take about 0.7 at each end, which is twice the roofline of the faster ones. Beyond that lie lent pages, TLS in the kernel, and a QEMU that shares its memory with the agent. None was tried here.
+
+## An idle agent
+
+With its start-up cache, it has 46 MB of its own, where it had 41, and as many threads. It had 50 until Netty's pool of buffers was turned off. Half of the rest is in the heap, and is probably the index of Ratis's jar.
+The first version left that jar off the cache's class path, so no cache could be made.
