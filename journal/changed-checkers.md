@@ -192,3 +192,13 @@ No fault trial gives `return --drain` yet.
 | the faults of a trial's preparation (mixed 89120098) | A fault's time is rounded to 10 ms, so the last could begin just after the trial had found the cluster calm, and have its first request refused. | The preparation lasts until its last fault has begun, and then waits for calm as before. No fault is dropped, and other seeds take the same course. The audit is unchanged. |
 | `DrainReachTest.aRackThatTheEvacuationEmptiedStaysSafe…` | It opened closed hosts by a `drain --to` of one host, which no longer does. | It opens them by `cordon --undo --hall`, with the same assertions. `CommandsAloneTest` holds the drain to opening none. |
 | `LinkLimitsTest.movesThatGoBothWaysLeaveRoomForEachOthersReplies` | Its range for a link that is full both ways, 93 to 97%, held the cost of a reserve that [was too small](bugs/replies-pass-budget.md). | The range is 90.5 to 94.5%, lower by the 2.5% that was added. It is stricter on the budget, and looser on speed. |
+
+## Shut-off VMs in the audit and the fault trials
+
+These apply only to guests that were recorded as shut off, so no earlier trial is judged otherwise. They have yet to be reviewed by somebody else.
+
+| check | change | why it is as strict |
+| --- | --- | --- |
+| `DurableCheck` | Status may call a shut-off VM unrequested from a `resolve --host-off` of its host until the cluster must have heard that host again. | The same read of a running guest is excused, since it died with its host. Found by `--cold 32`. |
+| `PlacementCheck` | A shut-off VM takes no memory, nor does one whose start the cluster need not have heard of. | A guest that a tenant boots has the same time. |
+| the trials' operator | `ForgottenBars` lifts or removes by hand the bars of an attempt that the log has forgotten. | It touches only attempts that waited for nothing but hosts that were declared off. It stands for the manual step of a known issue, and does not mend it. Without it, `--cold` 61, 101, 133, 174, 175, 202, 231 and 298 fail. |

@@ -1,7 +1,9 @@
-# Shut-off VMs do not move yet
+# Moving shut-off VMs
 
-**The problem.** A hall that loses power loses the definitions and local disks of its shut-off VMs. They are named, and left behind.
-Three designs were weighed by reading the code. None was built.
+**The problem.** A hall that loses power loses the definitions and local disks of its shut-off VMs. They were named, and left behind.
+The first three sections are from before they moved. [The design that was built](#the-design-that-was-built) follows them.
+
+Three designs were weighed by reading the code.
 
 | design | what it reuses | what stands in its way |
 | --- | --- | --- |
@@ -54,3 +56,51 @@ Naming them was not enough: a rack was safe, and `--when-empty` ran, with VMs in
 Only names are listed, so a shut-off VM is still taken for a leftover if another VM of its name runs elsewhere. `leave` covers the first 1,000 of a host.
 
 **Tests.** `ShutOffVmsTest`.
+
+## The design that was built
+
+It is the first design of the first table, which had been rejected twice. Two things changed. A **bar**, which is one more disk at a path that does not exist, keeps an owner
+from starting a definition, and so stands in for the stop of a guest. And paused guests had shown that an attempt can move a guest which never runs.
+So no step, record of an attempt or commit protocol is new: `Attempt.shut_off` only tells both hosts which kind of copy to handle.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| How is it listed? | among the guests with a flag; in a list of its own | Its own list. A leader of an earlier release would take a flagged guest for a stopped stray. The new leader merges the lists as it reads them, so that every rule about guests covers these too. |
+| How does the plan know it? | a second kind of job; a VM with other figures | `Vm.asItMoves` has no cores and no writes, and its stored state as its memory. Only the sums of room had to change, to `roomBytes`. |
+| Does it stay in its declared group? | it moves alone; it commits with the group | With the group. Alone, it would need its own rules for cancels, exclusions and the choice of hall, and a start in the wrong hall would split the group for as long as its disks take. The price is that a member which cannot move holds the others until it is left. |
+| When is a group's shut-off member barred? | with the others' stop; before it | Before. A bar took 0.2 to 0.9 s in a prototype, and a usual downtime limit is 0.3 s. The member waits up to 10 s for the others to stop. |
+| What is a VM that was left? | a row with no goal; no row in service | The second, as before. Every test of an empty host asks whether it has residents. |
+| Which host may take it? | any with disk space; one with free memory; one that is large enough | The third. To reserve memory would make a hall seem not to fit, and a host smaller than the VM could never start it. Only the leader applies this, so a plan from files alone does not. |
+
+### Leftovers
+
+A definition says nothing of whether it is the newest. It is taken for its VM if the ledger has that VM on its host, or if nothing else claims the name.
+
+- A name that was seen beside its VM on another host is logged as a leftover. Without that, it would become a VM two minutes after the real one was deleted.
+- A row that only a definition vouches for is `unproved`. If a second host defines the name too, neither moves, and both occupy their hosts.
+- A running guest always takes the place of a shut-off row, and ends its attempt.
+- A live migration stores the definition at its destination. After a crash there it passed for the VM, and vetoed `resolve`. It is now ignored until that attempt has settled.
+
+### Figures
+
+`waves simulate --shrink 10 --prepare 12h`, one run each of one build. A fifth of the VMs of `kestrel-disks` were drawn at random. The unshrunk runs would have taken over an hour each, and were not made.
+
+| site | evacuation | floor | seeded ahead | disk bytes during it | aborts |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| all running | 504.8 s | 1,723 s | 44.5 TB in 3,182 s | 0.47 TB | 0 |
+| a fifth shut off | 435.1 s | 1,380 s | 44.2 TB in 3,178 s | 0.37 TB | 4 |
+
+The evacuation is 14% shorter, with 20% less memory to move. The rest of that gap, and the four aborts, were not traced.
+
+### What the fault trials found
+
+`bench/faults --cold` broke no rule of the commit. In about 3% of seeds it left a barred definition behind, for one reason in each case that was traced. The log forgets an attempt that waits
+only for hosts that were declared off, once files drop either of its hosts. A process dies with its host, but a bar does not. To keep such attempts would need
+attempts that name hosts outside the inventory, which much of the ledger assumes away. So the bar stays, its host lists it with the steps to take, and the README has it as a known issue.
+
+### Left open
+
+- A VM that is shut off during a live migration's switchover, while its destination's agent is away, is in doubt as before. The simulator is more lenient there than libvirt.
+- Shut-off VMs are not spread by the memory that they would need, so their owners can overfill one host by starting them all.
+
+**Tests.** `ColdMovesTest`, `LabIT`, and the random logs of `RandomLogsTest` and `DecidedRowsTest`.

@@ -1,10 +1,12 @@
 package waves.site;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.Locale;
 
 /** Whether a VM has a process. A move never changes this. */
 public enum Power {
   /** It runs, is paused or is asleep. */
+  @JsonEnumDefaultValue
   ON("running"),
   /** It is only defined, and its next start boots it. */
   SHUT_OFF("shut-off"),
