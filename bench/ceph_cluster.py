@@ -15,6 +15,8 @@ from two_hosts import start
 
 POOL, USER = "vms", "guest"
 DAEMONS = "mon", "mgr", "osd"
+# Ceph keeps a log of these in memory, which costs much CPU.
+QUIET = "osd", "bluestore", "bluefs", "bdev", "rocksdb", "ms", "auth", "optracker", "objclass", "mon", "paxos", "mgr"
 
 
 class CephCluster:
@@ -76,7 +78,7 @@ osd_pool_default_pg_autoscale_mode = off
 osd_crush_chooseleaf_type = 0
 # A lone OSD that has stood still for longer than its read lease would serve nothing more.
 osd_pool_default_read_lease_ratio = 100
-""")
+""" + "".join(f"debug_{part} = 0/0\n" for part in QUIET))
         users = {name: (new_key(), "allow *") for name in ("mon.", "client.admin", "osd.0", "mgr.0")}
         users["client." + USER] = self.key, "profile rbd"
         (self.folder / "keyring").write_text("".join(

@@ -30,12 +30,12 @@ def run(*words: str | Path) -> str:
     return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def until(found: Callable[[], T], what: str, limit_s: float = 180) -> T:
+def until(found: Callable[[], T], what: str, limit_s: float = 180, every_s: float = 0.01) -> T:
     deadline = time.monotonic() + limit_s
     while not (result := found()):
         if time.monotonic() > deadline:
             raise SystemExit(f"waited {limit_s} s for {what}")
-        time.sleep(0.01)
+        time.sleep(every_s)
     return result
 
 

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from ceph_cluster import POOL
 from ceph_guests import CephHosts
+from device_guests import DeviceHosts
 from disk_guests import BLOCK, BLOCKS_A_DISK, FORMATS, MEMORY_MIB, Guest, Hosts, Relay, block_of, run, until
 from two_hosts import Cluster
 
@@ -22,6 +23,7 @@ DATA_MIB = 32
 # The fault comes up to so many seconds after its step has begun.
 STEPS = {"seeding": 1.5, "copies lent": 0.3, "memory": 1.5, "stop": 0.04, "resume": 0.1}
 VICTIMS = "source agent", "destination agent", "leader", "all schedulers", "qemu-nbd"
+AGENTS_AND_SERVER = "source agent", "destination agent", "qemu-nbd"
 DAEMONS = "source daemon", "destination daemon"
 PATHS = "link", "source agent", "destination agent", "leader"
 
@@ -75,6 +77,9 @@ class Soak:
         """Whether any disk there has the name that the guest uses."""
         return any(map(Path.exists, self.hosts.images(host, guest.name)))
 
+    def is_lent(self, host: str, guest: Guest) -> bool:
+        return self.has_disk(host, guest)
+
     def read_set_aside(self, host: str, guest: Guest) -> list[bytes]:
         aside = sorted((self.folder / host / "disks/.waves").glob(f"*/aside-{guest.name}-*.[01]"))
         disks = self.flattened(aside)
@@ -93,8 +98,15 @@ class Soak:
             disks.append(flat.read_bytes())
         return disks
 
+    def is_clear(self) -> bool:
+        """Whether the storage has nothing left of the last crossing but the guests' disks."""
+        return True
+
     def clear_up(self) -> None:
-        """Follows each crossing."""
+        def delete_set_aside() -> None:
+            for guest in self.guests:
+                self.cluster.ask("disks", "--delete", guest.name, check=False)
+        until(lambda: self.is_clear() or delete_set_aside(), "the old images to be deleted", every_s=2)
 
     def relayed_cluster_file(self, host: str) -> Path:
         content = json.loads(self.cluster.file.read_text())
@@ -128,7 +140,7 @@ class Soak:
         if step == "seeding":
             return lambda: until(lambda: self.has_seed(destination, guest), step)
         if step == "copies lent":
-            return lambda: until(lambda: self.has_disk(destination, guest), step)
+            return lambda: until(lambda: self.is_lent(destination, guest), step)
         seen, wanted = threading.Event(), {"memory": "inmigrate", "stop": "STOP", "resume": "RESUME"}[step]
         guest.on_event = lambda event: seen.set() if event == wanted else None
         return seen.wait
@@ -136,7 +148,9 @@ class Soak:
     def inject(self, begun: Callable[[], object], within_s: float, action: str, victim: str, names: list[str]) -> None:
         begun()
         time.sleep(self.draws.uniform(0, within_s))
-        length_s = self.draws.uniform(0.5, 4)
+        self.strike(action, victim, names, self.draws.uniform(0.5, 4))
+
+    def strike(self, action: str, victim: str, names: list[str], length_s: float) -> None:
         if action == "cut":
             relays = [relay for ends, relay in self.uplinks.items() if set(ends) & set(names)] or self.links.values()
             for relay in relays:
@@ -182,6 +196,24 @@ class CephSoak(Soak):
     """Each hall has a Ceph cluster, and a crossing empties both the hall and its cluster."""
     hosts: CephHosts
 
+    @staticmethod
+    def acts(driver: str) -> list[tuple[str, str]]:
+        return [*(("kill", victim) for victim in AGENTS_AND_SERVER),
+                ("freeze", "qemu-nbd"), ("cut", "link"), ("fill", "destination cluster"),
+                *itertools.product(("stall", "power off"), ("source cluster", "destination cluster"))]
+
+    def strike(self, action: str, victim: str, names: list[str], length_s: float) -> None:
+        if not victim.endswith("cluster"):
+            return super().strike(action, victim, names, length_s)
+        ceph = self.hosts.ceph[names[0]]
+        quota = "ceph", "osd", "pool", "set-quota", POOL, "max_bytes"
+        begin, end = {"stall": (lambda: ceph.stall(True), lambda: ceph.stall(False)),
+                      "fill": (lambda: ceph.run(*quota, "1"), lambda: ceph.run(*quota, "0")),
+                      "power off": (ceph.power_off, ceph.power_on)}[action]
+        begin()
+        time.sleep(4 * length_s)
+        end()
+
     def make_hosts(self, stack: contextlib.ExitStack, driver: str) -> Hosts:
         return CephHosts(stack, self.folder)
 
@@ -189,14 +221,17 @@ class CephSoak(Soak):
         return ["--hall", f"hall-{host}"]
 
     def notes(self, host: str, pattern: str) -> list[Path]:
-        return sorted((self.folder / host / "var/lib/waves-agent/pools").glob(f"*/*/{pattern}"))
+        return sorted((self.folder / host / "var/lib/waves-agent/stores").glob(f"*/*/{pattern}"))
 
     def has_seed(self, host: str, guest: Guest) -> bool:
         return bool(self.notes(host, f"seed-{guest.name}-*.1.rbd"))
 
     def has_disk(self, host: str, guest: Guest) -> bool:
-        time.sleep(0.2)
+        time.sleep(1)
         return bool(self.hosts.live(host, guest.name))
+
+    def is_lent(self, host: str, guest: Guest) -> bool:
+        return bool(self.notes(host, f"seed-{guest.name}-*.pulse"))
 
     def read_set_aside(self, host: str, guest: Guest) -> list[bytes]:
         """It restores each image as the manual says, and puts it back."""
@@ -211,15 +246,47 @@ class CephSoak(Soak):
     def read_live(self, host: str, guest: Guest) -> list[bytes]:
         return [self.hosts.export(host, name) for name in self.hosts.names(guest.name)]
 
-    def clear_up(self) -> None:
-        """Nothing may be left in either cluster but the parent and the guests' disks."""
-        def is_clear() -> bool:
-            for guest in self.guests:
-                self.cluster.ask("disks", "--delete", guest.name, check=False)
-            clusters = self.hosts.ceph.values()
-            return not any(ceph.ask("rbd", "trash", "ls", POOL) for ceph in clusters) and sum(
-                len(ceph.ask("rbd", "ls", POOL)) - 1 for ceph in clusters) == 2 * len(self.guests)
-        until(is_clear, "the old images to be deleted")
+    def is_clear(self) -> bool:
+        clusters = self.hosts.ceph.values()
+        return not any(ceph.ask("rbd", "trash", "ls", POOL) for ceph in clusters) and sum(
+            len(ceph.ask("rbd", "ls", POOL)) - 1 for ceph in clusters) == 2 * len(self.guests)
+
+
+class DeviceSoak(Soak):
+    """Each host has volumes, and each new one is full of its last user's data."""
+    hosts: DeviceHosts
+
+    @staticmethod
+    def acts(driver: str) -> list[tuple[str, str]]:
+        return [*itertools.product(("kill", "freeze"), AGENTS_AND_SERVER), ("cut", "link")]
+
+    def make_hosts(self, stack: contextlib.ExitStack, driver: str) -> Hosts:
+        return DeviceHosts(stack, self.folder)
+
+    def before_agents_start(self) -> None:
+        self.last_used = {guest.name: self.hosts.devices("a", guest.name) for guest in self.guests}
+
+    def notes(self, host: str, pattern: str) -> list[Path]:
+        return sorted((self.folder / host / "disks/.waves").glob(f"*/{pattern}"))
+
+    def has_seed(self, host: str, guest: Guest) -> bool:
+        return bool(self.notes(host, f"seed-{guest.name}-*.1.volume"))
+
+    def is_lent(self, host: str, guest: Guest) -> bool:
+        return bool(self.notes(host, f"seed-{guest.name}-*.pulse"))
+
+    def has_disk(self, host: str, guest: Guest) -> bool:
+        return len(self.notes(host, f"aside-{guest.name}-*.volume")) < 2
+
+    def read_set_aside(self, host: str, guest: Guest) -> list[bytes]:
+        return [device.read_bytes() for device in self.last_used[guest.name]]
+
+    def read_live(self, host: str, guest: Guest) -> list[bytes]:
+        self.last_used[guest.name] = self.hosts.devices(host, guest.name)
+        return [device.read_bytes() for device in self.last_used[guest.name]]
+
+    def is_clear(self) -> bool:
+        return set(self.hosts.volumes("a") + self.hosts.volumes("b")) == set().union(*self.last_used.values())
 
 
 def blocks_of(disks: list[bytes]) -> dict[int, bytes]:

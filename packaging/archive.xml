@@ -15,6 +15,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>packaging/lvm/waves-lvm</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>packaging/systemd/start-service</source>
       <outputDirectory>lib</outputDirectory>
       <fileMode>0755</fileMode>

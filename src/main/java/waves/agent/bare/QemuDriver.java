@@ -48,9 +48,10 @@ public final class QemuDriver implements HypervisorDriver {
 
   @Override
   public void check(URI uri) {
-    if (!FORM.read(uri).pools().isEmpty()) {
+    if (!FORM.read(uri).pools().isEmpty() || !FORM.read(uri).devices().isEmpty()) {
       throw new BadInput(
-          "only the libvirt driver moves disks between Ceph pools; remove that &store= from "
+          "only the libvirt driver moves disks in Ceph pools or on block devices; remove those from"
+              + " "
               + uri);
     }
     Path start = FORM.read(uri).option();

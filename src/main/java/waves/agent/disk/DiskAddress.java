@@ -7,8 +7,12 @@ import waves.agent.storage.Disk;
  *
  * @param user and {@code secret}, the UUID of a libvirt secret, are empty unless it needs a login
  */
-public record DiskAddress(Disk disk, String user, String secret) {
+public record DiskAddress(Disk disk, boolean isDevice, String user, String secret) {
   public static DiskAddress ofPath(String path) {
-    return new DiskAddress(Disk.file(path, false), "", "");
+    return new DiskAddress(Disk.file(path, false), false, "", "");
+  }
+
+  static DiskAddress ofDevice(String path) {
+    return new DiskAddress(Disk.file(path, false), true, "", "");
   }
 }

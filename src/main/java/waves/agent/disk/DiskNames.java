@@ -50,8 +50,9 @@ public final class DiskNames {
     CpuAnswer.Builder answer = taken().toBuilder();
     disksByVm.forEach((vm, disks) ->
         disks.stream()
-            .filter(disk -> disk.getStore().isEmpty())
-            .filter(disk -> !disk.getAsFile() || disk.getPath().startsWith(folder + "/"))
+            .filter(disk ->
+                disk.getStore().isEmpty()
+                    && RealPath.parse(disk.getPath()).normalize().startsWith(folder))
             .forEach(disk -> addClaims(vm, disk, answer)));
     return answer.build();
   }

@@ -127,7 +127,7 @@ final class DiskReceiver implements Inflow {
     for (Seed.Image image : seed.images()) {
       MovedDisk disk = moved.get(copies.size());
       String label = "the copy " + disk.to();
-      ImageStore store = folders.images(image.store());
+      ImageStore store = folders.images(image);
       ImageStore.Room room = store.room();
       CopyWriter writer =
           image.format().equals(FileCopy.FORMAT)
@@ -213,7 +213,7 @@ final class DiskReceiver implements Inflow {
 
   private void dropCaches(Seed seed) throws IOException {
     for (Seed.Image image : seed.images()) {
-      folders.images(image.store()).dropCache(image);
+      folders.images(image).dropCache(image);
     }
   }
 

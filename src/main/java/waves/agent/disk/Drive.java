@@ -70,7 +70,8 @@ record Drive(
       }
       if (nodes.get(node) instanceof JsonNode image
           && nodes.get(file) instanceof JsonNode leaf
-          && storeOf(leaf, folders) instanceof String store) {
+          && locate(leaf, folders)
+              instanceof Location(String store, ImageStore images, String path)) {
         String format = node.equals(file) ? "raw" : image.path("drv").asText();
         long sizeBytes = sizeBytesOf(device.path("inserted"));
         GuestDisk.Builder disk =
@@ -80,10 +81,9 @@ record Drive(
                 .setSizeBytes(sizeBytes)
                 .setDataBytes(Math.min(sizeBytes, dataBytes(device, sizeBytes)))
                 .setStore(store)
-                .setPath(folders.images(store).imageOf(leaf).orElseThrow())
+                .setPath(path)
                 .setObstacle(obstacle(qmp, device, image, format));
-        if (folders.images(store).survey(disk.getPath()).orElse(null)
-            instanceof ImageStore.Survey found) {
+        if (images.survey(disk.getPath()).orElse(null) instanceof ImageStore.Survey found) {
           disk.setDataBytes(Math.min(sizeBytes, inSteps(Math.min(sizeBytes, found.dataBytes()))));
           if (!found.obstacle().isEmpty()) {
             disk.setObstacle(found.obstacle());
@@ -94,7 +94,7 @@ record Drive(
           disk.setObstacle(flattening);
         }
         if (!store.isEmpty()) {
-          disk.setPathInFolder(folders.images(store).nameOf(disk.getPath()));
+          disk.setPathInFolder(images.nameOf(disk.getPath()));
           addBacking(disk, underFilters(device.at("/inserted/image")), folders, store);
         }
         drives.add(
@@ -123,17 +123,21 @@ record Drive(
     for (JsonNode device : writtenDevices(qmp)) {
       if (nodes.get(fileOf(device.at("/inserted/node-name").asText(), graph))
               instanceof JsonNode leaf
-          && storeOf(leaf, folders) != null) {
+          && locate(leaf, folders) != null) {
         return true;
       }
     }
     return false;
   }
 
-  private static @Nullable String storeOf(JsonNode leaf, Folders folders) throws IOException {
+  private record Location(String store, ImageStore images, String path) {}
+
+  private static @Nullable Location locate(JsonNode leaf, Folders folders) throws IOException {
     for (String store : folders.stores()) {
-      if (folders.images(store).imageOf(leaf).isPresent()) {
-        return store;
+      for (ImageStore images : folders.kinds(store)) {
+        if (images.imageOf(leaf).orElse(null) instanceof String path) {
+          return new Location(store, images, path);
+        }
       }
     }
     return null;

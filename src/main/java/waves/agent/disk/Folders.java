@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -16,14 +17,17 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
+import waves.agent.storage.DeviceSettings;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
@@ -38,13 +42,18 @@ import waves.site.WholeFile;
  *
  * @param byStore with the empty name for the host's local disks
  * @param pools the stores that are RBD pools. Their hidden folders are on the host's own disk
+ * @param devices the stores' block devices. A store may have both those and a folder
  */
-public record Folders(Map<String, Path> byStore, String host, Map<String, RbdImages> pools) {
+public record Folders(
+    Map<String, Path> byStore,
+    String host,
+    Map<String, RbdImages> pools,
+    Map<String, DeviceImages> devices) {
   static final String HIDDEN = ".waves";
   private static final Path FSTAB = Path.of("/etc/fstab");
 
   public Folders(Map<String, Path> byStore, String host) {
-    this(byStore, host, Map.of());
+    this(byStore, host, Map.of(), Map.of());
   }
 
   /**
@@ -54,13 +63,28 @@ public record Folders(Map<String, Path> byStore, String host, Map<String, RbdIma
     Map<String, RbdImages> all = new TreeMap<>();
     settings.forEach((store, pool) ->
         all.put(
-            store,
-            new RbdImages(
-                store,
-                host,
-                new RbdPool(pool, keys),
-                lasting.resolve("pools").resolve(key(host)).resolve(key(store)))));
-    return new Folders(byStore, host, all);
+            store, new RbdImages(store, host, new RbdPool(pool, keys), notesIn(lasting, store))));
+    return new Folders(byStore, host, all, devices);
+  }
+
+  /** Adds the stores' block devices. A store that has a folder keeps all its notes there. */
+  public Folders withDevices(Map<String, DeviceSettings> settings, Path lasting)
+      throws IOException {
+    Map<String, DeviceImages> all = new TreeMap<>();
+    for (var entry : settings.entrySet()) {
+      String store = entry.getKey();
+      Path own = notesIn(lasting, store);
+      all.put(
+          store,
+          byStore.containsKey(store)
+              ? new DeviceImages(store, entry.getValue(), hidden(store), () -> makeHidden(store))
+              : new DeviceImages(store, entry.getValue(), own, () -> makeLasting(own)));
+    }
+    return new Folders(byStore, host, pools, all);
+  }
+
+  private Path notesIn(Path lasting, String store) {
+    return lasting.resolve("stores").resolve(key(host)).resolve(key(store));
   }
 
   /** The name by which the stores know a disk's image, if one of them holds it. */
@@ -76,8 +100,13 @@ public record Folders(Map<String, Path> byStore, String host, Map<String, RbdIma
 
   /** The store that holds an image. Of nested folders, the innermost counts. */
   public Optional<String> storeOf(String file) {
-    if (!file.startsWith("/")) {
-      return Maps.filterValues(pools, pool -> pool.holds(file)).keySet().stream().findFirst();
+    Optional<String> noFile =
+        Stream.of(pools, devices)
+            .flatMap(
+                kind -> Maps.filterValues(kind, images -> images.holds(file)).keySet().stream())
+            .findFirst();
+    if (noFile.isPresent() || !file.startsWith("/")) {
+      return noFile;
     }
     Path path = RealPath.parse(file).normalize();
     return byStore.entrySet().stream()
@@ -105,19 +134,48 @@ public record Folders(Map<String, Path> byStore, String host, Map<String, RbdIma
 
   /** The names of all the stores whose images may leave this host or arrive. */
   public Set<String> stores() {
-    return Sets.union(byStore.keySet(), pools.keySet());
+    return Sets.union(byStore.keySet(), Sets.union(pools.keySet(), devices.keySet()));
   }
 
-  ImageStore images(String store) throws IOException {
-    if (pools.get(store) instanceof RbdImages pool) {
-      return pool;
+  /** Each kind of storage that a store has on this host, with any folder first. */
+  List<ImageStore> kinds(String store) throws IOException {
+    List<ImageStore> kinds = new ArrayList<>();
+    Stream.of(pools.get(store), devices.get(store)).filter(Objects::nonNull).forEach(kinds::add);
+    if (kinds.isEmpty() || byStore.containsKey(store)) {
+      var _ = of(store);
+      kinds.addFirst(new FileImages(this, store));
     }
-    var _ = of(store);
-    return new FileImages(this, store);
+    return kinds;
+  }
+
+  /** The store's files, or else its one other kind of storage. */
+  ImageStore images(String store) throws IOException {
+    return kinds(store).getFirst();
+  }
+
+  /** The kind of storage that an image of the store is in. */
+  ImageStore images(String store, String image) throws IOException {
+    return devices.get(store) instanceof DeviceImages own && own.holds(image) ? own : images(store);
+  }
+
+  ImageStore images(Seed.Image copy) throws IOException {
+    return images(copy.store(), copy.file());
+  }
+
+  /** Where a disk arrives. A device stays a device if it can, and otherwise becomes a file. */
+  ImageStore imagesFor(String store, OfferedDisk disk) throws IOException {
+    return devices.get(store) instanceof DeviceImages own
+            && own.canCreate()
+            && disk.getIsDevice()
+            && disk.getDisk().getFormat().equals("raw")
+        ? own
+        : images(store);
   }
 
   public String pathIn(String store, String file) throws IOException {
-    return of(store).relativize(RealPath.parse(file).normalize()).toString();
+    return devices.get(store) instanceof DeviceImages own && own.holds(file)
+        ? own.nameOf(file)
+        : of(store).relativize(RealPath.parse(file).normalize()).toString();
   }
 
   /** Where an arriving image belongs. Another host has chosen the name, so it is checked. */
@@ -133,8 +191,11 @@ public record Folders(Map<String, Path> byStore, String host, Map<String, RbdIma
   }
 
   Path hidden(String store) throws IOException {
-    return pools.get(store) instanceof RbdImages pool
-        ? pool.notes()
+    if (pools.get(store) instanceof RbdImages pool) {
+      return pool.notes();
+    }
+    return devices.get(store) instanceof DeviceImages own
+        ? own.notes()
         : of(store).resolve(HIDDEN).resolve(key(host));
   }
 
@@ -195,13 +256,15 @@ public record Folders(Map<String, Path> byStore, String host, Map<String, RbdIma
   }
 
   /** Makes a folder on the host's own disk, with any above it, so that it outlasts a power cut. */
-  static void makeLasting(Path folder) throws IOException {
+  @CanIgnoreReturnValue
+  static Path makeLasting(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = requireNonNull(folder.getParent());
       makeLasting(parent);
       Files.createDirectories(folder);
       sync(parent);
     }
+    return folder;
   }
 
   /** Makes a file's name outlast a power cut, with those of the folders above it. */
@@ -241,6 +304,15 @@ public record Folders(Map<String, Path> byStore, String host, Map<String, RbdIma
     return Ascii.truncate(name.replaceAll("[^\\w-]", "_"), 40, "")
         + "-"
         + Hashing.sha256().hashString(name, UTF_8).toString().substring(0, 12);
+  }
+
+  /** Reads what {@link #save} has written, if it has. */
+  static <T> Optional<T> read(Path file, Class<T> type) throws IOException {
+    try {
+      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(file), type));
+    } catch (NoSuchFileException none) {
+      return Optional.empty();
+    }
   }
 
   /** Replaces a file with a value as JSON, so that a power cut leaves the one or the other. */

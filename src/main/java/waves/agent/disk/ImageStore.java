@@ -2,7 +2,6 @@ package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -41,6 +40,16 @@ interface ImageStore {
    */
   record Survey(long dataBytes, String obstacle) {}
 
+  /** How much the times in a {@link Status} tell of writes that the agent has not watched. */
+  enum Times {
+    /** Every write changes them, and they are quick to read. */
+    EXACT,
+    /** They may miss a minute of writes, and are too slow to read in a guest's pause. */
+    COARSE,
+    /** The storage keeps none. */
+    NONE
+  }
+
   /** A check that is cheap enough to repeat after every few MiB of a copy. */
   interface Room {
     boolean isLeft() throws IOException;
@@ -60,12 +69,17 @@ interface ImageStore {
   /** Whether this is the hidden name of one of this host's copies. */
   boolean isSeed(String image) throws IOException;
 
-  /**
-   * Whether every write changes the times in a {@link Status}, and those are quick to read. If not,
-   * an image that the agent has not watched throughout may have been written.
-   */
+  default Times times() {
+    return Times.EXACT;
+  }
+
   default boolean hasExactTimes() {
-    return true;
+    return times() == Times.EXACT;
+  }
+
+  /** The name under which a guest could have the image open. */
+  default String realName(String image) throws IOException {
+    return image;
   }
 
   /** Empty if QEMU's description tells all. It does not wait for the storage, so it may be old. */
@@ -153,9 +167,9 @@ interface ImageStore {
    */
   String place(String vm, OfferedDisk disk, boolean hadCopies) throws IOException;
 
-  /** How a guest's definition names an image. */
-  default DiskAddress addressOf(String image) throws IOException {
-    return DiskAddress.ofPath(image);
+  /** How the guest's definition names a copy, once that is published in this place. */
+  default DiskAddress addressOf(Seed.Image copy, String place) throws IOException {
+    return DiskAddress.ofPath(place);
   }
 
   /** It never replaces an image, and its effect outlasts a power cut. */
@@ -189,10 +203,6 @@ interface ImageStore {
    */
   void delete(String image) throws IOException;
 
-  /**
-   * Deletes one of an ended seed's files in the hidden folder, with any copy that it stands for.
-   */
-  default void deleteSeedFile(Path file) throws IOException {
-    Files.delete(file);
-  }
+  /** Deletes the copy that one of an ended seed's files in the hidden folder stands for, if any. */
+  default void deleteCopyNotedIn(Path file) throws IOException {}
 }

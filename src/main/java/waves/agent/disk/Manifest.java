@@ -52,7 +52,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
 
     /** Describes it for the destination. It may take long, since it hashes the read-only files. */
     OfferedDisk offer(Folders folders, FileDigests digests) throws IOException {
-      ImageStore images = folders.images(disk.getStore());
+      ImageStore images = folders.images(disk.getStore(), disk.getPath());
       OfferedDisk.Builder offer = OfferedDisk.newBuilder().setDisk(disk);
       images.describe(offer);
       if (disk.getAsFile()) {

@@ -44,4 +44,8 @@ public record MovedDisk(
               .orElse(new Qcow2Header.Backing(backing, "")));
     }
   }
+
+  MovedDisk at(DiskAddress found) {
+    return new MovedDisk(from, to, format, sizeBytes, found, file);
+  }
 }

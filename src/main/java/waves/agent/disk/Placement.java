@@ -38,7 +38,7 @@ final class Placement {
     List<MovedDisk> moved = new ArrayList<>();
     for (OfferedDisk disk : offered) {
       String store = transfer.getDisks(moved.size()).getStore();
-      ImageStore images = folders.images(store);
+      ImageStore images = folders.imagesFor(store, disk);
       GuestDisk original = disk.getDisk();
       if (original.getAsFile() && !folders.byStore().containsKey(store)) {
         throw new IOException(
@@ -54,12 +54,7 @@ final class Placement {
           disk.hasFile()
               ? MovedDisk.of(disk.getFile(), place)
               : new MovedDisk(
-                  original.getPath(),
-                  place,
-                  original.getFormat(),
-                  original.getSizeBytes(),
-                  images.addressOf(place.toString()),
-                  null));
+                  original.getPath(), place, original.getFormat(), original.getSizeBytes()));
     }
     return moved;
   }

@@ -15,6 +15,9 @@ import waves.agent.disk.ImageStore.Survey;
 final class PoolWatch {
   private static final Duration RECENT = Duration.ofSeconds(10);
 
+  /** Every host asks about every pool, and the {@code ceph} program is slow to start. */
+  private static final Duration IDLE_SPACE_KEPT = Duration.ofMinutes(1);
+
   /** A host may have hundreds of disks, and their sizes only steer the plan. */
   private static final Duration SURVEY_KEPT = Duration.ofMinutes(5);
 
@@ -44,6 +47,14 @@ final class PoolWatch {
   }
 
   RbdPool.Space space() throws IOException {
+    return Workers.await(
+        space.get(
+            "",
+            space.get("", IDLE_SPACE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_SPACE_KEPT));
+  }
+
+  /** For while copies fill the pool. */
+  RbdPool.Space recentSpace() throws IOException {
     return Workers.await(space.get("", RECENT));
   }
 

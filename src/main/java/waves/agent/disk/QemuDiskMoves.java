@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -335,7 +336,13 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   private Listing look(String store) throws IOException {
-    DiskFolder.Builder space = folders.images(store).space().setStore(store);
+    DiskFolder.Builder space = DiskFolder.newBuilder().setStore(store);
+    for (ImageStore images : folders.kinds(store)) {
+      DiskFolder part = images.space().build();
+      long sizeBytes = space.getSizeBytes() + part.getSizeBytes();
+      long freeBytes = space.getFreeBytes() + part.getFreeBytes();
+      space.mergeFrom(part).setSizeBytes(sizeBytes).setFreeBytes(freeBytes);
+    }
     long step = Math.max(1, space.getSizeBytes() / FREE_STEPS);
     return Listing.newBuilder()
         .addDiskFolders(space.setFreeBytes(space.getFreeBytes() / step * step))
@@ -374,7 +381,7 @@ public final class QemuDiskMoves implements DiskMoves {
     for (Manifest.Part part : manifest.parts()) {
       String store = part.disk().getStore();
       String image = Path.of(part.disk().getPath()).normalize().toString();
-      if (!folders.images(store).holds(image)) {
+      if (!folders.images(store, image).holds(image)) {
         LOG.debug("nothing will be set aside for vm={} disk={}", vm, part.disk().getName());
       } else if (attempt == NO_ATTEMPT) {
         var _ = shelf.placeFor(vm, attempt, offered.size(), store, image);
@@ -545,7 +552,13 @@ public final class QemuDiskMoves implements DiskMoves {
         }
       }
       seed = seed.lend(file, attempt, folders);
-      arriving.put(attempt, moved.stream().filter(disk -> !disk.from().isEmpty()).toList());
+      arriving.put(
+          attempt,
+          Stream.concat(
+                  Streams.zip(own.stream(), seed.addresses(folders).stream(), MovedDisk::at),
+                  published.stream())
+              .filter(disk -> !disk.from().isEmpty())
+              .toList());
     }
     var receiver =
         new DiskReceiver(transfer, attempt, seed, file, folders, moved, readOnly, onState);
@@ -587,7 +600,7 @@ public final class QemuDiskMoves implements DiskMoves {
       if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
           && seed.lentTo() == 0) {
         for (int i = 0; i < seed.places().size(); i++) {
-          ImageStore images = folders.images(seed.images().get(i).store());
+          ImageStore images = folders.images(seed.images().get(i));
           placement.requireStillFree(transfer.getVm(), seed.places().get(i), images.forListing());
           DiskReceiver.requireSpace(images.room(), "the copy " + seed.places().get(i));
         }
@@ -710,7 +723,10 @@ public final class QemuDiskMoves implements DiskMoves {
               && (writtenAt.isPresent() || !seed.hasAny(folders, copy -> !copy.isAsNoted()));
       seed.withdraw(folders);
       if (own && !mayHaveRun) {
-        seed.returned(writtenAt.isPresent()).saved(file);
+        seed.returned(
+                writtenAt.isPresent()
+                    && !seed.hasAny(folders, copy -> copy.store().times() == ImageStore.Times.NONE))
+            .saved(file);
       } else {
         setAside(vm, seed.lentTo(), seed, file, own);
       }
@@ -722,7 +738,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private void leaveToOthers(String vm, Seed seed, Path file) throws IOException {
     LOG.warn("left the copies to whoever has used them vm={} images={}", vm, seed.places());
     for (Seed.Image image : seed.images()) {
-      folders.images(image.store()).disown(image);
+      folders.images(image).disown(image);
     }
     setAside(vm, seed.lentTo(), seed, file, false);
   }
@@ -823,7 +839,10 @@ public final class QemuDiskMoves implements DiskMoves {
   private void deleteSeed(Transfer transfer) throws IOException {
     for (String store : storesOf(transfer)) {
       for (Path file : folders.hiddenFiles(store, Seed.prefix(transfer) + "*")) {
-        folders.images(store).deleteSeedFile(file);
+        for (ImageStore images : folders.kinds(store)) {
+          images.deleteCopyNotedIn(file);
+        }
+        Files.deleteIfExists(file);
       }
       if (folders.byStore().containsKey(store)) {
         ReadOnlyReceiver.sweep(folders, store);

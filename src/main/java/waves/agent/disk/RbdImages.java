@@ -21,7 +21,6 @@ import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.OfferedDisk;
-import waves.site.Json;
 
 /**
  * The images of an RBD pool. A copy is published by a rename, which replaces no image, and an image
@@ -45,7 +44,8 @@ final class RbdImages implements ImageStore {
   private static final double SPARE_SHARE = 0.05;
 
   /**
-   * What this host has noted of a copy. The note is written before the copy is made.
+   * What this host has noted of a copy, before it is made, or of an image, before it goes to the
+   * trash.
    *
    * @param place the name that it was last published under, or empty
    * @param identity the copy's, which tells it from another image of that name
@@ -127,13 +127,16 @@ final class RbdImages implements ImageStore {
 
   /** Clients renew an image's time of modification at most once a minute. */
   @Override
-  public boolean hasExactTimes() {
-    return false;
+  public Times times() {
+    return Times.COARSE;
   }
 
   @Override
   public Optional<Status> find(String image) throws IOException {
     if (image.contains(IN_TRASH)) {
+      if (!Folders.exists(fileOf(image, NOTE))) { // Another attempt may have put it there.
+        return Optional.empty();
+      }
       Map<String, String> trash = remembers ? watch.trash() : pool.trash();
       return Optional.of(new Status(identity(trashId(image)), UNKNOWN, UNKNOWN, Long.MAX_VALUE))
           .filter(_ -> trash.containsKey(trashId(image)));
@@ -202,7 +205,7 @@ final class RbdImages implements ImageStore {
 
   @Override
   public Room room() {
-    return () -> usableBytes(watch.space()) >= 0;
+    return () -> usableBytes(watch.recentSpace()) >= 0;
   }
 
   /**
@@ -316,11 +319,7 @@ final class RbdImages implements ImageStore {
   }
 
   private Optional<Note> noteOf(String copy) throws IOException {
-    try {
-      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(fileOf(copy, NOTE)), Note.class));
-    } catch (NoSuchFileException none) {
-      return Optional.empty();
-    }
+    return Folders.read(fileOf(copy, NOTE), Note.class);
   }
 
   private void note(String copy, Note note) throws IOException {
@@ -343,9 +342,10 @@ final class RbdImages implements ImageStore {
   }
 
   @Override
-  public DiskAddress addressOf(String image) throws IOException {
+  public DiskAddress addressOf(Seed.Image copy, String place) throws IOException {
     PoolSettings settings = pool.settings();
-    return new DiskAddress(settings.diskOf(nameOf(image)), settings.user(), settings.secret());
+    return new DiskAddress(
+        settings.diskOf(nameOf(place)), false, settings.user(), settings.secret());
   }
 
   @Override
@@ -386,6 +386,7 @@ final class RbdImages implements ImageStore {
   /** The image keeps its name in the trash, and has it again once it is restored. */
   @Override
   public void setAside(String image, String aside) throws IOException {
+    note(aside, new Note("", 0));
     pool.moveToTrash(nameOf(image));
   }
 
@@ -401,6 +402,7 @@ final class RbdImages implements ImageStore {
       if (exists(image)) {
         pool.removeFromTrash(trashId(image));
       }
+      Files.deleteIfExists(fileOf(image, NOTE));
       watch.trashChanged();
     } else if (isSeed(image)) {
       remove(nameOf(image));
@@ -410,12 +412,11 @@ final class RbdImages implements ImageStore {
   }
 
   @Override
-  public void deleteSeedFile(Path file) throws IOException {
+  public void deleteCopyNotedIn(Path file) throws IOException {
     String name = String.valueOf(file.getFileName());
     if (name.endsWith(NOTE)) {
       delete(seedImage(name.substring(0, name.length() - NOTE.length())));
     }
-    Files.deleteIfExists(file);
   }
 
   private void remove(String name) throws IOException {

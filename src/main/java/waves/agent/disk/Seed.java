@@ -3,7 +3,6 @@ package waves.agent.disk;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import waves.agent.hypervisor.DiskMoves.Known;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
-import waves.site.Json;
 
 /**
  * What a destination has noted of a transfer's copies. They have hidden names, so that nothing can
@@ -43,7 +41,7 @@ record Seed(
     }
 
     LentCopy lent(Folders folders) throws IOException {
-      return new LentCopy(folders.images(store), file);
+      return new LentCopy(folders.images(this), file);
     }
 
     boolean couldBe(Image other) {
@@ -66,11 +64,7 @@ record Seed(
   }
 
   static Optional<Seed> read(Path file) throws IOException {
-    try {
-      return Optional.of(Json.MAPPER.readValue(Files.readAllBytes(file), Seed.class));
-    } catch (NoSuchFileException none) {
-      return Optional.empty();
-    }
+    return Folders.read(file, Seed.class);
   }
 
   /** By their notes, the seeds in a folder whose transfers the log does not know. */
@@ -103,7 +97,7 @@ record Seed(
           new Image(
               transfer.getVm(),
               transfer.getId(),
-              folders.images(store).seedImage(prefix(transfer) + i),
+              folders.imagesFor(store, offered.get(i)).seedImage(prefix(transfer) + i),
               store,
               disk.getFormat(),
               disk.getSizeBytes()));
@@ -121,7 +115,7 @@ record Seed(
     long filledTo = 0;
     for (int i = 0; i < images.size(); i++) {
       end += images.get(i).sizeBytes;
-      if (folders.images(images.get(i).store).create(images.get(i), offered.get(i), group)) {
+      if (folders.images(images.get(i)).create(images.get(i), offered.get(i), group)) {
         filledTo = end;
       }
     }
@@ -136,7 +130,7 @@ record Seed(
       if (old.lentTo == 0 && old.couldBe(images, folders) && !old.isOpen(folders)) {
         UNMADE.saved(file);
         for (int i = 0; i < images.size(); i++) {
-          folders.images(images.get(i).store).rename(old.images.get(i), images.get(i));
+          folders.images(images.get(i)).rename(old.images.get(i), images.get(i));
         }
         Files.delete(entry.getKey());
         return new Seed(images, "", old.filledTo, 0, List.of()).saved(file);
@@ -156,7 +150,7 @@ record Seed(
     }
     Seed seed = this;
     for (Image image : images) {
-      ImageStore store = folders.images(image.store);
+      ImageStore store = folders.images(image);
       try {
         store.sync(image);
       } catch (IOException lostWrite) {
@@ -182,6 +176,15 @@ record Seed(
     return written;
   }
 
+  /** How the guest's definition names each copy, once that is lent. */
+  List<DiskAddress> addresses(Folders folders) throws IOException {
+    List<DiskAddress> all = new ArrayList<>();
+    for (int i = 0; i < places.size(); i++) {
+      all.add(folders.images(images.get(i)).addressOf(images.get(i), places.get(i)));
+    }
+    return all;
+  }
+
   boolean isOpen(Folders folders) throws IOException {
     return hasAny(folders, LentCopy::isOpen);
   }
@@ -190,7 +193,10 @@ record Seed(
     boolean fits = images.size() == wanted.size();
     for (int i = 0; fits && i < images.size(); i++) {
       Image image = images.get(i);
-      fits = image.couldBe(wanted.get(i)) && folders.images(image.store).isUsable(image);
+      fits =
+          image.couldBe(wanted.get(i))
+              && folders.images(wanted.get(i)).isSeed(image.file)
+              && folders.images(image).isUsable(image);
     }
     return fits;
   }
@@ -243,7 +249,7 @@ record Seed(
     }
     Seed lent = new Seed(images, checkpoint, filledTo, attempt, places).saved(file);
     for (int i = 0; i < images.size(); i++) {
-      folders.images(images.get(i).store).publish(images.get(i), places.get(i));
+      folders.images(images.get(i)).publish(images.get(i), places.get(i));
     }
     return lent;
   }
@@ -251,14 +257,14 @@ record Seed(
   /** Takes the guest's names away from the copies, and leaves any other image of such a name. */
   void withdraw(Folders folders) throws IOException {
     for (int i = 0; i < places.size(); i++) {
-      folders.images(images.get(i).store).withdraw(images.get(i), places.get(i));
+      folders.images(images.get(i)).withdraw(images.get(i), places.get(i));
     }
   }
 
   /** A guest that landed on a copy with only its hidden name would lose its disk with the seed. */
   void requireNames(Folders folders) throws IOException {
     for (int i = 0; lentTo != 0 && i < places.size(); i++) {
-      if (!folders.images(images.get(i).store).isPublished(images.get(i), places.get(i))) {
+      if (!folders.images(images.get(i)).isPublished(images.get(i), places.get(i))) {
         throw new IOException("the copy %s was removed or replaced".formatted(places.get(i)));
       }
     }

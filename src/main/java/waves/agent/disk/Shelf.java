@@ -60,6 +60,10 @@ record Shelf(Folders folders) {
       return new Entry(vm, attempt, store, from, inode, to, mostBytes, epochNs, kept);
     }
 
+    private ImageStore images(Folders folders) throws IOException {
+      return folders.images(store, to);
+    }
+
     private Entry keptIf(boolean doubtful) {
       return new Entry(
           vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept || doubtful);
@@ -85,18 +89,18 @@ record Shelf(Folders folders) {
   /** Where an image would be set aside. It throws if the agent could not move it there. */
   String placeFor(String vm, long attempt, int index, String store, String image)
       throws IOException {
-    return folders.images(store).asideImage(vm, prefix(vm, attempt) + index, image);
+    return folders.images(store, image).asideImage(vm, prefix(vm, attempt) + index, image);
   }
 
   /** It changes no image. A link's target goes with it, if that is in the same store. */
   void expect(String vm, long attempt, int index, String store, String image, long mostBytes)
       throws IOException {
     String to = placeFor(vm, attempt, index, store, image);
-    Status now = folders.images(store).status(image);
+    Status now = folders.images(store, image).status(image);
     save(
         new Entry(
             vm, attempt, store, image, now.identity(), to, mostBytes, now.writtenEpochNs(), false));
-    if (folders.images(store).linkTarget(image).orElse(null) instanceof String target) {
+    if (folders.images(store, image).linkTarget(image).orElse(null) instanceof String target) {
       try {
         expect(vm, attempt, TARGETS + index, store, target, mostBytes);
       } catch (IOException e) {
@@ -118,7 +122,7 @@ record Shelf(Folders folders) {
     Stopwatch sinceLastRound = Stopwatch.createStarted();
     for (var note : notes(vm, attempt, stores).entrySet()) {
       Entry entry = note.getValue();
-      long epochNs = folders.images(entry.store).status(entry.from).writtenEpochNs();
+      long epochNs = entry.images(folders).status(entry.from).writtenEpochNs();
       // A store that hung meanwhile may have given somebody else time to write.
       if (epochNs != entry.writtenEpochNs && sinceLastRound.elapsed().compareTo(Pulse.SLACK) < 0) {
         Folders.save(note.getKey(), entry.writtenAt(epochNs));
@@ -147,7 +151,7 @@ record Shelf(Folders folders) {
     notes.sort(Comparator.comparing(note -> !Files.isSymbolicLink(Path.of(note.getValue().from))));
     for (var note : notes) {
       Entry entry = note.getValue();
-      ImageStore images = folders.images(entry.store);
+      ImageStore images = entry.images(folders);
       String from = entry.from;
       String to = entry.to;
       if (!images.exists(to)
@@ -188,23 +192,24 @@ record Shelf(Folders folders) {
   /** {@code cp -p} sets the time of a write back, but not that of the change. */
   private boolean isDoubtful(Entry entry, Status now, Path note, Watch watch) throws IOException {
     return watch == Watch.BROKEN
-        || (watch == Watch.RESTARTED && !folders.images(entry.store).hasExactTimes())
+        || entry.images(folders).times() == ImageStore.Times.NONE
+        || (watch == Watch.RESTARTED && !entry.images(folders).hasExactTimes())
         || (now.writtenEpochNs() != entry.writtenEpochNs
             && (watch == Watch.RESTARTED || Pulse.hadEndedBy(now.changed(), note)));
   }
 
   /** The move may be days old. Its {@link Pulse} has touched the note. */
   private boolean isInUseAgain(Entry entry, Status now, Path note) throws IOException {
-    if (folders.images(entry.store).isSeed(entry.from)) {
+    if (entry.images(folders).isSeed(entry.from)) {
       return false;
     }
     return (now.writtenEpochNs() != entry.writtenEpochNs && Pulse.hadEndedBy(now.written(), note))
-        || folders.images(entry.store).staysOpen(entry.from);
+        || entry.images(folders).staysOpen(entry.from);
   }
 
   void forgetExpected(String vm, long attempt, Collection<String> stores) throws IOException {
     for (var note : notes(vm, attempt, stores).entrySet()) {
-      if (!folders.images(note.getValue().store).exists(note.getValue().to)) {
+      if (!note.getValue().images(folders).exists(note.getValue().to)) {
         Files.delete(note.getKey());
       }
     }
@@ -223,7 +228,7 @@ record Shelf(Folders folders) {
       boolean ordered = false;
       boolean needed = false;
       for (Entry entry : note.getValue()) {
-        ImageStore images = view(entry.store, views);
+        ImageStore images = view(entry, views);
         String image = entry.to;
         if (!entry.vm.equals(order.getVm())
             || entry.spareIn(images).filter(aside -> entry.isMeantBy(order, aside)).isEmpty()) {
@@ -232,7 +237,7 @@ record Shelf(Folders folders) {
         }
         ordered = true;
         Files.deleteIfExists(images.pulseOf(image));
-        if (isNamed.test(image) || folders.images(entry.store).isOpen(image)) {
+        if (isNamed.test(images.realName(image)) || entry.images(folders).isOpen(image)) {
           LOG.warn("kept an image that a guest names, as no longer set aside image={}", image);
         } else {
           images.delete(image);
@@ -251,7 +256,7 @@ record Shelf(Folders folders) {
     List<SetAside> all = new ArrayList<>();
     Map<String, ImageStore> views = new HashMap<>();
     for (Entry entry : entries) {
-      if (entry.spareIn(view(entry.store, views)).orElse(null) instanceof Status aside) {
+      if (entry.spareIn(view(entry, views)).orElse(null) instanceof Status aside) {
         all.add(
             SetAside.newBuilder()
                 .setVm(entry.vm)
@@ -268,11 +273,13 @@ record Shelf(Folders folders) {
   }
 
   /** A forgotten seed may have copies in several stores. */
-  private ImageStore view(String store, Map<String, ImageStore> views) throws IOException {
-    if (!views.containsKey(store)) {
-      views.put(store, folders.images(store).forListing());
+  private ImageStore view(Entry entry, Map<String, ImageStore> views) throws IOException {
+    ImageStore images = entry.images(folders);
+    String key = entry.store + images.getClass();
+    if (!views.containsKey(key)) {
+      views.put(key, images.forListing());
     }
-    return requireNonNull(views.get(store));
+    return requireNonNull(views.get(key));
   }
 
   /** By their notes. A forgotten seed has its transfer in place of an attempt. */

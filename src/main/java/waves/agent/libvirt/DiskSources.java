@@ -20,7 +20,8 @@ final class DiskSources {
     Disk image = address.disk();
     Element source = add(disk, "source");
     if (image.hasPath()) {
-      source.setAttribute("file", image.name());
+      disk.setAttribute("type", address.isDevice() ? "block" : "file");
+      source.setAttribute(address.isDevice() ? "dev" : "file", image.name());
       return;
     }
     disk.setAttribute("type", "network");

@@ -65,7 +65,8 @@ public final class LibvirtDriver implements HypervisorDriver {
                 .withPools(
                     given.pools(),
                     secret -> RbdDisks.keyOf(secret, given.path()),
-                    Attachment.lasting(given.option())),
+                    Attachment.lasting(given.option()))
+                .withDevices(given.devices(), Attachment.lasting(given.option())),
             emulated,
             onLost),
         given.waivers(),

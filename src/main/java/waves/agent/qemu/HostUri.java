@@ -4,8 +4,10 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import waves.agent.ceph.PoolSettings;
+import waves.agent.storage.DeviceSettings;
 import waves.site.BadInput;
 
 /**
@@ -24,6 +27,7 @@ import waves.site.BadInput;
  *     as on other hosts
  * @param diskFolders by store, with the empty name for the local disks
  * @param pools the stores that are RBD pools, which have {@link PoolSettings#FORM} for a folder
+ * @param devices by store, as {@code &devices=[NAME:]PREFIX[,program=PROGRAM]} gives them
  * @param only see {@link UndrivenGuests}
  */
 public record HostUri(
@@ -32,18 +36,22 @@ public record HostUri(
     List<String> same,
     Map<String, Path> diskFolders,
     Map<String, PoolSettings> pools,
+    Map<String, DeviceSettings> devices,
     Set<Waiver> waivers,
     String only) {
   private static final String SAME = "&same=";
   private static final String ONLY = "&only=";
 
-  private static final Pattern BETWEEN_OPTIONS = Pattern.compile("(?=&(same|disks|store|allow)=)");
+  private static final Pattern BETWEEN_OPTIONS =
+      Pattern.compile("(?=&(same|disks|store|devices|allow)=)");
   private static final Pattern FOLDER = Pattern.compile("&(?:disks=|store=([^:]+):)(/.*)");
 
+  private static final Pattern DEVICES =
+      Pattern.compile("&devices=(?:([^:/]+):)?(/[^,]+)(?:,program=(/.+))?");
   private static final Pattern POOL = Pattern.compile("&store=([^:/]+):(rbd:.*)");
 
   public HostUri(Path path, Path option, String only) {
-    this(path, option, List.of(), Map.of(), Map.of(), Set.of(), only);
+    this(path, option, List.of(), Map.of(), Map.of(), Map.of(), Set.of(), only);
   }
 
   /** One driver's words for the parts. */
@@ -78,6 +86,7 @@ public record HostUri(
       List<String> same = new ArrayList<>();
       Map<String, Path> folders = new TreeMap<>();
       Map<String, PoolSettings> pools = new TreeMap<>();
+      Map<String, DeviceSettings> devices = new TreeMap<>();
       Set<Waiver> waivers = EnumSet.noneOf(Waiver.class);
       for (String given : options.subList(1, options.size())) {
         Matcher folder = FOLDER.matcher(given);
@@ -88,6 +97,8 @@ public record HostUri(
           same.add(given.substring(SAME.length()));
         } else if (given.startsWith(Waiver.OPTION)) {
           waivers.add(Waiver.parse(given));
+        } else if (given.startsWith("&devices=")) {
+          addDevices(given, devices);
         } else if (pool.matches()) {
           PoolSettings settings = PoolSettings.parse(pool.group(2));
           if (pools.values().stream().anyMatch(settings::isSameAs)
@@ -109,14 +120,37 @@ public record HostUri(
           throw new BadInput(given + " repeats a folder, or gives the same disks a second one");
         }
       }
+      if (!Collections.disjoint(pools.keySet(), devices.keySet())) {
+        throw new BadInput(uri + " gives one store both a Ceph pool and block devices");
+      }
       return new HostUri(
           Path.of(uri.getPath()),
           Path.of(options.getFirst()),
           same,
           folders,
           pools,
+          devices,
           waivers,
           values.length > 1 ? values[1] : "");
+    }
+  }
+
+  private static void addDevices(String given, Map<String, DeviceSettings> devices) {
+    Matcher parts = DEVICES.matcher(given);
+    if (!parts.matches()) {
+      throw new BadInput(
+          given + " should be &devices=[STORE:]PREFIX[,program=PROGRAM], with absolute paths");
+    }
+    String prefix = parts.group(2);
+    Path program = parts.group(3) == null ? null : Path.of(parts.group(3));
+    if (program != null && !(Files.isRegularFile(program) && Files.isExecutable(program))) {
+      throw new BadInput(program + ", which should create and release volumes, cannot be run");
+    } else if (devices.values().stream()
+            .anyMatch(
+                other -> prefix.startsWith(other.prefix()) || other.prefix().startsWith(prefix))
+        || devices.put(Strings.nullToEmpty(parts.group(1)), new DeviceSettings(prefix, program))
+            != null) {
+      throw new BadInput(given + " repeats some devices, or gives the same store a second prefix");
     }
   }
 }

@@ -28,6 +28,7 @@ public record BlockDevices(Path root) {
 
   private static final int FILE_TYPE = 0xf000;
   private static final int BLOCK_DEVICE = 0x6000;
+  private static final int SECTOR_BYTES = 512;
 
   /** Local virtual disks have ids of other kinds, which are the same on every host. */
   private static final Pattern WORLDWIDE = Pattern.compile("(naa|eui|uuid)\\..+");
@@ -49,6 +50,28 @@ public record BlockDevices(Path root) {
       }
     }
     return false;
+  }
+
+  /** It throws unless the path is that of a block device. */
+  public long sizeBytes(Path device) throws IOException {
+    return Long.parseLong(read(requireEntry(device), "size")) * SECTOR_BYTES;
+  }
+
+  /**
+   * Tells a device from a later one with the same path, as far as the kernel knows. It stays the
+   * same through a reboot.
+   */
+  public String identity(Path device) throws IOException {
+    Path entry = requireEntry(device);
+    String own = read(entry, "dm/uuid") + read(entry, "md/uuid") + read(entry, "loop/backing_file");
+    return own.isEmpty() ? wwidOf(entry) + " " + read(entry, "size") : own;
+  }
+
+  private Path requireEntry(Path device) throws IOException {
+    if (!isBlockDevice(device) || !(entry(device) instanceof Path entry)) {
+      throw new IOException(device + " is no block device");
+    }
+    return entry;
   }
 
   /** The name that the volume has on every host, or empty if the kernel knows of none. */

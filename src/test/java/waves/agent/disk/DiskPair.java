@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.DiskMoves;
@@ -67,6 +68,12 @@ final class DiskPair implements Closeable {
 
   /** What all streams have carried. */
   long streamedBytes;
+
+  /** Adds stores that are no folders, for the agents that are started from now on. */
+  UnaryOperator<Folders> moreStores = UnaryOperator.identity();
+
+  /** The data that the last stream has sent. */
+  long sentBytes;
 
   QemuDiskMoves source;
   QemuDiskMoves destination;
@@ -113,7 +120,8 @@ final class DiskPair implements Closeable {
 
   private QemuDiskMoves agent(String host) {
     var folders =
-        new Folders(Map.of("", storage.resolve(host), "other", home.resolve("other")), host);
+        moreStores.apply(
+            new Folders(Map.of("", storage.resolve(host), "other", home.resolve("other")), host));
     return new QemuDiskMoves(
         folders,
         Set.of(),
@@ -236,6 +244,7 @@ final class DiskPair implements Closeable {
             && sender.read(bytes.clear()) >= 0) {
           streamedBytes += receiver.write(bytes.flip());
         }
+        sentBytes = sender.backlog().sentBytes();
         if (moves) {
           receiver.awaitWhole();
         }
@@ -287,6 +296,13 @@ final class DiskPair implements Closeable {
   static List<Path> setAside(QemuDiskMoves host) throws IOException {
     return new Shelf(host.folders)
         .list("", (_, _) -> true).stream().map(image -> Path.of(image.getPath())).toList();
+  }
+
+  /** Has the source's QEMU close its images and end. */
+  void quit() throws IOException {
+    requireNonNull(qemu).destroy();
+    qemu.onExit().join();
+    kill();
   }
 
   /** Ends the source's QEMU. */

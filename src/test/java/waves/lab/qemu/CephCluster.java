@@ -1,5 +1,6 @@
 package waves.lab.qemu;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,7 @@ import waves.agent.ceph.CephLogin;
  * A real Ceph cluster on the loopback, with one monitor and one OSD that keeps its data in memory.
  * The two have different addresses, as if they ran on two machines.
  */
-final class CephCluster implements Closeable {
+public final class CephCluster implements Closeable {
   static final String IMAGE = "vms/web";
 
   final String fsid = UUID.randomUUID().toString();
@@ -22,14 +23,14 @@ final class CephCluster implements Closeable {
   /** Another test process may run a cluster too, and Ceph's ports are fixed. */
   private final String network = "127.88.%d.".formatted(ProcessHandle.current().pid() % 256);
 
-  final String monitorAddress = network + 1;
+  public final String monitorAddress = network + 1;
   final String osdAddress = network + 2;
-  final Path config;
-  final CephLogin guest;
+  public final Path config;
+  public final CephLogin guest;
 
   private final List<Process> daemons = new ArrayList<>();
 
-  CephCluster(Path folder) throws IOException {
+  public CephCluster(Path folder) throws IOException {
     config = folder.resolve("ceph.conf");
     guest = new CephLogin(List.of(monitorAddress), "", "guest", newKey());
     String monitor = "[v2:%1$s:3300,v1:%1$s:6789]".formatted(monitorAddress);
@@ -38,6 +39,7 @@ final class CephCluster implements Closeable {
         folder.resolve("keyring"),
         user("mon.", newKey(), "allow *")
             + user("client.admin", newKey(), "allow *")
+            + user("mgr.0", newKey(), "allow *")
             + user("osd.0", newKey(), "allow *")
             + user("client.guest", guest.key(), "profile rbd"));
     String map = folder.resolve("monmap").toString();
@@ -56,8 +58,8 @@ final class CephCluster implements Closeable {
     run("rbd create -s 16M " + IMAGE);
   }
 
-  static boolean installed() {
-    return Stream.of("ceph-mon", "ceph-osd", "rbd")
+  public static boolean installed() {
+    return Stream.of("ceph-mon", "ceph-mgr", "ceph-osd", "rbd")
         .allMatch(program -> Files.isExecutable(Path.of("/usr/bin", program)));
   }
 
@@ -91,7 +93,7 @@ final class CephCluster implements Closeable {
   }
 
   private static String user(String name, String key, String rights) {
-    return "[%s]\nkey = %s\ncaps mon = \"%3$s\"\ncaps osd = \"%3$s\"\n"
+    return "[%s]\nkey = %s\ncaps mon = \"%3$s\"\ncaps osd = \"%3$s\"\ncaps mgr = \"%3$s\"\n"
         .formatted(name, key, rights);
   }
 
@@ -99,8 +101,15 @@ final class CephCluster implements Closeable {
     return List.of(command.split(" ", -1));
   }
 
-  void run(String command) throws IOException {
-    Programs.run(words("timeout 120 %s -c %s".formatted(command, config)));
+  /** Only a cluster with a manager knows its free space. The manager loads none of its modules. */
+  public void startManager() throws IOException {
+    start("ceph-mgr -i 0 --mgr-tick-period 1 --mgr-module-path " + config.resolveSibling("osd.0"));
+    daemons.addFirst(daemons.removeLast()); // The OSD stays the last.
+  }
+
+  @CanIgnoreReturnValue
+  public String run(String command) throws IOException {
+    return Programs.run(words("timeout 120 %s -c %s".formatted(command, config)));
   }
 
   private void start(String daemon) throws IOException {

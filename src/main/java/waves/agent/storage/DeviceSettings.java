@@ -1,0 +1,12 @@
+package waves.agent.storage;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The block devices that belong to one store, as the agent's {@code --hypervisor} gives them.
+ *
+ * @param prefix how the paths begin by which guests name them, such as {@code /dev/vg0/}
+ * @param program creates and releases them, or null if disks may only leave them
+ */
+public record DeviceSettings(String prefix, @Nullable Path program) {}

@@ -1,0 +1,302 @@
+package waves.agent.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+import static waves.agent.disk.DiskPair.VM;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.agent.ceph.PoolSettings;
+import waves.agent.ceph.RbdPool;
+import waves.agent.hypervisor.Ending;
+import waves.control.proto.DeleteDisks;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.SetAside;
+import waves.lab.qemu.CephCluster;
+
+/**
+ * A real QEMU's disk between two stores on real Ceph. Each test has two new namespaces of one pool
+ * for those stores. {@code checks/ceph} has two clusters, libvirt and the schedulers.
+ */
+@SuppressWarnings("NullAway.Init")
+@EnabledIf(value = "waves.lab.qemu.CephCluster#installed", disabledReason = "needs Ceph")
+final class RbdMovesIT {
+  private static final int MIB = 1 << 20;
+  private static final int DISK_BYTES = 24 * MIB;
+  private static final String SECRET = "0f8fad5b-d9cb-469f-a165-70867728950e";
+
+  @TempDir static Path folder;
+  private static CephCluster ceph;
+  private static int tests;
+
+  @TempDir Path home;
+  private DiskPair pair;
+  private RbdPool from;
+  private RbdPool to;
+  private final byte[] expected = new byte[DISK_BYTES];
+
+  @BeforeAll
+  static void startCeph() throws IOException {
+    ceph = new CephCluster(folder);
+    ceph.startManager();
+  }
+
+  @AfterAll
+  static void stopCeph() {
+    ceph.close();
+  }
+
+  @BeforeEach
+  void makeStores() throws IOException {
+    tests++;
+    from = store("from");
+    to = store("to");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(() -> to.space().freeBytes() > 0);
+    pair = new DiskPair(home, Files.createDirectory(home.resolve("files")), "raw", "raw");
+    pair.moreStores =
+        folders ->
+            folders.withPools(
+                Map.of("from", from.settings(), "to", to.settings()),
+                to.keys(),
+                home.resolve("lasting"));
+    pair.restartAgents();
+    pair.transfer =
+        pair.transfer.toBuilder()
+            .clearDisks()
+            .addDisks(DiskCopy.newBuilder().setName("rbd").setFromStore("from").setStore("to"))
+            .build();
+    byte[] data = new byte[4 * MIB];
+    new Random(1).nextBytes(data);
+    System.arraycopy(data, 0, expected, 8 * MIB, data.length);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    pair.close();
+  }
+
+  @Test
+  void aSparseImageSendsOnlyItsDataAndGoesToTheTrash() throws IOException {
+    bootOnImage();
+    await().until(() -> disk().getDataBytes() == 4 * MIB);
+    pair.seed();
+    assertThat(pair.sentBytes).isEqualTo(4 * MIB);
+    assertThat(to.info("web")).isEmpty();
+
+    pair.stream(1, () -> write(20 * MIB));
+    land(1);
+
+    assertWhole();
+    assertThat(from.info("web")).isEmpty();
+    SetAside old = setAside(pair.source, "from").getFirst();
+    assertThat(old.getKept()).isFalse();
+    ceph.run("rbd trash purge " + from.settings().pool());
+    assertThat(from.trash()).containsValue("web");
+    pair.source.deleteSetAside(
+        DeleteDisks.newBuilder().setVm(VM).setAttempt(1).setPath(old.getPath()).build());
+    assertThat(from.trash()).isEmpty();
+    assertThat(setAside(pair.source, "from")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the same", "altered", "missing"})
+  void aCloneSendsWhatDiffersFromTheDestinationsParent(String parent) throws IOException {
+    makeParent(from, expected);
+    byte[] theirs = expected.clone();
+    if (parent.equals("altered")) {
+      theirs[9 * MIB]++;
+      theirs[22 * MIB]++; // In a hole of the original.
+    }
+    if (!parent.equals("missing")) {
+      makeParent(to, theirs);
+    }
+    from.clone(from.settings().pool() + "/base@ready", "web", DISK_BYTES);
+    boot();
+    write(10 * MIB);
+
+    pair.seed();
+    assertThat(pair.sentBytes)
+        .isEqualTo(
+            Map.of("the same", Nbd.PIECE_BYTES, "altered", 2 * Nbd.PIECE_BYTES, "missing", 4 * MIB)
+                .get(parent)
+                .longValue());
+    pair.copy(1);
+    land(1);
+    assertWhole();
+  }
+
+  @Test
+  void aCopyThatTurnsBackIsASeedAgainAndEndsWithItsTransfer() throws IOException {
+    bootOnImage();
+    pair.copy(1);
+    assertThat(to.info("web")).isPresent();
+    pair.destination.settleDisks(pair.attempt(1), Ending.TURNED_BACK, false);
+    assertThat(to.info("web")).isEmpty();
+    assertThat(names(to)).contains("-seed-");
+
+    pair.destination.end(pair.transfer);
+    assertThat(names(to)).isEmpty();
+    assertThat(to.trash()).isEmpty();
+  }
+
+  @Test
+  void whatAnAgentHasNotWatchedIsKeptInTheTrash() throws IOException {
+    bootOnImage();
+    pair.copy(1);
+    pair.restartAgents();
+    pair.destination.settleDisks(pair.attempt(1), Ending.TURNED_BACK, false);
+    assertThat(setAside(pair.destination, "to")).singleElement().matches(SetAside::getKept);
+
+    pair.copy(2);
+    pair.restartAgents();
+    land(2);
+    assertWhole();
+    assertThat(setAside(pair.source, "from")).singleElement().matches(SetAside::getKept);
+  }
+
+  /** The guest's first write would otherwise have to break that lock. */
+  @Test
+  void theLockOfAKilledServerIsGoneBeforeTheGuestArrives() throws IOException {
+    bootOnImage();
+    pair.seed();
+    String seed = names(to);
+    try (var options = new RbdOptions(to, seed);
+        var server = new ImageServer(options.forServer(), ImageServer.Orphan.DIES, "the seed")) {
+      server.writer.writeZeroes(new Nbd.Extent(0, 4096));
+      server.writer.flush();
+      server.kill();
+    }
+    assertThat(locks(seed)).contains("client.");
+    assertThatIOException().isThrownBy(pair::seed).withMessageContaining("open");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofSeconds(1))
+        .until(() -> to.watchers(seed).isEmpty());
+
+    pair.copy(1);
+    assertThat(locks("web")).isEmpty();
+    assertWhole();
+  }
+
+  @Test
+  void noImageIsReplacedAndNoneWithSnapshotsOrAnotherWriterIsCopied() throws IOException {
+    bootOnImage();
+    to.create("web", MIB);
+    assertThatIOException()
+        .isThrownBy(pair::seed)
+        .withMessageContaining("it already has an image rbd:to:");
+    to.remove("web");
+
+    try (var options = new RbdOptions(from, "web");
+        var _ = new ImageServer(options.forServer(), ImageServer.Orphan.DIES, "the image")) {
+      assertThatIOException()
+          .isThrownBy(pair::seed)
+          .withMessageContaining("another client has it open");
+    }
+    ceph.run("rbd snap create %s/web@backup".formatted(from.settings().pool()));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> disk().getObstacle().contains("rbd snap purge"));
+    assertThatIOException().isThrownBy(pair::seed).withMessageContaining("RBD snapshots");
+    assertThat(names(to)).isEmpty();
+  }
+
+  private static RbdPool store(String name) throws IOException {
+    String pool = "vms/" + name + tests;
+    ceph.run("rbd namespace create " + pool);
+    return new RbdPool(
+        PoolSettings.parse(
+            "rbd:%s,mon=%s,user=guest,secret=%s".formatted(pool, ceph.monitorAddress, SECRET)),
+        _ -> ceph.guest.key());
+  }
+
+  private void importImage(RbdPool pool, String name, byte[] content) throws IOException {
+    ceph.run(
+        "rbd import %s %s/%s"
+            .formatted(
+                Files.write(home.resolve("content"), content), pool.settings().pool(), name));
+  }
+
+  private void makeParent(RbdPool pool, byte[] content) throws IOException {
+    importImage(pool, "base", content);
+    for (String verb : List.of("create", "protect")) {
+      ceph.run("rbd snap %s %s/base@ready".formatted(verb, pool.settings().pool()));
+    }
+  }
+
+  private void bootOnImage() throws IOException {
+    importImage(from, "web", expected);
+    boot();
+  }
+
+  private void boot() throws IOException {
+    pair.kill();
+    pair.boot(
+        "-blockdev rbd,node-name=rbd,pool=vms,namespace=from%d,image=web,conf=%s,server.0.host=%s,server.0.port=6789"
+            .formatted(tests, ceph.config, ceph.monitorAddress),
+        "-device scsi-hd,id=rbd,drive=rbd");
+  }
+
+  private void write(int at) throws IOException {
+    for (String command : List.of("write -q -P 7 %d 4096".formatted(at), "flush")) {
+      assertThat(pair.qmp().human("qemu-io -d rbd \"%s\"".formatted(command))).isBlank();
+    }
+    Arrays.fill(expected, at, at + 4096, (byte) 7);
+  }
+
+  private GuestDisk disk() throws IOException {
+    return pair.source.movableDisks(VM).stream()
+        .filter(disk -> disk.getName().equals("rbd"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** libvirt lets a QEMU close its images, which ends its watch at once. */
+  private void land(long attempt) throws IOException {
+    pair.quit();
+    pair.source.settleDisks(pair.attempt(attempt), Ending.LEFT, false);
+    pair.destination.settleDisks(pair.attempt(attempt), Ending.ARRIVED, false);
+    pair.destination.end(pair.transfer);
+  }
+
+  private void assertWhole() throws IOException {
+    Path flat = home.resolve("flat");
+    Files.deleteIfExists(flat);
+    ceph.run("rbd export %s/web %s".formatted(to.settings().pool(), flat));
+    assertThat(Arrays.mismatch(Files.readAllBytes(flat), expected))
+        .as("the first wrong byte")
+        .isEqualTo(-1);
+  }
+
+  private static List<SetAside> setAside(QemuDiskMoves host, String store) throws IOException {
+    return new Shelf(host.folders).list(store, (_, _) -> true);
+  }
+
+  private static String names(RbdPool pool) throws IOException {
+    return ceph.run("rbd ls " + pool.settings().pool()).strip();
+  }
+
+  private String locks(String image) throws IOException {
+    return ceph.run("rbd lock ls %s/%s".formatted(to.settings().pool(), image)).strip();
+  }
+}
