@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
+import waves.agent.hypervisor.References;
 import waves.agent.storage.DeviceSettings;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Mounts;
@@ -92,6 +93,16 @@ public record Folders(
     return disk.hasPath()
         ? storeOf(disk.name()).map(_ -> disk.name())
         : pools.values().stream().flatMap(pool -> pool.imageOf(disk).stream()).findFirst();
+  }
+
+  /** How references read a disk that is in one of the pools. */
+  public Optional<References.Disk> inPool(Disk disk) {
+    for (RbdImages pool : pools.values()) {
+      if (pool.imageOf(disk).orElse(null) instanceof String image) {
+        return Optional.of(() -> pool.read(pool.nameOf(image)));
+      }
+    }
+    return Optional.empty();
   }
 
   public Optional<String> storeOf(Disk disk) {

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -52,10 +53,17 @@ final class ImageServer implements CopyWriter {
   /** A flush has a connection of its own, so that the stream goes on meanwhile. */
   private final Nbd flusher;
 
+  /** Those two, and any more that a reader has asked for. */
+  final List<Nbd> connections = new ArrayList<>();
+
   private final Process process;
 
   /** {@code image} is the arguments that tell {@code qemu-nbd} what to open. */
   ImageServer(List<String> image, Orphan orphan, String label) throws IOException {
+    this(image, orphan, label, 2);
+  }
+
+  ImageServer(List<String> image, Orphan orphan, String label, int clients) throws IOException {
     Path folder = Files.createTempDirectory("waves-nbd");
     Path socket = folder.resolve("socket");
     try (Closeable _ = () -> MoreFiles.deleteRecursively(folder)) {
@@ -65,7 +73,7 @@ final class ImageServer implements CopyWriter {
               orphan == Orphan.DIES ? "--pdeathsig=KILL" : "--pdeathsig=TERM",
               "qemu-nbd",
               "--discard=unmap",
-              "--shared=2",
+              "--shared=" + clients,
               "--socket=" + socket);
       command.addAll(image);
       Process started = start(command.toArray(String[]::new));
@@ -87,7 +95,11 @@ final class ImageServer implements CopyWriter {
             }
           });
       writer = requireNonNull(first.get());
-      flusher = new Nbd(socket, "", Nbd.ALLOCATION, label);
+      connections.add(writer);
+      while (connections.size() < clients) {
+        connections.add(new Nbd(socket, "", Nbd.ALLOCATION, label));
+      }
+      flusher = connections.getLast();
     }
   }
 
@@ -275,8 +287,7 @@ final class ImageServer implements CopyWriter {
 
   @Override
   public void close() {
-    writer.close();
-    flusher.close();
+    connections.forEach(Nbd::close);
     process.destroy();
     process.onExit().join();
   }

@@ -1,5 +1,7 @@
 package waves.agent.disk;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,11 @@ final class PoolWatch {
   private static final Duration PATIENCE = Duration.ofMillis(300);
 
   private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
+  /**
+   * The images that the agent's own read-only servers have open. Each of those is a watcher too.
+   */
+  final Multiset<String> readers = ConcurrentHashMultiset.create();
 
   private final RbdPool pool;
   private final Remembered<String, RbdPool.Space> space;
@@ -95,8 +102,9 @@ final class PoolWatch {
     } else if (pool.info(image).filter(header -> header.snapshots() > 0).isPresent()) {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
     }
+    int own = readers.count(image);
     List<String> clients = pool.watchers(image);
-    return clients.size() > 1
+    return clients.size() > 1 + Math.max(own, readers.count(image))
         ? "another client has it open too, and may write it. `rbd status` lists "
             + String.join(" and ", clients)
         : "";

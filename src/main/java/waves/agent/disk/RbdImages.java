@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
+import waves.agent.hypervisor.References;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
 import waves.control.proto.DiskFolder;
@@ -306,6 +307,19 @@ final class RbdImages implements ImageStore {
     pool.breakLocks(name);
     try (var options = new RbdOptions(pool, name)) {
       return new ImageServer(options.forServer(), ImageServer.Orphan.CLOSES, label);
+    }
+  }
+
+  /** For references, by an image's name within the pool. */
+  References.Blocks read(String name) throws IOException {
+    long sizeBytes = status(prefix + name).lengthBytes();
+    watch.readers.add(name);
+    try (var options = new RbdOptions(pool, name)) {
+      return new ServedBlocks(
+          options.forServer(), sizeBytes, prefix + name, () -> watch.readers.remove(name));
+    } catch (IOException e) {
+      watch.readers.remove(name);
+      throw e;
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
+import waves.agent.disk.Folders;
 import waves.agent.hypervisor.References;
 import waves.agent.reference.ImageChain;
 import waves.agent.reference.ImageChain.Image;
@@ -101,8 +102,8 @@ final class DomainDisks {
   }
 
   /** The disks that a domain writes, by name. {@code aliases} names all its disks in order. */
-  static Map<String, References.Disk> chains(Element domain, List<String> aliases, Libvirt libvirt)
-      throws IOException {
+  static Map<String, References.Disk> chains(
+      Element domain, List<String> aliases, Libvirt libvirt, Folders folders) throws IOException {
     Map<String, References.Disk> chains = new LinkedHashMap<>();
     List<Element> disks = elements(domain);
     for (int i = 0; i < Math.min(disks.size(), aliases.size()); i++) {
@@ -115,7 +116,13 @@ final class DomainDisks {
         chain.add(new Image(outOfItsPool(imagesOf(layer).getFirst(), libvirt).words(), format));
       }
       if (!chain.isEmpty() && child(disk, "readonly") == null) {
-        chains.put(aliases.get(i), new ImageChain(chain));
+        Disk top = outOfItsPool(imagesOf(disk).getFirst(), libvirt);
+        chains.put(
+            aliases.get(i),
+            folders
+                .inPool(top)
+                .filter(_ -> chain.getFirst().format().equals("raw"))
+                .orElse(new ImageChain(chain)));
       }
     }
     return chains;

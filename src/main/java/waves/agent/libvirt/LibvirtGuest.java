@@ -858,11 +858,11 @@ final class LibvirtGuest implements DrivenGuest {
       if (arrival instanceof Arrival under
           && under.isOpen()
           && latestReception instanceof Reception reception) {
-        return reception.chains(libvirt);
+        return reception.chains(libvirt, diskMoves.folders);
       }
       Element live = Xml.parse(libvirt.xml(requireInService(), 0));
       List<String> aliases = DomainDisks.elements(live).stream().map(DomainDisks::alias).toList();
-      return DomainDisks.chains(live, aliases, libvirt);
+      return DomainDisks.chains(live, aliases, libvirt, diskMoves.folders);
     }
   }
 

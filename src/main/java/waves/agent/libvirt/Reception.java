@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
+import waves.agent.disk.Folders;
 import waves.agent.disk.MovedDisk;
 import waves.agent.disk.Nvram;
 import waves.agent.hypervisor.GuestRefusedException;
@@ -269,9 +270,10 @@ final class Reception {
   }
 
   /** The disks of the arriving guest, of which libvirt tells nothing until its job has ended. */
-  Map<String, References.Disk> chains(Libvirt pools) throws IOException {
+  Map<String, References.Disk> chains(Libvirt pools, Folders folders) throws IOException {
     List<Relocation.Chain> sources = requireNonNullElse(description.chains(), List.of());
-    return DomainDisks.chains(live, sources.stream().map(Relocation.Chain::alias).toList(), pools);
+    return DomainDisks.chains(
+        live, sources.stream().map(Relocation.Chain::alias).toList(), pools, folders);
   }
 
   /** Stores the definition, unless it is the one that was stored last. */

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static waves.agent.disk.DiskPair.VM;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
 import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.References;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
@@ -219,6 +221,23 @@ final class RbdMovesIT {
         .until(() -> disk().getObstacle().contains("rbd snap purge"));
     assertThatIOException().isThrownBy(pair::seed).withMessageContaining("RBD snapshots");
     assertThat(names(to)).isEmpty();
+  }
+
+  @Test
+  void referencesReadWhatTheGuestHasJustWrittenAndDoNotKeepItsDiskFromMoving() throws IOException {
+    bootOnImage();
+    try (References.Blocks blocks =
+        pair.source.folders.inPool(from.settings().diskOf("web")).orElseThrow().open()) {
+      assertThat(blocks.nextData(0)).isEqualTo(8 * MIB);
+      assertThat(blocks.nextData(12 * MIB)).isEqualTo(DISK_BYTES);
+      write(20 * MIB);
+      ByteBuffer all = ByteBuffer.allocate(DISK_BYTES + 4096);
+      assertThat(blocks.read(0, all)).isEqualTo(DISK_BYTES);
+      assertThat(all.hasRemaining()).isFalse();
+      assertThat(Arrays.mismatch(all.array(), Arrays.copyOf(expected, all.limit()))).isEqualTo(-1);
+      pair.copy(1);
+    }
+    assertWhole();
   }
 
   private static RbdPool store(String name) throws IOException {
