@@ -171,7 +171,8 @@ class Host:
                 "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search",
                 self.launcher, "agent", "--host", self.name, "--cluster", self.hall.cluster, "--listen", address,
                 "--sflow", address,
-                "--hypervisor", f"libvirt:{self.agent_socket}?folder=/run/waves-libvirt&disks={IMAGES}"],
+                "--hypervisor", f"libvirt:{self.agent_socket}?folder=/run/waves-libvirt&disks={IMAGES}"
+                "&devices=/dev/guests/"],
             umask=0o007, env=dict(os.environ, WAVES_CACHE="/proc/none", TMPDIR="/tmp"),
             stdout=self.hall.log(self.name + "-agent"), stderr=subprocess.STDOUT)
 

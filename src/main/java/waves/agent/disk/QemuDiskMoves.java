@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -66,6 +67,11 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /** Free space is listed in such parts of the whole, so that listings rarely change. */
   private static final int FREE_STEPS = 1024;
+
+  private static final Duration BACKLOG_KEPT = Duration.ofSeconds(30);
+
+  /** The time in which a transfer has no stream, after the one that it last had. */
+  private record Rest(long transfer, @Nullable DiskSender after) {}
 
   /** What a driver provides. */
   public interface Qemus extends Indexes.Guests {
@@ -154,6 +160,8 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
+  private final Map<Rest, Backlog> backlogs =
+      CacheBuilder.newBuilder().expireAfterWrite(BACKLOG_KEPT).<Rest, Backlog>build().asMap();
   private final Deletions deletions;
   private final Placement placement;
   private final Chains chains = new Chains();
@@ -446,12 +454,32 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   /**
+   * It is asked several times a second. A question to QEMU would freeze the guest while its Ceph
+   * cluster stalls, so such a guest's QEMU is asked rarely, and only after the cluster has
+   * answered.
+   */
+  @Override
+  public Backlog backlog(Transfer transfer) throws IOException {
+    String vm = transfer.getVm();
+    if (!qemus.images(vm).mayStall() || qemus.isShutOff(vm)) {
+      return measureBacklog(transfer);
+    }
+    var rest = new Rest(transfer.getId(), senders.get(vm));
+    if (backlogs.get(rest) instanceof Backlog known) {
+      return known;
+    }
+    qemus.images(vm).requireStorageAnswers(monitor(vm));
+    Backlog measured = measureBacklog(transfer);
+    backlogs.put(rest, measured);
+    return measured;
+  }
+
+  /**
    * No bitmap tells what the destination holds of the files that no QEMU writes. So those count as
    * seeded only while the latest stream says so, and after an attempt or a restart a short stream
    * must ask again.
    */
-  @Override
-  public Backlog backlog(Transfer transfer) throws IOException {
+  private Backlog measureBacklog(Transfer transfer) throws IOException {
     QemuCommands qmp = monitorUnlessShutOff(transfer.getVm());
     Manifest manifest = manifest(transfer, qmp);
     Backlog tracked =

@@ -94,7 +94,8 @@ public final class ImageDescriptions {
     answers.clear();
   }
 
-  private boolean mayStall() {
+  /** Whether QEMU asks a server to describe one of the images, under its global lock. */
+  public boolean mayStall() {
     return nodes.stream().anyMatch(node -> node.path("drv").asText().matches(ASKS_ITS_SERVER));
   }
 

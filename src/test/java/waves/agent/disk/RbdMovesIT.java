@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.disk.DiskPair.VM;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -182,12 +183,10 @@ final class RbdMovesIT {
     bootOnImage();
     pair.seed();
     String seed = names(to);
-    try (var options = new RbdOptions(to, seed);
-        var server = new ImageServer(options.forServer(), ImageServer.Orphan.DIES, "the seed")) {
-      server.writer.writeZeroes(new Nbd.Extent(0, 4096));
-      server.writer.flush();
-      server.kill();
-    }
+    ImageServer server = serve(to, seed);
+    server.connections.getFirst().writeZeroes(new Nbd.Extent(0, 4096));
+    server.connections.getFirst().flush();
+    server.kill();
     assertThat(locks(seed)).contains("client.");
     assertThatIOException().isThrownBy(pair::seed).withMessageContaining("open");
     await()
@@ -209,8 +208,7 @@ final class RbdMovesIT {
         .withMessageContaining("it already has an image rbd:to:");
     to.remove("web");
 
-    try (var options = new RbdOptions(from, "web");
-        var _ = new ImageServer(options.forServer(), ImageServer.Orphan.DIES, "the image")) {
+    try (Closeable _ = serve(from, "web")::close) {
       assertThatIOException()
           .isThrownBy(pair::seed)
           .withMessageContaining("another client has it open");
@@ -238,6 +236,12 @@ final class RbdMovesIT {
       pair.copy(1);
     }
     assertWhole();
+  }
+
+  private static ImageServer serve(RbdPool pool, String image) throws IOException {
+    try (var options = new RbdOptions(pool, image)) {
+      return new ImageServer(options.forServer(), ImageServer.Orphan.DIES, image);
+    }
   }
 
   private static RbdPool store(String name) throws IOException {

@@ -27,6 +27,9 @@ import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.QemuFolder;
+import waves.agent.qemu.StorageProbe;
+import waves.control.proto.DiskCopy;
+import waves.control.proto.Transfer;
 import waves.world.GuestLoad;
 
 /**
@@ -97,6 +100,11 @@ final class CephIT {
       try (Hypervisor agent = attach(uri)) {
         assertListingsOutlastAStall(agent);
       }
+      String pool =
+          "&store=ceph:rbd:vms,mon=%s,conf=%s&only=".formatted(ceph.monitorAddress, ceph.config);
+      try (Hypervisor agent = attach(URI.create(uri.toString().replace("&only=", pool)))) {
+        assertAnIdleSeedOutlastsAStall(agent.capability(DiskMoves.class).orElseThrow());
+      }
 
       ceph.signalOsd("STOP");
       try (Hypervisor restarted = attach(uri)) {
@@ -145,6 +153,23 @@ final class CephIT {
     try {
       assertThat(listing(agent)).isEqualTo(before);
       assertThat(agent.capability(DiskMoves.class).orElseThrow().writtenBytes(VM)).isNotEmpty();
+    } finally {
+      ceph.signalOsd("CONT");
+    }
+  }
+
+  private static void assertAnIdleSeedOutlastsAStall(DiskMoves moves) throws IOException {
+    DiskCopy.Builder copy =
+        DiskCopy.newBuilder()
+            .setName(moves.movableDisks(VM).getFirst().getName())
+            .setFromStore("ceph");
+    Transfer transfer = Transfer.newBuilder().setId(1).setVm(VM).addDisks(copy).build();
+    DiskMoves.Backlog before = moves.backlog(transfer);
+    ceph.signalOsd("STOP");
+    try {
+      assertThat(moves.backlog(transfer)).isEqualTo(before);
+    } catch (StorageProbe.Stalled foundByTheAgent) {
+      // The last figure had just run out, and QEMU was not asked for another.
     } finally {
       ceph.signalOsd("CONT");
     }
