@@ -23,6 +23,8 @@ T = TypeVar("T")
 MEMORY_MIB = 128
 FORMATS = "qcow2", "raw"
 BLOCK, BLOCKS_A_DISK = 4096, 8192
+# Unless a definition says otherwise, libvirt lets its QEMU run on every core, whatever this process may use.
+CORES = ",".join(map(str, sorted(os.sched_getaffinity(0))))
 KERNEL_LINE = "console=null nokaslr mitigations=off no_timer_check cryptomgr.notests"
 
 
@@ -250,7 +252,7 @@ exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${{bytes}}B" -a
                         for (sort, kind, source), letter in zip(sources, "ab"))
         (definition := self.folder / f"{name}.xml").write_text(f"""
 <domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
-  <name>{name}</name><memory unit='MiB'>{MEMORY_MIB}</memory>
+  <name>{name}</name><memory unit='MiB'>{MEMORY_MIB}</memory><vcpu cpuset='{CORES}'>1</vcpu>
   <os><type arch='x86_64' machine='pc'>hvm</type><kernel>{self.shared}/kernel</kernel>
     <initrd>{self.shared}/initrd</initrd><cmdline>{KERNEL_LINE}</cmdline></os>
   <features><acpi/><tcg><tb-cache unit='MiB'>32</tb-cache></tcg></features>
