@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
 import waves.agent.hypervisor.Ending;
@@ -122,8 +122,9 @@ final class RbdMovesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"the same", "altered", "missing"})
-  void aCloneSendsWhatDiffersFromTheDestinationsParent(String parent) throws IOException {
+  @CsvSource({"the same, 64", "altered, 128", "missing, 4096"})
+  void aCloneSendsWhatDiffersFromTheDestinationsParent(String parent, long sentKib)
+      throws IOException {
     makeParent(from, expected);
     byte[] theirs = expected.clone();
     if (parent.equals("altered")) {
@@ -138,11 +139,7 @@ final class RbdMovesIT {
     write(10 * MIB);
 
     pair.seed();
-    assertThat(pair.sentBytes)
-        .isEqualTo(
-            Map.of("the same", Nbd.PIECE_BYTES, "altered", 2 * Nbd.PIECE_BYTES, "missing", 4 * MIB)
-                .get(parent)
-                .longValue());
+    assertThat(pair.sentBytes).isEqualTo(sentKib << 10);
     pair.copy(1);
     land(1);
     assertWhole();
