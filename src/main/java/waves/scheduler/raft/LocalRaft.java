@@ -39,6 +39,7 @@ final class LocalRaft implements TermHistory.Log {
 
   private final ClientId client = ClientId.randomId();
   private volatile RaftServer.@Nullable Division division;
+  private volatile @Nullable TermFile termFile;
 
   /** The parts that Ratis calls back exist before it does, so it is handed over afterwards. */
   void attach(RaftServer server) throws IOException {
@@ -90,20 +91,21 @@ final class LocalRaft implements TermHistory.Log {
     }
   }
 
-  /**
-   * Throws if Ratis has failed to write its term file. It runs on with the new term in memory, and
-   * after a restart it would have forgotten that term and could vote in it again.
-   */
+  /** Call once the server has started, and before it may vote or stand. */
+  void guardTermFile() {
+    termFile = RatisInternals.interposeTermFile(division());
+  }
+
+  /** Returns once the present term is on disk. See {@link TermFile#require}. */
   void requireTermOnDisk() throws IOException {
-    if (term() > stored().getTerm()) {
-      // Ratis raises its term and writes the file under this lock.
-      synchronized (division()) {
-        if (term() > stored().getTerm()) {
-          throw new IOException(
-              "term %d could not be written to %s. Repair that disk, and start the scheduler again"
-                  .formatted(term(), division().getRaftStorage().getStorageDir().getCurrentDir()));
-        }
-      }
+    long term = term();
+    try {
+      Objects.requireNonNull(termFile).require(term);
+    } catch (IOException e) {
+      // Without a cause, since only the root of a chain is shown to the operator.
+      throw new IOException(
+          "term %d could not be written to %s (%s). Repair that disk, and start the scheduler again"
+              .formatted(term, division().getRaftStorage().getStorageDir().getCurrentDir(), e));
     }
   }
 

@@ -1,8 +1,10 @@
 package waves.scheduler.raft;
 
+import com.google.common.reflect.Reflection;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -74,6 +77,32 @@ final class RatisInternals {
     } catch (ReflectiveOperationException e) {
       throw new IOException("cannot stand for election", e);
     }
+  }
+
+  /** Has a started server write its term and vote through the returned file from now on. */
+  static TermFile interposeTermFile(RaftServer.Division server) {
+    RaftStorage storage = server.getRaftStorage();
+    var file = new TermFile(storage.getMetadataFile());
+    RaftStorage guarded =
+        Reflection.newProxy(
+            RaftStorage.class,
+            (_, method, arguments) -> {
+              try {
+                return method.getName().equals("getMetadataFile")
+                    ? file
+                    : method.invoke(storage, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    try {
+      Field field = SegmentedRaftLog.class.getDeclaredField("storage");
+      field.setAccessible(true);
+      field.set(server.getRaftLog(), guarded);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this release of Ratis keeps its term file elsewhere", e);
+    }
+    return file;
   }
 
   /**

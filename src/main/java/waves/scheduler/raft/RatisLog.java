@@ -142,6 +142,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       log.raft.attach(log.server);
       log.server.start();
+      log.raft.guardTermFile();
       log.checkDisk();
     } catch (IOException | RuntimeException e) {
       log.close();

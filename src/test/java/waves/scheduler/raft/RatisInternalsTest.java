@@ -21,9 +21,10 @@ class RatisInternalsTest {
           server.impl.RaftServerImpl | 3681160436 | RatisInternals.standForElection, Intake.append and Machine
           server.impl.SnapshotInstallationHandler | 1590826522 | Intake.install
           server.impl.ServerState | 797476238 | Intake.install and Guard
-          server.impl.LeaderElection | 4094218331 | VoteRequests and Transport
+          server.impl.LeaderElection | 4094218331 | VoteRequests, Transport and TermFile
           server.impl.LeaderStateImpl | 1218617003 | Tenure and DiskLag
           server.impl.StateMachineUpdater | 3296748569 | Machine
+          server.raftlog.segmented.SegmentedRaftLog | 3567854437 | RatisInternals.interposeTermFile
           server.raftlog.segmented.SegmentedRaftLogWorker | 2560168769 | Machine.flush
           server.raftlog.segmented.LogSegmentStartEnd | 848943169 | RatisInternals.dropLogFilesUpTo
           server.storage.SnapshotManager | 3792103519 | RatisInternals.restoreSnapshotFolder

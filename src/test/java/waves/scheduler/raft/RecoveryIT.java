@@ -7,10 +7,12 @@ import static waves.scheduler.raft.Cluster.await;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.scheduler.raft.ReplicaHealth.State;
@@ -20,6 +22,32 @@ class RecoveryIT {
       Duration.ofMillis(3 * PeerHealth.LEAST_PATIENCE_MS);
 
   @TempDir Path root;
+
+  /** Ratis's election thread does this without the server's lock, for as long as a sync takes. */
+  @Test
+  void aTermThatAnElectionHasRaisedAndNotYetWrittenStopsNoReplica() throws Exception {
+    try (Cluster cluster = Cluster.started(root, 3)) {
+      String follower = cluster.followers().getFirst();
+      var raft = (LocalRaft) member(cluster.log(follower), "raft");
+      var term = (AtomicLong) member(member(member(raft, "division"), "state"), "currentTerm");
+
+      long raised = term.incrementAndGet();
+
+      await()
+          .until(
+              () ->
+                  cluster.journal(follower).failure.isDone() || raft.stored().getTerm() >= raised);
+      assertThat(cluster.journal(follower).failure).isNotDone();
+      cluster.write(5);
+      cluster.awaitAgreement();
+    }
+  }
+
+  private static Object member(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
+  }
 
   @Test
   void aReplicaThatCannotWriteItsTermStopsAndRejoinsOnceItCan() throws IOException {
