@@ -186,6 +186,10 @@ No fault trial gives `return --drain` yet.
 | a command that is committed after its client gave up (disks 88000289) | An `evacuate` with the old halls was committed a second after a swap, and swapped them back. The simulator knew that, but recorded it as unanswered, so the audit could judge nothing. | It is recorded as acknowledged. That is stricter: the audit demands its effect, which it only allowed before. | `theEvidenceCoversACommand…` |
 
 ## Replaced after 01ca5cef
+A second model-run reading, by a reader that wrote neither change, found the first two changes below as strict as before.
+
+- The preparation draws and injects the same faults. It lasts longer only if one lies after the span, by at most 5 ms, and the agenda runs a task that is due exactly at the end. It drops only the accident of a first request that met a fault, which the other trials' faults cover on purpose.
+- `DrainReachTest` keeps every assertion, and the replaced command only served to show that the rack can be opened. But no test demanded that the rack is still *called safe* after a `drain --to` its hall, so that drain now stands among the commands that must leave it safe.
 
 | check | what was wrong | now |
 | --- | --- | --- |

@@ -113,6 +113,24 @@ Before an install, a log that holds the snapshot's end is committed up to there 
 of it. For the kills, a note is published in the same rename as the snapshot, and a start deletes the log that it
 covers. The tests stage those two kills by putting the files as a kill would leave them.
 
+## A sound disk that was reported as failed
+
+Once, at a first start on crowded cores, a replica stopped with "term 1 could not be written". The check compared Ratis's term with its term file under the server's lock, on the belief that Ratis
+changes both under that lock. In 3.3.0 the election thread locks an adapter of the server instead (RATIS-2761). An election that `Succession` starts is not affected in its first round,
+because the caller holds the right lock. One that Ratis's own timer starts is, and that timer fires only when a start takes several seconds. The check can then run during the sync.
+This was found by reading the source, since the one log of the failure shows only the message.
+
+The same missing lock lets an election's write overlap a vote's, in one temporary file, or follow it with an older term.
+
+| option | why not, or why |
+| --- | --- |
+| Upgrade Ratis. | No release has the fix. 3.3.1 does not. |
+| Stop only if the term stays unwritten for some seconds. | A slow disk would stop a replica, and the writes could still overlap. |
+| Refuse every pre-vote, so that Ratis's timer never raises the term. | It removes the fallback behind `Succession`, and misses later rounds of an election. |
+| **Put `TermFile` between Ratis and the file.** | Chosen. Writes take turns, and none takes back a term or a vote. The check writes a missing term itself, and stops the replica once any write has failed. It costs one more private field that is set by reflection. |
+
+`RecoveryIT` raises the term as the election thread does, which stopped the replica before. Its test of a term file that cannot be written is unchanged.
+
 ## Two cores
 
 At 500 entries a second on two cores, 200 bytes took a median of 6.7 s to commit. That had been put down to overload.

@@ -480,5 +480,8 @@ None had two copies or a lost guest. None is traced, so each may be the product'
 **1 of 970 trials failed.** All seven kinds of the 60 seeds from 92,000,001 ran on the fixes that became 32014168. At d39eb978, 250 mixed trials ran from 94,000,001, and 300 of drains from 95,000,001.
 
 In drains 95000258, vm-00008 switched over in a pause. Its mate had died 43 s earlier on a host whose agent had restarted and had not listed its guests since, so the ledger still had the group as split.
-A `move --back` of that mate then began the move, since a pause does not hold a group that is seen in two halls. Open, and no fix was tried. The first to try is that a member does not count as seen
-while it is `unwatched`, in `Splits.derive`.
+A `move --back` of that mate then began the move, since a pause does not hold a group that is seen in two halls.
+
+It is fixed: a member whose agent has restarted counts as seen only once that agent has listed it. The first idea, to change `Splits.derive` alone, covers only a paused evacuation.
+`waves pause` asks `Ledger.isSeenSplit`, so both now use `VmState.stillConfirmed`. The seed takes another course on later commits, so `SplitInAPauseTest` builds the case directly, for both kinds of pause.
+The cost is that a pause also holds a group that really was found split, from a restart of one of its agents until that agent's first listing.

@@ -378,7 +378,7 @@ public final class Ledger {
   }
 
   /**
-   * Whether hypervisors have listed members in both halls. Only files put one on a host that was
+   * Whether their hosts' present agents have listed members in both halls. Only files put one on a host that was
    * declared off and has had no agent since.
    */
   boolean isSeenSplit(String group) {
@@ -386,7 +386,7 @@ public final class Ledger {
         && Splits.spansHalls(
             fleet.get(fleet.members(group)).stream()
                 .filter(vm ->
-                    vm.inPlay() && vm.confirmed() && agent(vm.host().name()).getNonce() != 0));
+                    vm.inPlay() && vm.stillConfirmed() && agent(vm.host().name()).getNonce() != 0));
   }
 
   void setFiles(SiteIndex next) {

@@ -32,7 +32,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     Fleet fleet = ledger.fleet();
     fleet.get(fleet.residents(host)).stream()
         .filter(VmState::seen)
-        .forEach(vm -> fleet.observe(vm.name(), row -> row.setUnwatched(true)));
+        .forEach(vm -> setUnwatched(vm.name(), true));
   }
 
   /** The host's present agent lists these VMs. */
@@ -40,7 +40,14 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     Fleet fleet = ledger.fleet();
     vms.stream()
         .filter(vm -> fleet.residents(host).contains(vm) && fleet.get(vm).unwatched())
-        .forEach(vm -> fleet.observe(vm, ObservedVm.Builder::clearUnwatched));
+        .forEach(vm -> setUnwatched(vm, false));
+  }
+
+  /** Its group follows, since a pause holds a split group unless it is seen in both halls. */
+  private void setUnwatched(String vm, boolean unwatched) {
+    Fleet fleet = ledger.fleet();
+    fleet.observe(vm, row -> row.setUnwatched(unwatched));
+    fleet.groups().followRequests(fleet.get(vm).group());
   }
 
   /** Whether a VM that has stopped did so out of its agent's sight, or soon after a switchover. */

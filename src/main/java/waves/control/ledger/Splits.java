@@ -369,7 +369,7 @@ final class Splits {
     for (VmState vm : members) {
       if (vm.present()) {
         halls.add(vm.host().hall());
-        if (vm.confirmed()) {
+        if (vm.stillConfirmed()) {
           seenHalls.add(vm.host().hall());
         }
         if (split != null && vm.hasLeftAHost() && !vm.host().hall().equals(split.getFromHall())) {

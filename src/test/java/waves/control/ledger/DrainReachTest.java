@@ -66,7 +66,8 @@ class DrainReachTest {
         "steer_drain { name: 'a1' resume: true }",
         "drain { hosts: 'a1' }",
         "drain { hosts: 'a2' }",
-        "drain { hosts: 'b1' }");
+        "drain { hosts: 'b1' }",
+        "drain { hosts: 'b2' to_halls: 'a' }");
     assertThat(objection()).isNull();
     assertThat(log.get("lone").vm().rules().emptiedHosts()).containsExactly("a3");
     assertThat(log.admit("lone", "a3", false)).isZero();

@@ -19,7 +19,7 @@ import waves.site.VmRules;
  * @param isPresumed it is split only by members that had ended, and that only files say run again
  * @param absentees the first in each hall
  * @param halls those in which its members run, if they are several
- * @param seenHalls those of them in which more than files say so
+ * @param seenHalls those of them in which a host's present agent says so
  * @param reachedHalls those of them to which moves have taken a member ahead of the rest
  * @param claims those of host drains on any member, oldest first
  * @param emptiedHalls those of its halls that are all being emptied, while a drain wants a member

@@ -151,6 +151,11 @@ public record VmState(
     return seen() && !observed.getPresumed();
   }
 
+  /** The same, and its agent has not restarted since, as it would if the host had lost power. */
+  public boolean stillConfirmed() {
+    return confirmed() && !unwatched();
+  }
+
   /** Whether it runs in one of the evacuation's two halls. */
   public boolean inPlay() {
     return present() && inEitherHall;
