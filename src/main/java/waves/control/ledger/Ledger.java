@@ -378,8 +378,8 @@ public final class Ledger {
   }
 
   /**
-   * Whether their hosts' present agents have listed members in both halls. Only files put one on a host that was
-   * declared off and has had no agent since.
+   * Whether their hosts' present agents have listed members in both halls. Only files put one on a
+   * host that was declared off and has had no agent since.
    */
   boolean isSeenSplit(String group) {
     return fleet.isSplit(group)

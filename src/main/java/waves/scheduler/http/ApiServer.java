@@ -77,7 +77,7 @@ public final class ApiServer implements AutoCloseable {
     page = new WebPage(cluster, () -> backend.log().members());
     forwarder = new Transport(cluster, credentials, FORWARD_PATIENCE);
     try {
-      javalin = Javalin.start(config -> configure(config, listen));
+      javalin = JavalinInternals.start(config -> configure(config, listen));
     } catch (JavalinException e) {
       forwarder.close();
       throw new IOException("cannot listen on " + listen + ": " + e.getMessage(), e);

@@ -34,9 +34,8 @@ class RecoveryIT {
       long raised = term.incrementAndGet();
 
       await()
-          .until(
-              () ->
-                  cluster.journal(follower).failure.isDone() || raft.stored().getTerm() >= raised);
+          .until(() ->
+              cluster.journal(follower).failure.isDone() || raft.stored().getTerm() >= raised);
       assertThat(cluster.journal(follower).failure).isNotDone();
       cluster.write(5);
       cluster.awaitAgreement();
