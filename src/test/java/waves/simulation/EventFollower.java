@@ -1,4 +1,7 @@
 package waves.simulation;
+import java.util.Objects;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.DrainStatus;
 
 import static java.util.Objects.requireNonNull;
 
@@ -149,10 +152,17 @@ final class EventFollower {
     return new TreeSet<>(snapshot.vms(VmStatus.State.BLOCKED).stream().map(VmStatus::vm).toList());
   }
 
+  /** Those of the evacuation's hall, and of each hall that a drain empties whole. */
   private static Set<String> safeRacks(StatusSnapshot snapshot) {
-    String hall = snapshot.status().fromHall();
-    return new TreeSet<>(
-        snapshot.status().racks().safe().stream().map(rack -> hall + "/" + rack).toList());
+    Set<String> halls = new TreeSet<>(Set.of(snapshot.status().fromHall()));
+    snapshot.status().drains().stream().map(DrainStatus::hall).filter(Objects::nonNull).forEach(halls::add);
+    Set<String> racks = new TreeSet<>();
+    for (String hall : halls) {
+      snapshot.racks(hall).stream()
+          .filter(rack -> rack.state() == HostStatus.State.EMPTY)
+          .forEach(rack -> racks.add(hall + "/" + rack.rack()));
+    }
+    return racks;
   }
 
   private StatusSnapshot statusOnceAnnounced() {

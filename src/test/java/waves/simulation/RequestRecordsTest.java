@@ -1,4 +1,7 @@
 package waves.simulation;
+import static java.util.Objects.requireNonNull;
+import waves.scheduler.api.Verdict;
+import waves.control.proto.EventRecord;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +67,88 @@ class RequestRecordsTest {
         .findAny()
         .orElseThrow()
         .value();
+  }
+
+  private List<String> rackEvents(EventRecord.Kind kind) {
+    return requireNonNull(drill.ledger().events().after(0, Integer.MAX_VALUE)).stream()
+        .filter(event -> event.getKind() == kind && event.getHall().equals("b"))
+        .map(EventRecord::getRack)
+        .toList();
+  }
+
+  private Verdict verdict() {
+    return drill.lookAtRacks().status().verdict();
+  }
+
+  /** The site's evacuation is of hall a, whose racks have the same names as those of hall b. */
+  @Test
+  void aDrainedHallsRacksAreAnnouncedAsSafeUntilTheirHostsAreGivenBack() throws IOException {
+    World world = Drill.hall(2, vm -> vm.on(vm.host().replace('a', 'b')));
+    survey(world);
+    var follower = new EventFollower(drill.simulation);
+    give("set_paused: true");
+    give("drain { hall: 'b' to_halls: 'a' }");
+    assertThat(rackEvents(EventRecord.Kind.RACK_SAFE)).containsExactly("r2");
+
+    give("set_paused: false");
+    assertThat(rackEvents(EventRecord.Kind.RACK_SAFE)).containsExactlyInAnyOrder("r0", "r1", "r2");
+    give("steer_drain { done: 'b1' }");
+    assertThat(rackEvents(EventRecord.Kind.RACK_UNSAFE)).containsExactly("r1");
+    assertThat(follower.errors()).isEmpty();
+
+    give("steer_drain { name: 'b' end: true }");
+    assertThat(rackEvents(EventRecord.Kind.RACK_UNSAFE)).containsExactly("r1", "r0", "r2");
+  }
+
+  @Test
+  void aDrainWaitsForItsStartThroughAFailoverAndItsDeadlineCountsFromThere() throws IOException {
+    survey(Drill.hall(2));
+    long startMs = Scene.EPOCH_MS + 100_000;
+    String ask = "drain { hall: 'a' to_halls: 'b' within_s: 60 start_epoch_ms: %d }";
+    assertThat(give(ask.formatted(startMs)).getMessage()).contains("it starts at");
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 1).pass(10);
+    give(ask.formatted(startMs + 5_000));
+    var later = TextFormat.parse(ask.formatted(startMs + 600_000), Command.class).toBuilder();
+    assertThat(drill.ask(later).getMessage()).contains("does not change its start");
+    assertThat(drain("a"))
+        .returns(DrainStatus.State.SCHEDULED, DrainStatus::state)
+        .returns(null, DrainStatus::firstMoveEpochMs)
+        .returns(startMs + 60_000, DrainStatus::deadlineEpochMs);
+    assertThat(verdict().headline()).isEqualTo("Drain scheduled");
+
+    drill.pass(70);
+
+    assertThat(drain("a"))
+        .returns(DrainStatus.State.DONE, DrainStatus::state)
+        .returns(false, DrainStatus::late);
+    assertThat(drain("a").firstMoveEpochMs()).isBetween(startMs, startMs + 5_000);
+    assertThat(verdict().headline()).isEqualTo("Drained");
+  }
+
+  @Test
+  void aResumeStartsAScheduledDrainAtOnceAndItsStartLiftsNoOtherPause() throws IOException {
+    survey(Drill.hall(2));
+    long startMs = Scene.EPOCH_MS + 150_000;
+    give("drain { hosts: 'a0' to_halls: 'b' start_epoch_ms: %d }".formatted(startMs));
+    give("drain { hosts: 'a1' to_halls: 'b' start_epoch_ms: %d }".formatted(startMs));
+    give("steer_drain { name: 'a0' resume: true }");
+    assertThat(drain("a0").state()).isEqualTo(DrainStatus.State.DONE);
+
+    give("steer_drain { name: 'a1' pause: 'wait' }");
+    drill.pass(100);
+    assertThat(drain("a1"))
+        .returns(DrainStatus.State.PAUSED, DrainStatus::state)
+        .returns("wait", DrainStatus::reason);
+  }
+
+  @Test
+  void aDrainedHallsReportHasTheLinksUseAndALateOneGetsThatVerdict() throws IOException {
+    survey(Drill.hall(8));
+    give("drain { hall: 'a' to_halls: 'b' within_s: 1 }");
+    drill.pass(60);
+
+    assertThat(report("a").links()).isNotEmpty().allMatch(link -> !link.steps().isEmpty());
+    assertThat(verdict().headline()).isEqualTo("Drained late");
   }
 
   /** Two hosts with a VM of 4 GiB each. The drain has emptied the first onto the second. */

@@ -1,4 +1,5 @@
 package waves.cli.drain;
+import waves.cli.common.When;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -48,7 +49,10 @@ final class DrainCommand extends SteeringCommand {
   @Option(names = "--name", paramLabel = "NAME", description = "Default: that of what it empties.")
   String name = "";
 
-  @Option(names = "--within", paramLabel = "TIME", description = "Its deadline, such as 20m.")
+  @Option(names = "--start", paramLabel = "WHEN", description = "When to begin: " + When.FORMS)
+  @Nullable String start;
+
+  @Option(names = "--within", paramLabel = "TIME", description = "Its deadline from its start, such as 20m.")
   @Nullable String within;
 
   @Option(names = "--priority", paramLabel = "P", description = "Higher goes first. Default: 0.")
@@ -226,6 +230,7 @@ final class DrainCommand extends SteeringCommand {
     AskDrain.Builder drain =
         scope()
             .addAllToHalls(to)
+            .setStartEpochMs(start == null ? 0 : When.epochMs(start))
             .setWithinS(within == null ? 0 : Times.seconds(within))
             .setRunner(program == null ? "" : WhenEmpty.runner())
             .setPriority(priority)

@@ -147,7 +147,7 @@ final class WhenEmpty implements AutoCloseable {
             .findAny()
             .orElseThrow(this::lost);
     boolean busy = !started.isEmpty();
-    boolean paused = drain.state() == State.PAUSED;
+    boolean paused = drain.state() == State.PAUSED || drain.state() == State.SCHEDULED;
     Set<String> own = Set.copyOf(started.keySet());
     for (var run : over.entrySet()) {
       if (report(drain, run.getKey(), run.getValue().process().exitValue())) {

@@ -81,7 +81,7 @@ public final class Archive {
     Snapshot.Builder kept =
         whole.toBuilder()
             .clearPast()
-            .clearDiskTable()
+            .clearDiskTable().clearDrainUsage()
             .clearRetiredIds()
             .clearEvents()
             .clearActions();

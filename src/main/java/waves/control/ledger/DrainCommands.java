@@ -35,6 +35,7 @@ import waves.site.Site;
 /** Applies the commands that open and steer the drains of hosts. */
 record DrainCommands(Ledger ledger, long epochMs) {
   private static final int MOST_OPEN = 1_000;
+  private static final long SAME_START_MS = 60_000;
 
   Reply.Builder ask(AskDrain given) throws Refusal {
     Request known = drains().find(HostDrains.nameOf(given));
@@ -48,7 +49,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
                 .build()
             : completed(given);
     if (known != null && repeats) {
-      put(repeated(known, asked), "");
+      requireSameStart(known, asked.getStartEpochMs());
+      put(repeated(known, asked.toBuilder().clearStartEpochMs().build()), "");
       return reply(asked.getName(), "was asked for already");
     } else if (drains().open().size() >= MOST_OPEN) {
       throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
@@ -68,13 +70,27 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .getClockBuilder()
         .setAskedEpochMs(epochMs)
         .setWindowsFromEpochMs(nightMs != 0 ? nightMs : epochMs);
+    boolean waits = asked.getStartEpochMs() > epochMs;
+    if (waits) {
+      drain.getClockBuilder().setStartEpochMs(asked.getStartEpochMs());
+      String start = "it starts at " + Details.time(asked.getStartEpochMs());
+      DrainPauses.add(drain, DrainPauses.by(DrainPause.Owner.START, start));
+    }
+    if (HostDrains.isEmptyingAHall(drain.build()) && drains().wholeHalls().isEmpty()) {
+      ledger.history().drainUsage().clear();
+    }
     put(drain, "asked for");
+    if (waits) {
+      new EventRecords(ledger, epochMs)
+          .ofDrain(Kind.DRAIN, asked.getName(), "", "paused: " + drain.getPaused());
+    }
     if (drain.getSubject().getWholeHall()) {
       ledger.reopenSwapped(asked.getHall(), asked.getToHallsList());
     }
     List<String> halls = drains().halls(drain, fleet.host(hosts.getFirst()).hall());
     Reply.Builder reply =
         reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
+    Commands.addNote(reply, drain.getPaused());
     var further = new FurtherHalls(fleet);
     if (halls.stream().allMatch(further::has)) {
       further.endFetches(fleet.withMatesOn(hosts));
@@ -90,6 +106,27 @@ record DrainCommands(Ledger ledger, long epochMs) {
                       .formatted(vm.askedHall(), vm.name())));
     }
     return reply;
+  }
+
+  /** A repeat may name the start again, even as a delay, which has come to a slightly later time. */
+  private void requireSameStart(Request known, long startEpochMs) throws Refusal {
+    if (startEpochMs != 0
+        && Math.abs(Math.max(startEpochMs, epochMs) - Math.max(HostDrains.beginsEpochMs(known), epochMs))
+            > SAME_START_MS) {
+      throw new Refusal(
+          "drain %s is open, and a repeat does not change its start; start it now with `%s`, or end it and ask again"
+              .formatted(known.getName(), Shell.option("waves drain --resume", known.getName())));
+    }
+  }
+
+  /** Lets the drains go whose start has come, and says whether there were any. */
+  boolean startScheduled() {
+    List<Request> due = drains().dueToStart(epochMs);
+    for (Request drain : due) {
+      Request.Builder next = DrainPauses.lift(drain.toBuilder(), DrainPause.Owner.START, "");
+      put(next, next.getPaused().isEmpty() ? "resumed" : "paused: " + next.getPaused());
+    }
+    return !due.isEmpty();
   }
 
   /** A restored log may lack the run of a program on a host whose turn, by it, has yet to come. */

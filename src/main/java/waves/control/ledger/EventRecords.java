@@ -1,4 +1,5 @@
 package waves.control.ledger;
+import waves.control.ledger.inventory.HallRack;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
@@ -132,8 +133,6 @@ public record EventRecords(Ledger ledger, long epochMs) {
   void ofFindings(Findings findings) {
     var racks = new SafeRacks(ledger);
     for (EventRecord found : findings.getEventsList()) {
-      String rack = found.getRack();
-      boolean here = found.getHall().equals(ledger.fleet().files().fromHall());
       switch (found.getKind()) {
         case BLOCKED -> {
           String vm = found.getVm();
@@ -146,7 +145,8 @@ public record EventRecords(Ledger ledger, long epochMs) {
         case UNBLOCKED -> unblock(found.getVm());
         case RACK_SAFE, RACK_UNSAFE -> {
           boolean safe = found.getKind() == Kind.RACK_SAFE;
-          boolean news = here && safe != ledger.events().safeRacks().contains(rack);
+          HallRack rack = HallRack.of(found);
+          boolean news = safe != ledger.events().isSafe(rack);
           if (news && (!safe || racks.objectionInLog(rack) == null)) {
             add(found.toBuilder());
           }
@@ -168,10 +168,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
     var racks = new SafeRacks(ledger);
     for (EventRecord event : standing) {
       if (event.getKind() == Kind.RACK_SAFE) {
-        String why =
-            event.getHall().equals(ledger.fleet().files().fromHall())
-                ? racks.objectionInLog(event.getRack())
-                : event.getHall() + " is no longer being emptied";
+        String why = racks.objectionInLog(HallRack.of(event));
         if (why != null) {
           add(event.toBuilder().setKind(Kind.RACK_UNSAFE).setReason(why));
         }
@@ -221,7 +218,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
   private boolean entersSafeRack(EventRecord.Builder event) {
     return (event.getKind() == Kind.FOUND || event.getKind() == Kind.LISTED)
         && ledger.fleet().findHost(event.getHost()) instanceof Host host
-        && ledger.events().safeRacks().contains(host.rack());
+        && ledger.events().isSafe(HallRack.of(host));
   }
 
   private void add(EventRecord.Builder event) {

@@ -1,4 +1,6 @@
 package waves.control.ledger;
+import com.google.common.collect.Sets;
+import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Objects.requireNonNull;
 import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
@@ -127,6 +129,20 @@ public final class Fleet {
   /** The hosts of the hall that is being emptied, by rack. */
   public ListMultimap<String, Host> racksToEmpty() {
     return files().racksToEmpty();
+  }
+
+  /** Whether the evacuation or a drain empties all of the hall, so that its racks can be safe. */
+  public boolean isToPowerOff(String hall) {
+    return hall.equals(files().fromHall()) || hostDrains.wholeHalls().contains(hall);
+  }
+
+  /** The racks of all such halls. */
+  public List<HallRack> racksToPowerOff() {
+    return Sets.union(Set.of(files().fromHall()), hostDrains.wholeHalls()).stream()
+        .flatMap(hall -> files().hostsOf(hall).stream())
+        .map(HallRack::of)
+        .distinct()
+        .toList();
   }
 
   /** Whether a host that the files lack was last in the hall being emptied, or was never listed. */

@@ -82,6 +82,10 @@ final class Rules {
     var copies = new TransferRecords(ledger, epochMs);
     var booked = new BookingRecords(ledger, epochMs);
     presences.expire();
+    if (new DrainCommands(ledger, epochMs).startScheduled()) {
+      ledger.followDrains();
+      moves.abortUnwanted("a drain has started");
+    }
     Reply reply = null;
     switch (entry.getBodyCase()) {
       case COMMAND -> reply = new Commands(ledger, moves, hosts, epochMs).apply(entry, intake);
@@ -104,7 +108,7 @@ final class Rules {
       case RETREAT -> moves.retreat(entry.getRetreat(), entry.getWaysBackList());
       case ADVANCE -> moves.advance(entry.getAdvance());
       case CLOUD -> new CloudRecords(ledger, moves, presences).apply(entry.getCloud());
-      case USAGE -> ledger.history().add(entry.getUsage());
+      case USAGE -> ledger.history().add(entry.getUsage(), !fleet.hostDrains().wholeHalls().isEmpty());
       case FINDINGS -> {
         told.ofFindings(entry.getFindings());
         new DrainCommands(ledger, epochMs).noteEmptied(entry.getFindings().getEmptiedList());

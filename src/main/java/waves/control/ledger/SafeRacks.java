@@ -1,4 +1,5 @@
 package waves.control.ledger;
+import waves.control.ledger.inventory.HallRack;
 
 import java.util.List;
 import java.util.function.Function;
@@ -11,7 +12,7 @@ import waves.control.proto.AgentState;
 import waves.site.Host;
 
 /**
- * Applies {@link PowerOff} to whole racks of the hall that is being emptied, as the ledger is at
+ * Applies {@link PowerOff} to whole racks of the halls that are being emptied, as the ledger is at
  * one moment.
  */
 public final class SafeRacks {
@@ -38,8 +39,12 @@ public final class SafeRacks {
    * The verdict on a host that keeps the rack from being safe, or null. A known reason outranks an
    * unknown host.
    */
-  public @Nullable Verdict objection(String rack, Function<Host, Verdict> verdicts) {
-    List<Host> hosts = ledger.fleet().racksToEmpty().get(rack);
+  public @Nullable Verdict objection(HallRack rack, Function<Host, Verdict> verdicts) {
+    Fleet fleet = ledger.fleet();
+    if (!fleet.isToPowerOff(rack.hall())) {
+      return new Verdict(State.RESERVED, rack.hall() + " is no longer being emptied");
+    }
+    List<Host> hosts = fleet.files().hostsOf(rack);
     Verdict unknown =
         hosts.isEmpty() ? new Verdict(State.UNKNOWN, "the inventory no longer has it") : null;
     for (Host host : hosts) {
@@ -48,13 +53,16 @@ public final class SafeRacks {
         unknown = verdict;
       } else if (verdict.reason() != null) {
         return verdict;
+      } else if (!rack.hall().equals(rule.hall()) && !fleet.hostDrains().hasOutWithHall(host)) {
+        // Only the drain keeps guests off the hosts of its hall.
+        return new Verdict(State.RESERVED, host.name() + " was given back, and takes guests");
       }
     }
     return unknown;
   }
 
   /** Why the rack is not safe whatever its agents may say, or null. */
-  @Nullable String objectionInLog(String rack) {
+  @Nullable String objectionInLog(HallRack rack) {
     Verdict verdict = objection(rack, host -> judge(host, atBest(ledger.agent(host.name()))));
     return verdict == null ? null : verdict.reason();
   }

@@ -65,6 +65,7 @@ public final class Snapshots {
             .addAllActions(ledger.history().actions())
             .addAllRetiredIds(ledger.history().retired().save())
             .addAllUsage(ledger.history().usageToSave())
+            .addAllDrainUsage(ledger.history().drainUsage().points())
             .addAllPast(ledger.archive().records())
             .setEvents(ledger.events().save())
             .setEra(ledger.era())
@@ -96,7 +97,7 @@ public final class Snapshots {
   public static Snapshot forPlanning(Snapshot whole) {
     Snapshot.Builder part =
         whole.toBuilder().clearPast().clearEvents().clearActions().clearUsage().clearEra();
-    part.clearRetiredIds()
+    part.clearRetiredIds().clearDrainUsage()
         .clearHostKeys()
         .getRequestedBuilder()
         .getSettingsBuilder()
@@ -130,7 +131,8 @@ public final class Snapshots {
     in.getAllowancesList().forEach(ledger.attempts()::allow);
     in.getActionsList().forEach(ledger.history()::add);
     ledger.history().retired().restore(in.getRetiredIdsList());
-    in.getUsageList().forEach(ledger.history()::add);
+    in.getUsageList().forEach(point -> ledger.history().add(point, false));
+    in.getDrainUsageList().forEach(ledger.history().drainUsage()::add);
     ledger.events().restore(in.getEvents());
     ledger.setEra(in.getEra());
     in.getHostKeysMap().forEach(ledger.hostKeys()::shown);

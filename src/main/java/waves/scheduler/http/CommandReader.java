@@ -131,6 +131,7 @@ final class CommandReader {
   }
 
   private static void check(AskDrain drain) {
+    checkTime(drain.getStartEpochMs());
     if (drain.getPriority() < 0 || drain.getAtOnce() < 0) {
       throw new BadInput(
           "A drain's priority and its hosts at once must be from 0 to 2,147,483,647.");

@@ -1,4 +1,5 @@
 package waves.scheduler.view;
+import waves.control.ledger.rows.DrainPauses;
 
 import static java.util.Objects.requireNonNull;
 
@@ -78,6 +79,9 @@ final class DrainRows {
     if (drain.getEndedEpochMs() != 0) {
       state = State.ENDED;
       reason = givenUp(drain);
+    } else if (drain.getPausesCount() == 1 && DrainPauses.awaitsStart(drain)) {
+      state = State.SCHEDULED;
+      reason = drain.getPaused();
     } else if (!drain.getPaused().isEmpty() || (rows.controls().paused() && hasWork)) {
       state = State.PAUSED;
       reason = drain.getPaused().isEmpty() ? DrainStatus.ALL_PAUSED : drain.getPaused();
@@ -257,7 +261,7 @@ final class DrainRows {
     }
     int begun = Math.max(1, drain.getBackCount() + drain.getOutCount());
     return emptyMs
-        + (emptyMs - drain.getClock().getAskedEpochMs()) * drain.getWaitingCount() / begun;
+        + Math.max(0, emptyMs - HostDrains.beginsEpochMs(drain)) * drain.getWaitingCount() / begun;
   }
 
   /** The moves that undo those of host drains, while any is left. */

@@ -1,4 +1,6 @@
 package waves.scheduler.view;
+import org.jspecify.annotations.Nullable;
+import waves.scheduler.api.DrainStatus;
 
 import java.util.List;
 import waves.report.Figures;
@@ -19,6 +21,7 @@ import waves.scheduler.api.Verdict.Outcome;
  * @param stopsUnheard some of those may run, since their hosts do not answer
  * @param held how many VMs wait for a person
  * @param draining a drain of hosts has work left
+ * @param hallDrain the latest open drain of a whole hall. It gives the headline if no evacuation does
  */
 record Judge(
     State state,
@@ -31,6 +34,7 @@ record Judge(
     int held,
     List<Caveat> caveats,
     boolean draining,
+    @Nullable DrainStatus hallDrain,
     boolean preparing) {
   private record Headline(Tone tone, String words) {}
 
@@ -74,6 +78,9 @@ record Judge(
   }
 
   private Headline progress() {
+    if (state == State.IDLE && !late && hallDrain != null) {
+      return ofHall(hallDrain);
+    }
     return switch (state) {
       case NO_INVENTORY -> new Headline(Tone.PLAIN, "No inventory");
       case IDLE ->
@@ -85,6 +92,42 @@ record Judge(
       case MOVING -> moving();
       case DONE, UNRECOGNIZED -> new Headline(Tone.WARNING, "Checking");
     };
+  }
+
+  /** Weighs a drain of a hall as an evacuation is weighed. */
+  private Headline ofHall(DrainStatus drain) {
+    String risk = drain.late() ? "; deadline at risk" : "";
+    return switch (drain.state()) {
+      case SCHEDULED -> new Headline(drain.late() ? Tone.ALARM : Tone.PLAIN, "Drain scheduled" + risk);
+      case PAUSED -> new Headline(drain.late() ? Tone.ALARM : Tone.WARNING, "Drain paused" + risk);
+      case BLOCKED -> new Headline(Tone.ALARM, "Drain blocked");
+      case DONE -> drained(drain);
+      case RUNNING, ENDED, UNRECOGNIZED -> stillDraining(drain);
+    };
+  }
+
+  private Headline drained(DrainStatus drain) {
+    if (drain.late()) {
+      return new Headline(Tone.ALARM, "Drained late");
+    } else if (drain.reason() != null) {
+      return new Headline(Tone.WARNING, "Drained in part");
+    } else if (draining) {
+      return new Headline(Tone.PLAIN, "Draining");
+    }
+    return caveats.stream().anyMatch(Caveat::doubt)
+        ? new Headline(Tone.WARNING, "Drained, not confirmed")
+        : new Headline(Tone.GOOD, "Drained");
+  }
+
+  private static Headline stillDraining(DrainStatus drain) {
+    if (drain.blocked() > 0) {
+      return new Headline(Tone.ALARM, "Draining; " + Figures.count(drain.blocked()) + " blocked");
+    } else if (drain.late()) {
+      return new Headline(Tone.ALARM, "Draining; behind the deadline");
+    }
+    return drain.deadlineEpochMs() != null && drain.forecastEpochMs() != null
+        ? new Headline(Tone.GOOD, "Draining; on time")
+        : new Headline(Tone.PLAIN, "Draining");
   }
 
   private Headline unlessLate(Tone tone, String words, String wordsIfLate) {

@@ -119,7 +119,7 @@ public final class NightReport {
         List.of(),
         StatusNotices.of(drain),
         drain.hall() == null ? List.of() : BurnDown.of(vms),
-        List.of(),
+        drain.hall() == null || night.usage().isEmpty() ? List.of() : links(),
         racks(racks, vms),
         drain.hall() == null
             ? List.of()
@@ -156,7 +156,7 @@ public final class NightReport {
 
   private Report.Drain line(DrainStatus drain) {
     Tone calm =
-        drain.late() || drain.reason() != null
+        drain.late() || (drain.reason() != null && drain.state() != DrainStatus.State.SCHEDULED)
             ? Tone.WARNING
             : drain.state() == DrainStatus.State.DONE ? Tone.GOOD : Tone.PLAIN;
     return new Report.Drain(

@@ -117,7 +117,8 @@ public final class StatusReader {
             ledger.assumesMtu(),
             outlook,
             new ArrayList<>(ledger.history().actions()),
-            new ArrayList<>(ledger.history().usage())),
+            new ArrayList<>(ledger.history().usage()),
+            new ArrayList<>(ledger.history().drainUsage().points())),
         index);
   }
 

@@ -1,4 +1,5 @@
 package waves.scheduler.view;
+import java.util.function.LongPredicate;
 
 import static waves.scheduler.view.VmRows.orNull;
 
@@ -75,7 +76,8 @@ public final class StatusSnapshot {
       boolean assumesMtu,
       Outlook outlook,
       List<waves.control.proto.Action> actions,
-      List<Usage> usage) {
+      List<Usage> usage,
+      List<Usage> drainUsage) {
     /** Whether the evacuation is a return to which no {@code evacuate} has added hosts. */
     boolean isOnlyAReturn() {
       return isReturning && !emptying.getWholeHall() && emptying.getHostsCount() == 0;
@@ -129,11 +131,15 @@ public final class StatusSnapshot {
             .orElseThrow(() ->
                 new BadInput(
                     "There is no drain of hosts named %s. See: waves drains".formatted(name)));
-    List<Action> since =
-        actions().stream()
-            .filter(one ->
-                one.epochMs() >= drain.getClock().getAskedEpochMs()
-                    && (drain.getEndedEpochMs() == 0 || one.epochMs() <= drain.getEndedEpochMs()))
+    LongPredicate whileOpen =
+        epochMs ->
+            epochMs >= drain.getClock().getAskedEpochMs()
+                && (drain.getEndedEpochMs() == 0 || epochMs <= drain.getEndedEpochMs());
+    List<Action> since = actions().stream().filter(one -> whileOpen.test(one.epochMs())).toList();
+    List<Night.Point> usage =
+        facts.drainUsage().stream()
+            .filter(point -> whileOpen.test(point.getEpochMs()))
+            .map(ApiRecords::point)
             .toList();
     return NightReport.ofDrain(
         drainRows.get().row(drain),
@@ -144,7 +150,7 @@ public final class StatusSnapshot {
             status(),
             List.of(),
             List.of(),
-            List.of(),
+            usage,
             since,
             false,
             List.of(),
@@ -330,6 +336,10 @@ public final class StatusSnapshot {
                 .anyMatch(drain ->
                     drain.state() != DrainStatus.State.DONE
                         && drain.state() != DrainStatus.State.ENDED),
+            drains.reversed().stream()
+                .filter(drain -> drain.hall() != null && drain.state() != DrainStatus.State.ENDED)
+                .findFirst()
+                .orElse(null),
             disks.preparingSinceEpochMs() != null);
     return new Status(
         state,

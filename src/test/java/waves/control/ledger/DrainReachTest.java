@@ -1,4 +1,5 @@
 package waves.control.ledger;
+import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,7 +40,7 @@ class DrainReachTest {
   }
 
   private @Nullable String objection() {
-    return new SafeRacks(log.ledger).objectionInLog("last");
+    return new SafeRacks(log.ledger).objectionInLog(new HallRack(log.ledger.fleet().files().fromHall(), "last"));
   }
 
   private Request drain() {

@@ -306,6 +306,9 @@ public final class RandomEntries {
                 .setAtOnce(random.nextInt(3))
                 .setPriority(random.nextInt(2));
         String host = any(HOSTS);
+        if (host.endsWith("2") && drain.getPriority() == 1) {
+          drain.setStartEpochMs(epochMs + 30_000);
+        }
         if (oneIn(3)) {
           drain.setHall(host.substring(0, 1)).addAllRacks(oneIn(2) ? List.of() : List.of("rack0"));
         } else {

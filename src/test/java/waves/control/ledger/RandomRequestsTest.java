@@ -1,4 +1,5 @@
 package waves.control.ledger;
+import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -115,7 +116,7 @@ class RandomRequestsTest {
       Fleet fleet = ledger.fleet();
       var rule = new SafeRacks(ledger);
       for (Host host : fleet.racksToEmpty().values()) {
-        if (rule.objectionInLog(host.rack()) == null) {
+        if (rule.objectionInLog(HallRack.of(host)) == null) {
           hosts.put(host.name(), host);
           racks.add(host.rackKey());
         }

@@ -1,4 +1,5 @@
 package waves.control.leader.poweroff;
+import waves.control.ledger.inventory.HallRack;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
@@ -55,11 +56,11 @@ public final class Announcer {
   private final AgentRegistry registry;
   private final RackCheck check;
   private final double electedAtS;
-  private final Set<String> racksToJudge = new TreeSet<>();
+  private final Set<HallRack> racksToJudge = new TreeSet<>();
   private final Map<String, Double> unblockedSinceS = new HashMap<>();
 
   /** By rack that seems safe, the request for the listings that are to bear that out. */
-  private final Map<String, Request> requests = new HashMap<>();
+  private final Map<HallRack, Request> requests = new HashMap<>();
 
   private Map<String, Evidence> judgedEvidence = Map.of();
   private @Nullable Request latest;
@@ -89,7 +90,7 @@ public final class Announcer {
     findBlocks(findings, blocked(dispatcher, nowS), nowS);
     dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
     // The ledger learns the time only from an entry, and an idle cluster writes none.
-    if (findings.getEventsCount() > 0 || ledger.fleet().hasSpentWait(epochMs)) {
+    if (findings.getEventsCount() > 0 || ledger.fleet().hasSpentWait(epochMs) || !ledger.fleet().hostDrains().dueToStart(epochMs).isEmpty()) {
       submitted = true;
       outbox.submit(Entry.newBuilder().setFindings(findings), (_, _) -> submitted = false);
     }
@@ -101,10 +102,9 @@ public final class Announcer {
 
   private void findRacks(Findings.Builder findings, double nowS) {
     Fleet fleet = ledger.fleet();
-    String hall = fleet.site().evacuation().from();
     if (nowS >= probeAtS) {
       probeAtS = nowS + PROBE_EVERY_S;
-      check.probe(fleet.racksToEmpty().keySet());
+      check.probe();
     }
     Witnesses witnesses = check.witnesses(RackCheck.ANY_LISTING);
     Map<Long, Witnesses> rounds = new HashMap<>();
@@ -116,43 +116,43 @@ public final class Announcer {
       judgedEvidence = evidence;
       judgedRevision = ledger.revision();
       judgedInbound = racks.inbound();
-      racksToJudge.addAll(fleet.racksToEmpty().keySet());
+      racksToJudge.addAll(fleet.racksToPowerOff());
     }
     for (String name : registry.takeChangedForRacks()) {
-      if (fleet.findHost(name) instanceof Host host && host.hall().equals(hall)) {
-        racksToJudge.add(host.rack());
+      if (fleet.findHost(name) instanceof Host host && fleet.isToPowerOff(host.hall())) {
+        racksToJudge.add(HallRack.of(host));
       }
     }
     // A rack is judged until the ledger agrees, since it may refuse what is found here.
     for (var left = racksToJudge.iterator(); left.hasNext() && !isFull(findings); ) {
-      String rack = left.next();
+      HallRack rack = left.next();
       PowerOff.Verdict objection = racks.objection(rack, witnesses::forRack);
-      if ((objection == null) == ledger.events().safeRacks().contains(rack)) {
+      if ((objection == null) == ledger.events().isSafe(rack)) {
         left.remove();
       } else if (objection == null) {
         if (isBorneOut(rack, rounds, nowS)) {
           findings
               .addEventsBuilder()
               .setKind(Kind.RACK_SAFE)
-              .setHall(hall)
-              .setRack(rack)
+              .setHall(rack.hall())
+              .setRack(rack.rack())
               .setReason(caveat(rack));
         }
       } else if (objection.state() != PowerOff.State.UNKNOWN || nowS > electedAtS + PATIENCE_S) {
         findings
             .addEventsBuilder()
             .setKind(Kind.RACK_UNSAFE)
-            .setHall(hall)
-            .setRack(rack)
+            .setHall(rack.hall())
+            .setRack(rack.rack())
             .setReason(String.valueOf(objection.reason()));
       }
     }
   }
 
-  private String caveat(String rack) {
+  private String caveat(HallRack rack) {
     List<String> off = new ArrayList<>();
     List<String> shutOff = new ArrayList<>();
-    for (Host host : ledger.fleet().racksToEmpty().get(rack)) {
+    for (Host host : ledger.fleet().files().hostsOf(rack)) {
       String name = host.name();
       if (ledger.agent(name).getOff()) {
         off.add(name);
@@ -173,7 +173,7 @@ public final class Announcer {
   }
 
   /** Whether its hosts have just listed their guests. If not, they are asked to. */
-  private boolean isBorneOut(String rack, Map<Long, Witnesses> rounds, double nowS) {
+  private boolean isBorneOut(HallRack rack, Map<Long, Witnesses> rounds, double nowS) {
     Request request = requests.get(rack);
     if (request != null && nowS <= request.atS() + EVERY_S + check.patienceS(request.withUsers())) {
       Witnesses fresh = rounds.computeIfAbsent(request.number(), check::witnesses);

@@ -1,4 +1,5 @@
 package waves.control.leader.poweroff;
+import waves.control.ledger.inventory.HallRack;
 
 import static waves.site.Problems.quote;
 
@@ -85,7 +86,7 @@ public final class RackCheck {
     double endS = nowS + PATIENCE_S;
     if (ledger.hasInventory()) {
       List<String> hosts = new ArrayList<>();
-      ledger.fleet().racksToEmpty().keySet().forEach(rack -> hosts.addAll(hostsIfVacant(rack)));
+      ledger.fleet().racksToPowerOff().forEach(rack -> hosts.addAll(hostsIfVacant(rack)));
       hosts.addAll(drainedAndVacant());
       if (!hosts.isEmpty()) {
         hosts.addAll(outsiders(true));
@@ -120,23 +121,25 @@ public final class RackCheck {
   }
 
   /** Asks for one rack's listings, and waits for none. */
-  void ask(String rack, long number) {
+  void ask(HallRack rack, long number) {
     ask(hostsIfVacant(rack), number);
     ask(outsiders(false), number);
     var _ = probes.probe(hostsIfVacant(rack), number, _ -> {});
     var _ = probes.probe(outsiders(true), number, _ -> {});
   }
 
-  /** Dials those hosts of these racks that were declared off. */
-  void probe(Collection<String> racks) {
+  /** Dials the hosts that were declared off, and that may stand in a hall that is being emptied. */
+  void probe() {
+    Fleet fleet = ledger.fleet();
+    boolean anyHall = !fleet.racksToEmpty().isEmpty() || !fleet.hostDrains().wholeHalls().isEmpty();
     var _ =
         probes.probe(
             Collections2.filter(
                 ledger.controls().off(),
                 name ->
-                    ledger.fleet().findHost(name) instanceof Host host
-                        ? racks.contains(host.rack())
-                        : !racks.isEmpty()),
+                    fleet.findHost(name) instanceof Host host
+                        ? fleet.isToPowerOff(host.hall())
+                        : anyHall),
             registry.nextRequest(),
             _ -> {});
   }
@@ -241,7 +244,7 @@ public final class RackCheck {
   public boolean needsUsers() {
     return ledger.hasInventory()
         && (!drainedAndVacant().isEmpty()
-            || ledger.fleet().racksToEmpty().keySet().stream().anyMatch(this::isVacant))
+            || ledger.fleet().racksToPowerOff().stream().anyMatch(this::isVacant))
         && witnesses(ANY_LISTING).findsIdleStorage();
   }
 
@@ -311,17 +314,17 @@ public final class RackCheck {
             .formatted(quote(host), occupiedOutsiders.isEmpty() ? "has yet to list its" : "holds");
   }
 
-  /** Whether the log has no VM in this rack of the hall that is being emptied. */
-  boolean isVacant(String rack) {
+  /** Whether the log has no VM in this rack. */
+  boolean isVacant(HallRack rack) {
     Fleet fleet = ledger.fleet();
-    return fleet.racksToEmpty().get(rack).stream()
+    return fleet.files().hostsOf(rack).stream()
         .allMatch(host -> fleet.residents(host.name()).isEmpty());
   }
 
   /** None if the log has a VM in the rack, which no listing could then make safe. */
-  private List<String> hostsIfVacant(String rack) {
+  private List<String> hostsIfVacant(HallRack rack) {
     return isVacant(rack)
-        ? Lists.transform(ledger.fleet().racksToEmpty().get(rack), Host::name)
+        ? Lists.transform(ledger.fleet().files().hostsOf(rack), Host::name)
         : List.of();
   }
 

@@ -1,4 +1,5 @@
 package waves.control.leader.poweroff;
+import waves.control.ledger.inventory.HallRack;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
@@ -43,7 +44,7 @@ public final class Witnesses {
   private final long round;
   private final DiskDependents.Testimony disks;
   private final Function<Host, Finding> outsiders;
-  private final Map<String, Boolean> vacantRacks = new HashMap<>();
+  private final Map<HallRack, Boolean> vacantRacks = new HashMap<>();
 
   /** By host that could use any storage and has not been heard, that doubt. */
   private final Supplier<Map<String, Finding>> unheard;
@@ -123,7 +124,7 @@ public final class Witnesses {
     return Maps.toMap(
         Iterables.filter(fleet.site().stores(), store -> store.hall().equals(hall)),
         store ->
-            fleet.racksToEmpty().keySet().stream().allMatch(this::isVacant)
+            fleet.files().hostsOf(hall).stream().map(HallRack::of).allMatch(this::isVacant)
                 ? unlessUnheard(ofStore(store), _ -> false)
                 : ofStore(store));
   }
@@ -170,7 +171,7 @@ public final class Witnesses {
                             && drain.getEmptiedList().contains(other)));
   }
 
-  private boolean isVacant(String rack) {
+  private boolean isVacant(HallRack rack) {
     return vacantRacks.computeIfAbsent(rack, check::isVacant);
   }
 
@@ -229,9 +230,7 @@ public final class Witnesses {
     boolean vacant = ledger.fleet().residents(name).isEmpty();
     boolean drained = vacant && ledger.controls().emptied().contains(name);
     boolean inVacantRack =
-        vacant
-            && host.hall().equals(ledger.fleet().site().evacuation().from())
-            && isVacant(host.rack());
+        vacant && ledger.fleet().isToPowerOff(host.hall()) && isVacant(HallRack.of(host));
     Finding own = disks.ofHost(name);
     for (Store store : ledger.fleet().site().stores()) {
       own = disks.isServerOf(name, store) ? own.and(awaitedDisks(store)) : own;
@@ -247,6 +246,7 @@ public final class Witnesses {
       }
     }
     if (inVacantRack
+        && ledger.fleet().files().isBeingEmptied(name)
         && ledger.diskRules().exposedRacks().get(host.rack()) instanceof String store) {
       ofRack =
           ofRack.and(

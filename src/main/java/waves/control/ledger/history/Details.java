@@ -40,6 +40,7 @@ public final class Details {
     switch (command.getBodyCase()) {
       case SURVEY -> lasting.setSurvey(command.getSurvey().getDefaultInstanceForType());
       case EVACUATE -> lasting.getEvacuateBuilder().clearInventory().clearStartEpochMs();
+      case DRAIN -> lasting.getDrainBuilder().clearStartEpochMs();
       case SET_SCHEDULE -> lasting.getSetScheduleBuilder().clear();
       default -> {}
     }
@@ -135,6 +136,7 @@ public final class Details {
         + only(!asked.getName().isEmpty(), " --name " + asked.getName())
         + only(!asked.getHall().isEmpty(), " --hall " + asked.getHall())
         + each(" --to ", asked.getToHallsList())
+        + only(asked.getStartEpochMs() != 0, " --start " + time(asked.getStartEpochMs()))
         + only(asked.getWithinS() > 0, " --within " + number(asked.getWithinS()) + "s")
         + only(asked.getPriority() != 0, " --priority " + asked.getPriority())
         + only(asked.getAtOnce() != 0, " --at-once " + asked.getAtOnce())

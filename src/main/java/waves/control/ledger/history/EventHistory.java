@@ -1,4 +1,5 @@
 package waves.control.ledger.history;
+import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Comparator.reverseOrder;
 
@@ -110,9 +111,18 @@ public final class EventHistory {
     return blocks.keys();
   }
 
-  /** The racks that have been announced as safe and not withdrawn. */
-  public Set<String> safeRacks() {
-    return safeRacks.keys();
+  /** Whether the rack has been announced as safe, and that has not been withdrawn. */
+  public boolean isSafe(HallRack rack) {
+    return safeRacks.has(key(rack));
+  }
+
+  /** The names of all such racks, in any hall. */
+  public List<String> safeRacks() {
+    return safeRacks.values().stream().map(EventRecord::getRack).toList();
+  }
+
+  private static String key(HallRack rack) {
+    return rack.hall() + "\n" + rack.rack();
   }
 
   /** The events that announced those. */
@@ -135,8 +145,8 @@ public final class EventHistory {
     switch (event.getKind()) {
       case BLOCKED -> blocks.put(event.getVm(), event);
       case UNBLOCKED -> blocks.remove(event.getVm());
-      case RACK_SAFE -> safeRacks.put(event.getRack(), event);
-      case RACK_UNSAFE -> safeRacks.remove(event.getRack());
+      case RACK_SAFE -> safeRacks.put(key(HallRack.of(event)), event);
+      case RACK_UNSAFE -> safeRacks.remove(key(HallRack.of(event)));
       default -> {}
     }
   }

@@ -23,14 +23,12 @@ import waves.control.proto.Usage;
 public final class History {
   private static final int MOST_ACTIONS = 10_000;
   private static final int MOST_NAMES_IN_REPLIES = 100_000;
-  private static final int MOST_POINTS = 2_000;
 
   private final Table<String, Action> actions;
   private final RetiredIds retired;
 
-  /** By their places, from 0. */
-  private final Table<Long, Usage> usage;
-
+  private final UsageSeries usage;
+  private final UsageSeries drainUsage;
   private final Cell<Usage> latest;
 
   @NotLogged(INDEX)
@@ -41,9 +39,11 @@ public final class History {
         tables.logged(
             TableName.ACTIONS, new LinkedHashMap<>(), Codec.STRING, Codec.of(Action.parser()));
     retired = new RetiredIds(tables);
-    Codec<Usage> points = Codec.of(Usage.parser());
-    usage = tables.logged(TableName.USAGE, new HashMap<>(), Codec.LONG, points);
-    latest = tables.loggedCell(TableName.LATEST_USAGE, Usage.getDefaultInstance(), points);
+    usage = new UsageSeries(tables, TableName.USAGE);
+    drainUsage = new UsageSeries(tables, TableName.DRAIN_USAGE);
+    latest =
+        tables.loggedCell(
+            TableName.LATEST_USAGE, Usage.getDefaultInstance(), Codec.of(Usage.parser()));
     actions.indexedBy((old, next) -> namesInReplies += names(next) - names(old));
   }
 
@@ -54,17 +54,12 @@ public final class History {
 
   /** Oldest first, and sparser as the night grows long. */
   public List<Usage> usage() {
-    return new AbstractList<>() {
-      @Override
-      public Usage get(int place) {
-        return usage.get((long) place);
-      }
+    return usage.points();
+  }
 
-      @Override
-      public int size() {
-        return usage.size();
-      }
-    };
+  /** The same while drains emptied whole halls. */
+  public UsageSeries drainUsage() {
+    return drainUsage;
   }
 
   /** The last point that was logged, for the night or for host drains alone. */
@@ -115,38 +110,19 @@ public final class History {
     return action == null ? 0 : action.getReply().getContinuingCount();
   }
 
-  public void add(Usage point) {
+  /** {@code drainingAHall} if the point is part of such a drain's record too. */
+  public void add(Usage point, boolean drainingAHall) {
     latest.set(point);
     if (!point.getDrainsOnly()) {
-      usage.put((long) usage.size(), point);
+      usage.add(point);
     }
-    if (usage.size() > MOST_POINTS) {
-      thin();
+    if (drainingAHall) {
+      drainUsage.add(point);
     }
   }
 
   public void clearUsage() {
     latest.set(Usage.getDefaultInstance());
-    replaceUsage(List.of());
-  }
-
-  private void replaceUsage(List<Usage> points) {
-    for (int place = usage.size() - 1; place >= 0; place--) {
-      usage.put((long) place, place < points.size() ? points.get(place) : null);
-    }
-  }
-
-  /** Leaves at most half of the points, evenly spaced in time. */
-  private void thin() {
-    Usage last = usage().getLast();
-    long gapMs =
-        Math.abs(last.getEpochMs() - usage().getFirst().getEpochMs()) / (MOST_POINTS / 2) + 1;
-    List<Usage> kept = new ArrayList<>();
-    for (Usage point : usage()) {
-      if (kept.isEmpty() || point.getEpochMs() - kept.getLast().getEpochMs() >= gapMs) {
-        kept.add(point);
-      }
-    }
-    replaceUsage(kept);
+    usage.clear();
   }
 }

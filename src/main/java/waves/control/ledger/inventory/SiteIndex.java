@@ -25,6 +25,7 @@ public final class SiteIndex {
   private final Map<String, Vm> rows;
   private final ListMultimap<String, Host> racksToEmpty;
   private final ListMultimap<String, Host> halls;
+  private final ListMultimap<HallRack, Host> racks;
 
   public SiteIndex(Site site, long number) {
     this.number = number;
@@ -33,6 +34,7 @@ public final class SiteIndex {
     site.hosts().forEach(host -> hosts.put(host.name(), host));
     site.vms().forEach(vm -> rows.put(vm.name(), vm));
     halls = Multimaps.index(site.hosts(), Host::hall);
+    racks = Multimaps.index(site.hosts(), HallRack::of);
     racksToEmpty = Multimaps.index(halls.get(fromHall()), Host::rack);
   }
 
@@ -97,6 +99,10 @@ public final class SiteIndex {
 
   public List<Host> hostsOf(String hall) {
     return halls.get(hall);
+  }
+
+  public List<Host> hostsOf(HallRack rack) {
+    return racks.get(rack);
   }
 
   public boolean hasHostIn(String hall, String host) {

@@ -40,6 +40,11 @@ public final class DrainPauses {
         .orElseGet(() -> by(Owner.OPERATOR, why));
   }
 
+  /** Whether the drain's start is still to come. */
+  public static boolean awaitsStart(Request drain) {
+    return Iterables.any(drain.getPausesList(), pause -> pause.getOwner() == Owner.START);
+  }
+
   public static Request.Builder add(Request.Builder drain, DrainPause pause) {
     return summed(lift(drain, pause.getOwner(), pause.getHost()).addPauses(pause));
   }

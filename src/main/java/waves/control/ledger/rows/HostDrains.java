@@ -1,4 +1,7 @@
 package waves.control.ledger.rows;
+import java.util.Collections;
+import com.google.common.collect.TreeMultiset;
+import com.google.common.collect.Multiset;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
@@ -87,6 +90,13 @@ public final class HostDrains {
   @NotLogged(INDEX)
   private final Map<String, ProgramRun> runs = new TreeMap<>();
 
+  @NotLogged(INDEX)
+  private final Multiset<String> wholeHalls = TreeMultiset.create();
+
+  /** The ids of the open drains that wait for their start. */
+  @NotLogged(INDEX)
+  private final Set<Long> scheduled = new TreeSet<>();
+
   @NotLogged(LOCAL)
   private @Nullable String filling;
 
@@ -117,9 +127,21 @@ public final class HostDrains {
     return "return-" + drain;
   }
 
+  /** When its moves were to begin: at its start if it has one, or else when it was asked for. */
+  public static long beginsEpochMs(Request drain) {
+    return Math.max(drain.getClock().getAskedEpochMs(), drain.getClock().getStartEpochMs());
+  }
+
   public static long deadlineEpochMs(Request drain) {
     double withinS = drain.getClock().getWithinS();
-    return withinS == 0 ? 0 : drain.getClock().getAskedEpochMs() + Math.round(withinS * 1e3);
+    return withinS == 0 ? 0 : beginsEpochMs(drain) + Math.round(withinS * 1e3);
+  }
+
+  /** The drains that still wait for a start which has come by this time. */
+  public List<Request> dueToStart(long epochMs) {
+    return scheduled.isEmpty()
+        ? List.of()
+        : scheduled.stream().map(this::get).filter(one -> beginsEpochMs(one) <= epochMs).toList();
   }
 
   /** Oldest first, with the latest that have ended. */
@@ -245,6 +267,21 @@ public final class HostDrains {
     return subject.getWholeHall() && subject.getHall().equals(hall) && atOnce(drain) == 0;
   }
 
+  /** The halls that an open drain empties whole and at once. */
+  public Set<String> wholeHalls() {
+    return Collections.unmodifiableSet(wholeHalls.elementSet());
+  }
+
+  /** Whether a drain of its whole hall has the host out. */
+  public boolean hasOutWithHall(Host host) {
+    return havingOut(host.name()).stream().anyMatch(drain -> emptiesAll(drain, host.hall()));
+  }
+
+  /** Whether it is open, and takes all of its hall out at once. */
+  public static boolean isEmptyingAHall(Request drain) {
+    return drain.getEndedEpochMs() == 0 && emptiesAll(drain, drain.getSubject().getHall());
+  }
+
   /** The name of a drain that may send guests into the hall that is being emptied, if any may. */
   public @Nullable String filling(SiteIndex files) {
     if (!files.equals(fillingIn)) {
@@ -331,6 +368,14 @@ public final class HostDrains {
     }
     was.getRunsList().forEach(run -> runs.remove(run.getHost(), run));
     now.getRunsList().forEach(run -> runs.put(run.getHost(), run));
+    if (isEmptyingAHall(was)) {
+      wholeHalls.remove(was.getSubject().getHall());
+    }
+    if (isEmptyingAHall(now)) {
+      wholeHalls.add(now.getSubject().getHall());
+    }
+    scheduled.remove(was.getId());
+    FleetIndex.list(scheduled, now.getId(), now.getEndedEpochMs() == 0 && DrainPauses.awaitsStart(now));
     fillingIn = null;
   }
 
