@@ -5,7 +5,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 
 | question | read |
 | --- | --- |
-| What does the log hold? | [three tables](three-tables.md), [drains](drains.md), [standing requests](standing-requests.md), [one kind of request](one-request.md), [attempts](attempt-lifetime.md), [released formats](released-formats.md) |
+| What does the log hold? | [three tables](three-tables.md), [drains](drains.md), [standing requests](standing-requests.md), [one kind of request](one-request.md), [attempts](attempt-lifetime.md), [released formats](released-formats.md), [decided rows](decided-rows.md) |
 | How does it survive failures and restores? | [Raft](raft-log.md), [the restart rule](restart-rule.md), [eras](eras.md), [sick nodes](sick-nodes.md) |
 | Why does a guest never run twice? | [copies and their owners](own-copies.md), [the deputy](deputy.md), [custody under libvirt](libvirt-custody.md), [others' acts](others-acts.md), [paused guests](paused-guests.md), [suspicions](guest-leads.md) |
 | When is a rack safe? | [safe racks](safe-racks.md), [served disks](served-disks.md), [Ceph](ceph-clusters.md), [one verdict](one-verdict.md), [the evidence](evidence-for-safe.md), [its freshness](fresh-evidence.md), [a program's runs](program-runs.md) |
@@ -19,5 +19,5 @@ Each file tells of one decision: the problem, the options that were tried, their
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md), [importing](importing.md) |
 | Where does the time go? | [the table](where-the-time-goes.md), [the whole hall](whole-hall.md) |
 | How far does it scale? | [a region](region.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
-| How is the code laid out? | [packages](packages.md) |
+| How is the code laid out? | [packages](packages.md), [names](names.md) |
 | How is it checked? | [the simulator](simulator.md), [the lab](lab.md), [the audit](audit.md), [its excuses](excuses.md), [the outside check](outside-check.md) |

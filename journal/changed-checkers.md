@@ -206,3 +206,16 @@ These apply only to guests that were recorded as shut off, so no earlier trial i
 | `DurableCheck` | Status may call a shut-off VM unrequested from a `resolve --host-off` of its host until the cluster must have heard that host again. | The same read of a running guest is excused, since it died with its host. Found by `--cold 32`. |
 | `PlacementCheck` | A shut-off VM takes no memory, nor does one whose start the cluster need not have heard of. | A guest that a tenant boots has the same time. |
 | the trials' operator | `ForgottenBars` lifts or removes by hand the bars of an attempt that the log has forgotten. | It touches only attempts that waited for nothing but hosts that were declared off. It stands for the manual step of a known issue, and does not mend it. Without it, `--cold` 61, 101, 133, 174, 175, 202, 231 and 298 fail. |
+
+## Changed for decided rows
+
+An entry is now decided before it is submitted, so a test can no longer change or drop one on its way to the log.
+
+| check | now | as strict? |
+| --- | --- | --- |
+| `BrokenVariantsTest`, `SeedsFollowThePlanTest`, where they rewrite an entry | The decision is undone, and the rewritten entry is decided in its place. | The same promises must break. |
+| `BrokenVariantsTest`, where it skips the log | The leader is told that the entry has committed, and its decision is dropped. It used to be applied on the leader alone. | The same promises must break. |
+| `EventFollowerTest`, which loses an event | The decision is dropped with the entry. | The assertion is the same. |
+| `CommandCostTest` | It leaves out the second entry of a held command. | The assertion is the same. |
+| `SendersTest` | Its 2,674 revocations skip the fixture's comparisons, which had become too slow for them. | The last command, which must be refused, still has them. |
+| `EventFollower` | It compares the events with the safe racks of drained halls too. | Stricter. |

@@ -31,7 +31,18 @@ rules stayed and the records gained counts. The fixes below and `return --drain`
 - The evacuation's requests share one clock and one pause, which are in the settings, and one record. `schedule` sets them before any request exists.
 - A VM has two memberships at most, and they are named fields, not a list. Its part in the evacuation holds a cancel and a published move even when no request names it.
 - The rules that rank requests are as they were. The audit holds the product to them case by case, and no simpler order was tried.
-- A drained hall has racks, a report and a return, but no `RACK_SAFE` event, start time or record of the links, and `status` does not give it the evacuation's verdict.
+- A drained hall gives status its headline, but the verdict's outcome and the metric of safe racks stay the evacuation's, which scripts rely on.
+
+### A drained hall
+
+`drain --hall` lacked four things that `evacuate` has.
+
+| lack | now |
+| --- | --- |
+| `RACK_SAFE` events | The leader judges the racks of every hall that is being emptied whole, by one rule. A safe rack is keyed by hall and name, since halls may share names. That also made `waves racks` stricter for a drained hall: as for the evacuation's, a rack with storage now waits until every host that could use it has listed its guests. |
+| a start | It is a pause that the first entry after that time lifts. The planner's own start for a drain was not used, since a VM has one goal, and a scheduled drain would have held a VM that another request wants now. The price is that there is no forecast before the start. |
+| the links' record | A second series of the same points, kept while a hall is drained. |
+| a verdict | The headline and its colour, while no evacuation has been asked for. |
 
 ## Only a command creates or ends a request
 

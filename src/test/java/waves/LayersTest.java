@@ -28,7 +28,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.proto.Membership;
 import waves.control.proto.RequestedVm;
 import waves.control.replica.StoredLedger;
@@ -154,7 +154,7 @@ class LayersTest {
   }
 
   /**
-   * Every change of a row ends in {@link Table#put}, so this finds all the ledger's methods that
+   * Every change of a row ends in {@link RowTable#put}, so this finds all the ledger's methods that
    * can lead there, and then who calls them from outside. A change that went round the log would
    * make one scheduler differ from the others.
    */
@@ -164,7 +164,7 @@ class LayersTest {
     Set<JavaCodeUnit> writers = new HashSet<>();
     Queue<JavaCodeUnit> toFollow =
         new ArrayDeque<>(
-            List.of(PRODUCT.get(Table.class).getMethod("put", Object.class, Object.class)));
+            List.of(PRODUCT.get(RowTable.class).getMethod("put", Object.class, Object.class)));
     while (toFollow.poll() instanceof JavaCodeUnit writer) {
       for (JavaAccess<?> call : writer.getAccessesToSelf()) {
         JavaClass caller = call.getOriginOwner();

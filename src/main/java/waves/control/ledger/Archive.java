@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Action;
 import waves.control.proto.PastEvacuation;
@@ -27,7 +27,7 @@ public final class Archive {
   private final Ledger ledger;
 
   /** By number. */
-  private final Table<Long, PastEvacuation> records;
+  private final RowTable<Long, PastEvacuation> records;
 
   /** The ledger as it was before the entry at hand, if that entry may close an evacuation. */
   @NotLogged(LOCAL)
@@ -39,11 +39,11 @@ public final class Archive {
    */
   Archive(Tables tables, Ledger ledger) {
     this.ledger = ledger;
-    Codec<PastEvacuation> codec =
-        Codec.of(
+    RowCodec<PastEvacuation> codec =
+        RowCodec.of(
             record -> record.toBuilder().clearLedger().build().toByteString(),
             logged -> completed(PastEvacuation.parseFrom(logged), Snapshots.take(ledger)));
-    records = tables.logged(TableName.PAST_EVACUATIONS, new TreeMap<>(), Codec.LONG, codec);
+    records = tables.logged(TableName.PAST_EVACUATIONS, new TreeMap<>(), RowCodec.LONG, codec);
   }
 
   /** Oldest first. A copy, for any thread. */

@@ -15,10 +15,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Allowance;
 import waves.control.proto.Allowances;
@@ -28,11 +28,11 @@ import waves.control.proto.TableName;
 
 /** The attempts that a host has yet to settle, and their streams' allowances. */
 public final class Attempts {
-  private final Table<Long, Attempt> byId;
+  private final RowTable<Long, Attempt> byId;
   private final Cell<Long> lastId;
 
   /** By attempt, one for each link, in the order of the links' names. */
-  private final Table<Long, Allowances> allowances;
+  private final RowTable<Long, Allowances> allowances;
 
   @NotLogged(INDEX)
   private final SetMultimap<String, Long> byVm = MultimapBuilder.hashKeys().treeSetValues().build();
@@ -43,11 +43,11 @@ public final class Attempts {
 
   Attempts(Tables tables) {
     byId =
-        tables.logged(TableName.ATTEMPTS, new TreeMap<>(), Codec.LONG, Codec.of(Attempt.parser()));
-    lastId = tables.loggedCell(TableName.LAST_ATTEMPT_ID, 0L, Codec.LONG);
+        tables.logged(TableName.ATTEMPTS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Attempt.parser()));
+    lastId = tables.loggedCell(TableName.LAST_ATTEMPT_ID, 0L, RowCodec.LONG);
     allowances =
         tables.logged(
-            TableName.ALLOWANCES, new TreeMap<>(), Codec.LONG, Codec.of(Allowances.parser()));
+            TableName.ALLOWANCES, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Allowances.parser()));
     byId.indexedBy(this::follow);
   }
 

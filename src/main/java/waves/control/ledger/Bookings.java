@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Booking;
 import waves.control.proto.BookingTable;
@@ -25,7 +25,7 @@ import waves.site.Host;
 
 /** The bookings that are not settled. A VM has one at most. */
 public final class Bookings {
-  private final Table<Long, Booking> byId;
+  private final RowTable<Long, Booking> byId;
   private final Cell<Long> version;
 
   @NotLogged(INDEX)
@@ -37,8 +37,8 @@ public final class Bookings {
 
   Bookings(Tables tables) {
     byId =
-        tables.logged(TableName.BOOKINGS, new TreeMap<>(), Codec.LONG, Codec.of(Booking.parser()));
-    version = tables.loggedCell(TableName.BOOKINGS_VERSION, 0L, Codec.LONG);
+        tables.logged(TableName.BOOKINGS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Booking.parser()));
+    version = tables.loggedCell(TableName.BOOKINGS_VERSION, 0L, RowCodec.LONG);
     byId.indexedBy(this::follow);
   }
 

@@ -18,10 +18,10 @@ import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudHost;
@@ -37,11 +37,11 @@ import waves.site.Vm;
  * from those of the files, and are laid over them, so that neither overwrites the other.
  */
 public final class CloudRows {
-  private final Table<String, CloudVm> vms;
-  private final Table<String, CloudHost> hosts;
+  private final RowTable<String, CloudVm> vms;
+  private final RowTable<String, CloudHost> hosts;
 
   /** The names of the guests that were last deleted, oldest first. */
-  private final Table<String, Boolean> deleted;
+  private final RowTable<String, Boolean> deleted;
 
   @NotLogged(LOCAL)
   private final Cell<CloudChanges> latest;
@@ -64,13 +64,13 @@ public final class CloudRows {
   CloudRows(Tables tables) {
     vms =
         tables.logged(
-            TableName.CLOUD_VMS, new TreeMap<>(), Codec.STRING, Codec.of(CloudVm.parser()));
+            TableName.CLOUD_VMS, new TreeMap<>(), RowCodec.STRING, RowCodec.of(CloudVm.parser()));
     hosts =
         tables.logged(
-            TableName.CLOUD_HOSTS, new TreeMap<>(), Codec.STRING, Codec.of(CloudHost.parser()));
+            TableName.CLOUD_HOSTS, new TreeMap<>(), RowCodec.STRING, RowCodec.of(CloudHost.parser()));
     deleted =
         tables.logged(
-            TableName.CLOUD_DELETED_VMS, new LinkedHashMap<>(), Codec.STRING, Codec.BOOLEAN);
+            TableName.CLOUD_DELETED_VMS, new LinkedHashMap<>(), RowCodec.STRING, RowCodec.BOOLEAN);
     latest = tables.derivedCell(CloudChanges.getDefaultInstance());
     revision = tables.derivedCell(0L);
     planRevision = tables.derivedCell(0L);

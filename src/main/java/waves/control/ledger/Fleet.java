@@ -30,10 +30,10 @@ import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmTable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
@@ -63,7 +63,7 @@ public final class Fleet {
   private final EvacuationScopes scopes;
   private final HostDrains hostDrains;
   private final Splits splits;
-  private final Table<String, VmState> byName;
+  private final RowTable<String, VmState> byName;
   private final Cell<Long> lastId;
 
   /** The closed hosts of the target halls, as the VMs' states were last derived with them. */
@@ -83,8 +83,8 @@ public final class Fleet {
     scopes = requests.scopes();
     hostDrains = requests.named();
     splits = new Splits(tables, this);
-    byName = tables.logged(TableName.VMS, new HashMap<>(), Codec.STRING, new VmCodec(this));
-    lastId = tables.loggedCell(TableName.LAST_VM_ID, 0L, Codec.LONG);
+    byName = tables.logged(TableName.VMS, new HashMap<>(), RowCodec.STRING, new VmCodec(this));
+    lastId = tables.loggedCell(TableName.LAST_VM_ID, 0L, RowCodec.LONG);
     closedTargets = tables.derivedCell(List.of());
     byName.indexedBy(this::follow);
   }

@@ -25,9 +25,9 @@ import waves.control.ledger.rows.HostKeys;
 import waves.control.ledger.rows.Transfers;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
@@ -44,8 +44,8 @@ import waves.planner.work.Goal;
 import waves.site.Host;
 
 /**
- * All that outlives a leader. Every part of it is a {@link Table} or a {@link Cell}, whose changes
- * are noted. So the {@link Rules} run on one ledger alone, the leader's draft, and every other gets
+ * All that outlives a leader. Every part of it is a {@link RowTable} or a {@link Cell}, whose changes
+ * are noted. So the {@link LedgerRules} run on one ledger alone, the leader's draft, and every other gets
  * the rows that they changed: see {@link LedgerReplica}.
  */
 public final class Ledger {
@@ -65,16 +65,16 @@ public final class Ledger {
   private final History history = new History(tables);
   private final EventHistory events = new EventHistory(tables);
   private final WithdrawnRows withdrawn = new WithdrawnRows(tables);
-  private final Table<String, AgentState> agents =
+  private final RowTable<String, AgentState> agents =
       tables.logged(
-          TableName.AGENTS, new LinkedHashMap<>(), Codec.STRING, Codec.of(AgentState.parser()));
-  private final Table<String, Long> excessBytes =
-      tables.logged(TableName.EXCESS_BYTES, new TreeMap<>(), Codec.STRING, Codec.LONG);
+          TableName.AGENTS, new LinkedHashMap<>(), RowCodec.STRING, RowCodec.of(AgentState.parser()));
+  private final RowTable<String, Long> excessBytes =
+      tables.logged(TableName.EXCESS_BYTES, new TreeMap<>(), RowCodec.STRING, RowCodec.LONG);
   private final Cell<Settings> settings =
       tables.loggedCell(
-          TableName.SETTINGS, Settings.getDefaultInstance(), Codec.of(Settings.parser()));
+          TableName.SETTINGS, Settings.getDefaultInstance(), RowCodec.of(Settings.parser()));
   private final Cell<Era> era =
-      tables.loggedCell(TableName.ERA, Era.getDefaultInstance(), Codec.of(Era.parser()));
+      tables.loggedCell(TableName.ERA, Era.getDefaultInstance(), RowCodec.of(Era.parser()));
   private final Cell<Controls> controls = tables.derivedCell(Controls.NONE);
 
   /** The evacuation's deadline by which the drains in {@link #controls} were last ranked. */
@@ -140,7 +140,7 @@ public final class Ledger {
 
   /** For a caller that has already made the {@link Intake} of the entry's command. */
   public Applied apply(Entry entry, @Nullable Intake intake) {
-    return Rules.decide(this, entry, intake).applied();
+    return LedgerRules.decide(this, entry, intake).applied();
   }
 
   Tables tables() {

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger.Applied;
-import waves.control.ledger.Rules.Decided;
+import waves.control.ledger.LedgerRules.Decided;
 import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.tables.Changes;
@@ -39,7 +39,7 @@ public final class LedgerReplica {
    */
   private static final int MOST_UNHELD_BYTES = 64 << 10;
 
-  /** Runs the rules. Only a test has other rules than {@link Rules#decide}. */
+  /** Runs the rules. Only a test has other rules than {@link LedgerRules#decide}. */
   interface Decider {
     Decided decide(Ledger draft, Entry entry, @Nullable Intake intake);
   }

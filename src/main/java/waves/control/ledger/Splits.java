@@ -21,10 +21,10 @@ import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.HostDrains.Claim;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Journey;
 import waves.control.proto.SplitState;
@@ -38,10 +38,10 @@ import waves.site.VmRules;
 final class Splits {
   private final Fleet fleet;
 
-  private final Table<String, SplitState> records;
+  private final RowTable<String, SplitState> records;
 
   /** Without the groups that are {@link GroupState#WHOLE}. */
-  private final Table<String, GroupState> states;
+  private final RowTable<String, GroupState> states;
 
   /** The groups in which a move back within the hall may have begun or ended. */
   @NotLogged(LOCAL)
@@ -54,7 +54,7 @@ final class Splits {
     this.fleet = fleet;
     records =
         tables.logged(
-            TableName.SPLITS, new TreeMap<>(), Codec.STRING, Codec.of(SplitState.parser()));
+            TableName.SPLITS, new TreeMap<>(), RowCodec.STRING, RowCodec.of(SplitState.parser()));
     states = tables.derived(new TreeMap<>());
   }
 

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.proto.DeclaredVm;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.RequestedVm;
@@ -14,7 +14,7 @@ import waves.control.proto.VmRows;
  * Logs those of a VM's three rows that have changed, and nothing of what is derived from them. So a
  * decoded VM is {@link VmStates#bare} until {@link Derivations} has run.
  */
-record VmCodec(Fleet fleet) implements Codec<VmState> {
+record VmCodec(Fleet fleet) implements RowCodec<VmState> {
   @Override
   public boolean isSame(VmState old, VmState next) {
     return old.declared().equals(next.declared())

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Inventories;
-import waves.control.ledger.tables.Codec;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowCodec;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.TableName;
 import waves.control.proto.VmSpec;
@@ -18,15 +18,15 @@ import waves.site.Vm;
  * name was mistyped, so nothing shows it. Its row counts again if a guest of that name is found.
  */
 final class WithdrawnRows {
-  private final Table<String, VmSpec> rows;
+  private final RowTable<String, VmSpec> rows;
 
   WithdrawnRows(Tables tables) {
     rows =
         tables.logged(
             TableName.WITHDRAWN_VMS,
             new LinkedHashMap<>(),
-            Codec.STRING,
-            Codec.of(VmSpec.parser()));
+            RowCodec.STRING,
+            RowCodec.of(VmSpec.parser()));
   }
 
   /** The oldest gives way once there are too many. */

@@ -20,7 +20,7 @@ import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.tables.Cell;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.TableName;
@@ -99,7 +99,7 @@ class DecidedRowsTest {
   @Test
   void everyFieldOfTheLedgerIsATableOrSaysWhyItNeedNotBe() {
     for (Field field : LedgerContents.FIELDS) {
-      boolean isTable = field.getType() == Table.class || field.getType() == Cell.class;
+      boolean isTable = field.getType() == RowTable.class || field.getType() == Cell.class;
       boolean isFixed =
           Modifier.isFinal(field.getModifiers())
               && (isTable || LedgerContents.isPartOfLedger(field.getType()));
@@ -108,7 +108,7 @@ class DecidedRowsTest {
                   || field.isAnnotationPresent(NotLogged.class)
                   || field.getDeclaringClass() == FleetIndex.class)
           .as(
-              "No entry would carry %s to the followers. Make it a final Table or Cell, or mark it"
+              "No entry would carry %s to the followers. Make it a final RowTable or Cell, or mark it"
                   + " @NotLogged if it is an index or a cache.",
               LedgerContents.nameOf(field))
           .isTrue();
@@ -119,14 +119,14 @@ class DecidedRowsTest {
    * The rules of some other release: a cordon pauses all, and the first move of an entry is
    * refused.
    */
-  private static Rules.Decided otherRules(Ledger draft, Entry entry) {
+  private static LedgerRules.Decided otherRules(Ledger draft, Entry entry) {
     Entry.Builder meant = entry.toBuilder();
     if (entry.getCommand().hasCordon()) {
       meant.getCommandBuilder().setSetPaused(true);
     } else if (entry.getAdmit().getMovesCount() > 0) {
       meant.getAdmitBuilder().removeMoves(0);
     }
-    return Rules.decide(draft, meant.build(), null);
+    return LedgerRules.decide(draft, meant.build(), null);
   }
 
   @Test

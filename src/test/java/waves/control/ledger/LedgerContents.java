@@ -23,7 +23,7 @@ import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmTable;
 import waves.control.ledger.tables.Cell;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 
 /**
@@ -83,7 +83,7 @@ public record LedgerContents(Map<Field, Object> parts) {
   /** Whether the class holds some of the ledger's state, and is no row or container itself. */
   static boolean isPartOfLedger(Class<?> type) {
     return type.getPackageName().startsWith(Ledger.class.getPackageName())
-        && !type.getPackageName().equals(Table.class.getPackageName())
+        && !type.getPackageName().equals(RowTable.class.getPackageName())
         && !type.isRecord()
         && !List.of(VmTable.class, SiteIndex.class, DiskRules.class).contains(type);
   }
@@ -117,9 +117,9 @@ public record LedgerContents(Map<Field, Object> parts) {
   private static Object copy(Object value) {
     return switch (value) {
       case Cell<?> cell -> copy(cell.get());
-      case Table<?, ?> table when table.size() > MOST_COPIED_ROWS ->
+      case RowTable<?, ?> table when table.size() > MOST_COPIED_ROWS ->
           List.of(table.asMap().hashCode(), table.keepsOrder() ? List.copyOf(table.keys()) : "");
-      case Table<?, ?> table ->
+      case RowTable<?, ?> table ->
           table.keepsOrder()
               ? List.of(List.copyOf(table.keys()), List.copyOf(table.values()))
               : new HashMap<>(table.asMap());

@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowCodec;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventState;
@@ -31,24 +31,24 @@ public final class EventHistory {
   private static final int MOST_KEPT = 200_000;
 
   /** By their places among all that there have been, from 1. */
-  private final Table<Long, EventRecord> events;
+  private final RowTable<Long, EventRecord> events;
 
   private final Cell<Long> count;
-  private final Table<String, EventRecord> blocks;
-  private final Table<String, EventRecord> safeRacks;
+  private final RowTable<String, EventRecord> blocks;
+  private final RowTable<String, EventRecord> safeRacks;
 
   /** As in {@link EventState}, the latest era first. */
-  private final Table<Long, Long> offsets;
+  private final RowTable<Long, Long> offsets;
 
   public EventHistory(Tables tables) {
-    Codec<EventRecord> codec = Codec.of(EventRecord.parser());
-    events = tables.logged(TableName.EVENTS, new TreeMap<>(), Codec.LONG, codec);
-    count = tables.loggedCell(TableName.EVENT_COUNT, 0L, Codec.LONG);
-    blocks = tables.logged(TableName.BLOCKED_VMS, new TreeMap<>(), Codec.STRING, codec);
-    safeRacks = tables.logged(TableName.SAFE_RACKS, new TreeMap<>(), Codec.STRING, codec);
+    RowCodec<EventRecord> codec = RowCodec.of(EventRecord.parser());
+    events = tables.logged(TableName.EVENTS, new TreeMap<>(), RowCodec.LONG, codec);
+    count = tables.loggedCell(TableName.EVENT_COUNT, 0L, RowCodec.LONG);
+    blocks = tables.logged(TableName.BLOCKED_VMS, new TreeMap<>(), RowCodec.STRING, codec);
+    safeRacks = tables.logged(TableName.SAFE_RACKS, new TreeMap<>(), RowCodec.STRING, codec);
     offsets =
         tables.logged(
-            TableName.EVENT_OFFSETS, new TreeMap<>(reverseOrder()), Codec.LONG, Codec.LONG);
+            TableName.EVENT_OFFSETS, new TreeMap<>(reverseOrder()), RowCodec.LONG, RowCodec.LONG);
   }
 
   public long lastIndex() {

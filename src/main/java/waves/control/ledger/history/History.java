@@ -11,9 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Action;
 import waves.control.proto.TableName;
@@ -24,7 +24,7 @@ public final class History {
   private static final int MOST_ACTIONS = 10_000;
   private static final int MOST_NAMES_IN_REPLIES = 100_000;
 
-  private final Table<String, Action> actions;
+  private final RowTable<String, Action> actions;
   private final RetiredIds retired;
 
   private final UsageSeries usage;
@@ -37,13 +37,13 @@ public final class History {
   public History(Tables tables) {
     actions =
         tables.logged(
-            TableName.ACTIONS, new LinkedHashMap<>(), Codec.STRING, Codec.of(Action.parser()));
+            TableName.ACTIONS, new LinkedHashMap<>(), RowCodec.STRING, RowCodec.of(Action.parser()));
     retired = new RetiredIds(tables);
     usage = new UsageSeries(tables, TableName.USAGE);
     drainUsage = new UsageSeries(tables, TableName.DRAIN_USAGE);
     latest =
         tables.loggedCell(
-            TableName.LATEST_USAGE, Usage.getDefaultInstance(), Codec.of(Usage.parser()));
+            TableName.LATEST_USAGE, Usage.getDefaultInstance(), RowCodec.of(Usage.parser()));
     actions.indexedBy((old, next) -> namesInReplies += names(next) - names(old));
   }
 

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.TableName;
 
@@ -29,13 +29,13 @@ public final class RetiredIds {
   private static final int BLOCK_BYTES = 512;
 
   /** By their places, from 0. */
-  private final Table<Long, ByteString> blocks;
+  private final RowTable<Long, ByteString> blocks;
 
   @NotLogged(INDEX)
   private final LongSet hashes = new LongOpenHashSet();
 
   RetiredIds(Tables tables) {
-    blocks = tables.logged(TableName.RETIRED_IDS, new TreeMap<>(), Codec.LONG, Codec.BYTES);
+    blocks = tables.logged(TableName.RETIRED_IDS, new TreeMap<>(), RowCodec.LONG, RowCodec.BYTES);
     blocks.indexedBy((old, next) -> {
       forEachHash(old, hashes::remove);
       forEachHash(next, hashes::add);

@@ -4,9 +4,9 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.HashMap;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.Tables;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 
 import waves.control.proto.Usage;
 
@@ -15,10 +15,10 @@ public final class UsageSeries {
   private static final int MOST_POINTS = 2_000;
 
   /** By their places, from 0. */
-  private final Table<Long, Usage> points;
+  private final RowTable<Long, Usage> points;
 
   UsageSeries(Tables tables, TableName name) {
-    points = tables.logged(name, new HashMap<>(), Codec.LONG, Codec.of(Usage.parser()));
+    points = tables.logged(name, new HashMap<>(), RowCodec.LONG, RowCodec.of(Usage.parser()));
   }
 
   public List<Usage> points() {

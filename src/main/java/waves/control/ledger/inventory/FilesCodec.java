@@ -9,7 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Intake.Difference;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.proto.FilesRow;
 
@@ -17,7 +17,7 @@ import waves.control.proto.FilesRow;
  * Logs new files without repeating them. Those that a command brought are in the log already. Those
  * that a rule made, as {@code return} does when it swaps the halls, are an edit of the last.
  */
-public final class FilesCodec implements Codec<SiteIndex> {
+public final class FilesCodec implements RowCodec<SiteIndex> {
   @NotLogged(LOCAL)
   private Supplier<@Nullable Intake> brought = () -> null;
 

@@ -18,9 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
@@ -35,7 +35,7 @@ public final class EvacuationScopes {
   private record Part(String hall, String rack, String host) {}
 
   private final Requests requests;
-  private final Table<String, Boolean> keptEmpty;
+  private final RowTable<String, Boolean> keptEmpty;
   private final Cell<Long> openUntilStart;
 
   /** Why the evacuation alone is paused, or nothing. */
@@ -63,9 +63,9 @@ public final class EvacuationScopes {
 
   EvacuationScopes(Tables tables, Requests requests) {
     this.requests = requests;
-    keptEmpty = tables.logged(TableName.KEPT_EMPTY, new TreeMap<>(), Codec.STRING, Codec.BOOLEAN);
-    openUntilStart = tables.loggedCell(TableName.OPEN_UNTIL_START, 0L, Codec.LONG);
-    paused = tables.loggedCell(TableName.EVACUATION_PAUSED, "", Codec.STRING);
+    keptEmpty = tables.logged(TableName.KEPT_EMPTY, new TreeMap<>(), RowCodec.STRING, RowCodec.BOOLEAN);
+    openUntilStart = tables.loggedCell(TableName.OPEN_UNTIL_START, 0L, RowCodec.LONG);
+    paused = tables.loggedCell(TableName.EVACUATION_PAUSED, "", RowCodec.STRING);
     keptEmpty.indexedBy((_, _) -> emptiedIn = null);
     openUntilStart.onChange(() -> emptiedIn = null);
   }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.Demand.Hold;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.AskDrain;
@@ -108,7 +108,7 @@ public final class HostDrains {
   public final Cell<Boolean> beforeStart;
 
   HostDrains(Tables tables, Requests requests, EvacuationScopes evacuation) {
-    beforeStart = tables.loggedCell(TableName.BEFORE_START, false, Codec.BOOLEAN);
+    beforeStart = tables.loggedCell(TableName.BEFORE_START, false, RowCodec.BOOLEAN);
     this.requests = requests;
     this.evacuation = evacuation;
   }

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.tables.Codec;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowCodec;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.HostKey;
 import waves.control.proto.Settings;
@@ -15,10 +15,10 @@ import waves.control.proto.TableName;
 public final class HostKeys {
   private static final String AGENT = "agent:";
 
-  private final Table<String, ByteString> digests;
+  private final RowTable<String, ByteString> digests;
 
   public HostKeys(Tables tables) {
-    digests = tables.logged(TableName.HOST_KEYS, new TreeMap<>(), Codec.STRING, Codec.BYTES);
+    digests = tables.logged(TableName.HOST_KEYS, new TreeMap<>(), RowCodec.STRING, RowCodec.BYTES);
   }
 
   /** By host. */

@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.PatchCodec;
 import waves.control.ledger.tables.RowChange;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Request;
 import waves.control.proto.RequestedVm;
@@ -23,7 +23,7 @@ import waves.control.proto.TableName;
 
 /** The table of all requests, keyed by id, with two indexes over it. */
 public final class Requests {
-  private final Table<Long, Request> byId;
+  private final RowTable<Long, Request> byId;
   private final Cell<Long> lastId;
   private final EvacuationScopes scopes;
   private final HostDrains named;
@@ -37,8 +37,8 @@ public final class Requests {
 
   public Requests(Tables tables) {
     var patches = new PatchCodec<>(Request.getDefaultInstance());
-    byId = tables.logged(TableName.REQUESTS, new TreeMap<>(), Codec.LONG, patches);
-    lastId = tables.loggedCell(TableName.LAST_REQUEST_ID, 0L, Codec.LONG);
+    byId = tables.logged(TableName.REQUESTS, new TreeMap<>(), RowCodec.LONG, patches);
+    lastId = tables.loggedCell(TableName.LAST_REQUEST_ID, 0L, RowCodec.LONG);
     scopes = new EvacuationScopes(tables, this);
     named = new HostDrains(tables, this, scopes);
     byId.indexedBy((old, next) -> {

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.Codec;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
-import waves.control.ledger.tables.Table;
+import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.DiskTable;
 import waves.control.proto.HostSetAside;
@@ -27,8 +27,8 @@ import waves.control.proto.Transfer;
  * images that moves have set aside.
  */
 public final class Transfers {
-  private final Table<Long, Transfer> byId;
-  private final Table<String, HostSetAside> setAside;
+  private final RowTable<Long, Transfer> byId;
+  private final RowTable<String, HostSetAside> setAside;
   private final Cell<Long> preparingSinceEpochMs;
 
   @NotLogged(INDEX)
@@ -44,11 +44,11 @@ public final class Transfers {
   public Transfers(Tables tables) {
     byId =
         tables.logged(
-            TableName.TRANSFERS, new TreeMap<>(), Codec.LONG, Codec.of(Transfer.parser()));
+            TableName.TRANSFERS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Transfer.parser()));
     setAside =
         tables.logged(
-            TableName.SET_ASIDE, new TreeMap<>(), Codec.STRING, Codec.of(HostSetAside.parser()));
-    preparingSinceEpochMs = tables.loggedCell(TableName.PREPARING_SINCE, 0L, Codec.LONG);
+            TableName.SET_ASIDE, new TreeMap<>(), RowCodec.STRING, RowCodec.of(HostSetAside.parser()));
+    preparingSinceEpochMs = tables.loggedCell(TableName.PREPARING_SINCE, 0L, RowCodec.LONG);
     byId.indexedBy(this::follow);
   }
 

@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 public final class Cell<V> {
   private static final String KEY = "";
 
-  private final Table<String, V> table;
+  private final RowTable<String, V> table;
   private V value;
   private Runnable onChange = () -> {};
 
-  Cell(Table<String, V> table, V initial) {
+  Cell(RowTable<String, V> table, V initial) {
     this.table = table;
     value = initial;
     table.indexedBy((_, next) -> {

@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a field of the ledger that is no {@link Table} or {@link Cell}, and that no entry therefore
+ * Marks a field of the ledger that is no {@link RowTable} or {@link Cell}, and that no entry therefore
  * carries to the other replicas. A test refuses any such field that lacks this mark.
  */
 @Retention(RetentionPolicy.RUNTIME)
@@ -14,7 +14,7 @@ import java.lang.annotation.Target;
 public @interface NotLogged {
   /** Why a replica does not need the field from the log. */
   enum Reason {
-    /** A table's {@link Table.Index} keeps it current. Tests compare it between replicas. */
+    /** A table's {@link RowTable.Index} keeps it current. Tests compare it between replicas. */
     INDEX,
     /** It is a cache, a local counter or a note that lasts for one entry. Replicas may differ. */
     LOCAL

@@ -17,7 +17,7 @@ import waves.control.proto.RowPatch;
  *
  * @param empty the row with no field set. It must have no map, since a map's order is not stored
  */
-public record PatchCodec<T extends Message>(T empty) implements Codec<T> {
+public record PatchCodec<T extends Message>(T empty) implements RowCodec<T> {
   @Override
   public ByteString encode(@Nullable T replaced, T next) {
     T old = requireNonNullElse(replaced, empty);

@@ -9,7 +9,7 @@ import waves.control.proto.TableRows;
 
 /** What one entry has changed in one table, with the rows that it replaced. */
 final class TableChanges<K, V> {
-  final Table<K, V> table;
+  final RowTable<K, V> table;
 
   /** Each key's first and last row. A rule may write one VM's row many times. */
   private final Map<K, RowChange<K, V>> byKey = new LinkedHashMap<>();
@@ -20,7 +20,7 @@ final class TableChanges<K, V> {
   /** The keys of such a table before the first was deleted. */
   private List<K> order = List.of();
 
-  TableChanges(Table<K, V> table) {
+  TableChanges(RowTable<K, V> table) {
     this.table = table;
   }
 
@@ -58,7 +58,7 @@ final class TableChanges<K, V> {
   }
 
   void copyTo(Tables other) {
-    Table<K, V> twin = other.twinOf(table);
+    RowTable<K, V> twin = other.twinOf(table);
     list().forEach(change -> twin.put(change.key(), change.next()));
   }
 

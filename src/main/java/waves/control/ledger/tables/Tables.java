@@ -20,28 +20,28 @@ import waves.control.proto.TableRows;
  */
 public final class Tables {
   /** How a table's changes are written to the log. */
-  record Logging<K, V>(TableName name, Codec<K> keys, Codec<V> rows) {}
+  record Logging<K, V>(TableName name, RowCodec<K> keys, RowCodec<V> rows) {}
 
-  private final List<Table<?, ?>> all = new ArrayList<>();
-  private final Map<TableName, Table<?, ?>> byName = new EnumMap<>(TableName.class);
+  private final List<RowTable<?, ?>> all = new ArrayList<>();
+  private final Map<TableName, RowTable<?, ?>> byName = new EnumMap<>(TableName.class);
 
   /** The tables that have changed since {@link #begin}, or null while no changes are noted. */
   private @Nullable List<TableChanges<?, ?>> noted;
 
   /** With a {@code LinkedHashMap} for its rows, every replica has them in the same order too. */
-  public <K, V> Table<K, V> logged(TableName name, Map<K, V> rows, Codec<K> keys, Codec<V> codec) {
-    Table<K, V> table = add(rows, new Logging<>(name, keys, codec));
+  public <K, V> RowTable<K, V> logged(TableName name, Map<K, V> rows, RowCodec<K> keys, RowCodec<V> codec) {
+    RowTable<K, V> table = add(rows, new Logging<>(name, keys, codec));
     if (byName.put(name, table) != null) {
       throw new IllegalArgumentException("two tables are named " + name);
     }
     return table;
   }
 
-  public <V> Cell<V> loggedCell(TableName name, V initial, Codec<V> codec) {
-    return new Cell<>(logged(name, new HashMap<>(), Codec.STRING, codec), initial);
+  public <V> Cell<V> loggedCell(TableName name, V initial, RowCodec<V> codec) {
+    return new Cell<>(logged(name, new HashMap<>(), RowCodec.STRING, codec), initial);
   }
 
-  public <K, V> Table<K, V> derived(Map<K, V> rows) {
+  public <K, V> RowTable<K, V> derived(Map<K, V> rows) {
     return add(rows, null);
   }
 
@@ -49,8 +49,8 @@ public final class Tables {
     return new Cell<>(derived(new HashMap<>()), initial);
   }
 
-  private <K, V> Table<K, V> add(Map<K, V> rows, @Nullable Logging<K, V> logging) {
-    var table = new Table<>(this, all.size(), rows, logging);
+  private <K, V> RowTable<K, V> add(Map<K, V> rows, @Nullable Logging<K, V> logging) {
+    var table = new RowTable<>(this, all.size(), rows, logging);
     all.add(table);
     return table;
   }
@@ -68,7 +68,7 @@ public final class Tables {
     return new Changes(changed);
   }
 
-  <K, V> @Nullable TableChanges<K, V> changesOf(Table<K, V> table) {
+  <K, V> @Nullable TableChanges<K, V> changesOf(RowTable<K, V> table) {
     if (table.noted == null && noted != null) {
       table.noted = new TableChanges<>(table);
       noted.add(table.noted);
@@ -78,8 +78,8 @@ public final class Tables {
 
   /** The table here that corresponds to one of another ledger. */
   @SuppressWarnings("unchecked") // Every ledger creates the same tables in the same order.
-  <K, V> Table<K, V> twinOf(Table<K, V> other) {
-    return (Table<K, V>) all.get(other.place);
+  <K, V> RowTable<K, V> twinOf(RowTable<K, V> other) {
+    return (RowTable<K, V>) all.get(other.place);
   }
 
   /** Gives empty tables the rows of these. */
@@ -87,7 +87,7 @@ public final class Tables {
     all.forEach(table -> copy(table, empty));
   }
 
-  private static <K, V> void copy(Table<K, V> table, Tables empty) {
+  private static <K, V> void copy(RowTable<K, V> table, Tables empty) {
     table.rows.forEach(empty.twinOf(table)::put);
   }
 
@@ -102,7 +102,7 @@ public final class Tables {
     }
   }
 
-  private static <K, V> void store(Table<K, V> table, TableRows logged)
+  private static <K, V> void store(RowTable<K, V> table, TableRows logged)
       throws InvalidProtocolBufferException {
     Logging<K, V> logging = requireNonNull(table.logging);
     int deleted = 0;
@@ -117,8 +117,8 @@ public final class Tables {
     }
   }
 
-  private Table<?, ?> named(TableRows rows) {
-    Table<?, ?> table = byName.get(rows.getTable());
+  private RowTable<?, ?> named(TableRows rows) {
+    RowTable<?, ?> table = byName.get(rows.getTable());
     if (table == null) {
       throw new IllegalStateException(unreadable(rows));
     }

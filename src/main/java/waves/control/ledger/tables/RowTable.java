@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable rows by key. {@link #put} is the only way to change one, whether a rule does it, a
  * logged entry or an undo, so no change escapes the log or the indexes.
  */
-public final class Table<K, V> {
+public final class RowTable<K, V> {
   /** Keeps the ways to look rows up other than by key. It must not write to any table. */
   public interface Index<V> {
     /** Follows one key from a row to the next, which the table has by then. Null is no row. */
@@ -33,7 +33,7 @@ public final class Table<K, V> {
   /** What the entry at hand has changed here, if it has changed anything. */
   @Nullable TableChanges<K, V> noted;
 
-  Table(Tables tables, int place, Map<K, V> rows, Tables.@Nullable Logging<K, V> logging) {
+  RowTable(Tables tables, int place, Map<K, V> rows, Tables.@Nullable Logging<K, V> logging) {
     this.tables = tables;
     this.place = place;
     this.rows = rows;
@@ -42,7 +42,7 @@ public final class Table<K, V> {
   }
 
   /** Call it once, while the table is empty. */
-  public Table<K, V> indexedBy(Index<V> follower) {
+  public RowTable<K, V> indexedBy(Index<V> follower) {
     index = follower;
     return this;
   }

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Turns a key or a row into the bytes that the log holds, and back. Both ways are given the row
  * that is being replaced, so that a codec for large rows can leave out what has not changed.
  */
-public interface Codec<T> {
-  Codec<String> STRING = of(ByteString::copyFromUtf8, ByteString::toStringUtf8);
-  Codec<ByteString> BYTES = of(bytes -> bytes, bytes -> bytes);
-  Codec<Long> LONG =
+public interface RowCodec<T> {
+  RowCodec<String> STRING = of(ByteString::copyFromUtf8, ByteString::toStringUtf8);
+  RowCodec<ByteString> BYTES = of(bytes -> bytes, bytes -> bytes);
+  RowCodec<Long> LONG =
       of(
           number -> ByteString.copyFrom(Longs.toByteArray(number)),
           bytes -> Longs.fromByteArray(bytes.toByteArray()));
-  Codec<Boolean> BOOLEAN =
+  RowCodec<Boolean> BOOLEAN =
       of(on -> on ? ByteString.copyFromUtf8("1") : ByteString.EMPTY, bytes -> !bytes.isEmpty());
 
   /** Reads what a codec has written. */
@@ -37,13 +37,13 @@ public interface Codec<T> {
   }
 
   /** Logs each row whole. */
-  static <T extends MessageLite> Codec<T> of(Parser<T> parser) {
+  static <T extends MessageLite> RowCodec<T> of(Parser<T> parser) {
     return of(MessageLite::toByteString, parser::parseFrom);
   }
 
   /** The same for a row that is no message. */
-  static <T> Codec<T> of(Function<T, ByteString> writer, Reader<T> reader) {
-    return new Codec<>() {
+  static <T> RowCodec<T> of(Function<T, ByteString> writer, Reader<T> reader) {
+    return new RowCodec<>() {
       @Override
       public ByteString encode(@Nullable T old, T next) {
         return writer.apply(next);

@@ -16,7 +16,7 @@ import waves.control.proto.Reply;
  * the first decision stands whatever its proposer believed. They run once, on the leader, and never
  * at replay, so a release may change them without changing what its stored logs mean.
  */
-final class Rules {
+final class LedgerRules {
   /**
    * What the rules made of one entry.
    *
@@ -24,7 +24,7 @@ final class Rules {
    */
   record Decided(Applied applied, Changes changes, @Nullable Intake intake) {}
 
-  private Rules() {}
+  private LedgerRules() {}
 
   /**
    * Throws only for an entry of another format. If a rule throws, the replaced rows are put back,

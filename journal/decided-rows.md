@@ -1,0 +1,56 @@
+# Logging what was decided
+
+## The problem
+
+Replay ran the rules, so every fix to a rule changed what stored logs meant and needed a new format. By release 7eb84657, 38 of the last 62 commits to the
+ledger had touched a line that asked which format an entry had, and [two frozen copies](released-formats.md) of the ledger were needed to read old logs.
+An entry whose rule threw was undone by loading a snapshot and replaying, which stalled a region of a million VMs for about 3 s.
+
+## The design
+
+The rules run once, on the leader, against a draft. An entry holds the rows that they changed, and replay stores those ([architecture](../docs/architecture.md#decided-rows)).
+Only the chosen option of each question was built. The others failed on paper.
+
+| question | option | outcome |
+| --- | --- | --- |
+| How are changes found? | Compare snapshots | It costs a step for each VM, at each entry. |
+| | A typed change message for each table | Each new table would need its own capture, undo and applier, and a forgotten one would fail in silence. |
+| | **One table class that notes its writes** | Chosen. Capture, undo, copying and the log's encoding are written once. A test walks the ledger's fields by reflection, and refuses any that is not a table, an index or a cache. |
+| Where is the draft? | One ledger: decide, undo, and apply again at the commit | Each decision would redo all that are open, or wait for them, which adds a commit to a guest's downtime. |
+| | A second ledger that derives everything itself | It doubles the memory and the work of every replica. |
+| | **A second ledger that shares the first one's rows** | Chosen. Derived states are tables too, so each replica derives once and copies the result. Only the indexes exist twice. |
+| Which VMs does replay derive again? | The entry lists those that changed on the leader | It is simple, but a later release that derives differently would be left with stale states. |
+| | **Replay works it out from the changed rows** | Chosen (`Derivations`). A VM is first joined with no request, then its group is derived, and then the VM. So only final states are ever derived, and none can refer to a row that is yet to be stored. |
+| How does a small entry overtake a large inventory? | It does not | A wholly changed inventory would hold up commits and leases while it is replicated. |
+| | **The command is logged undecided, and decided once it has committed** | Chosen, above 64 KiB. A snapshot between the two holds the command. |
+
+Three kinds of row would have made entries grow with what exists:
+
+- A drain's row lists its hosts, and each move changes its totals. It is logged as a patch of the changed fields.
+- The record of a closed evacuation is a whole snapshot. Only its number is logged, and each replica takes its own ledger as it was before that entry. It used to be taken in the middle of the entry.
+- New files are logged as a reference to the command that brought them, or as an edit if `return` made them.
+
+The largest entry was raised from 272 MiB to 1 GiB, since a `return` rewrites a row of every VM. A command whose decision is larger still is undone and refused.
+
+## How it was checked
+
+A shadow ledger runs the rules on each entry as it commits, as every replica used to. After each entry, the committed ledger and the draft of every replica must equal it in every row,
+derived state and index. That holds in `DecidedRowsTest` through failovers, restarts, failed entries and overtaken commands, for every entry of every test that uses `LedgerFixture`, and in one
+fault trial of sixteen. `WAVES_JAVA_OPTS=-Dshadow=true bench/faults` has it in all.
+
+CHECKED
+
+## Figures
+
+FIGURES
+
+## What went wrong, and what is left
+
+- Followers first told hosts of every changed attempt, which included those whose costs alone were counted. The entry now lists the attempts to announce.
+- At first every inventory was held, however small. The extra commit shifted the simulator's random numbers, and five scripted tests then came out otherwise.
+  In one, `LinkLimitsTest`, a link took 848 MB against a bound of 820. Small inventories need no holding, and are now decided at once, so that finding has not been traced.
+- An index that began to read a VM's derived size would have differed on followers, which first join a VM without deriving it. That was seen while merging, and not by a test, since the random logs did not yet shut VMs off.
+- **The ledger grew, by about 1,750 lines,** where the aim was to shrink it from 15,100 to 14,200. No rule could be deleted, since the leader still runs them all. The gain is that the next changed rule adds no frozen copy.
+- If storing rows throws, the scheduler stops, since it could only go on with other rows than its peers. Replay still derives states, so a bug there would stop every follower.
+- The settings are one row, and are logged whole whenever one changes. With the most revocations that are allowed, that is 2.7 MB.
+- Nothing yet lets two releases of format 6 agree on a new field. The first such field after a release needs format 7, though no frozen copy.
