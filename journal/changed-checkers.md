@@ -218,4 +218,5 @@ An entry is now decided before it is submitted, so a test can no longer change o
 | `EventFollowerTest`, which loses an event | The decision is dropped with the entry. | The assertion is the same. |
 | `CommandCostTest` | It leaves out the second entry of a held command. | The assertion is the same. |
 | `SendersTest` | Its 2,674 revocations skip the fixture's comparisons, which had become too slow for them. | The last command, which must be refused, still has them. |
+| `RandomRequestsTest`, that only a command lifts a drain's pause | The new wait for a start may also end by itself, once that time has come. | Every other pause is held as before. |
 | `EventFollower` | It compares the events with the safe racks of drained halls too. | Stricter. |

@@ -38,11 +38,7 @@ A shadow ledger runs the rules on each entry as it commits, as every replica use
 derived state and index. That holds in `DecidedRowsTest` through failovers, restarts, failed entries and overtaken commands, for every entry of every test that uses `LedgerFixture`, and in one
 fault trial of sixteen. `WAVES_JAVA_OPTS=-Dshadow=true bench/faults` has it in all.
 
-CHECKED
-
-## Figures
-
-FIGURES
+`tools/upgrade-check` from 7eb84657 passed with the leader first and with the followers first, and the stored data folders of earlier releases opened (`StoredNightIT`).
 
 ## What went wrong, and what is left
 

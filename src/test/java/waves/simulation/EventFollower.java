@@ -1,7 +1,4 @@
 package waves.simulation;
-import java.util.Objects;
-import waves.scheduler.api.HostStatus;
-import waves.scheduler.api.DrainStatus;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,12 +9,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.audit.evidence.Event;
 import waves.control.PausedGuests;
 import waves.control.proto.EventRecord;
 import waves.control.replica.SchedulerCore;
+import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Host;
@@ -155,7 +155,10 @@ final class EventFollower {
   /** Those of the evacuation's hall, and of each hall that a drain empties whole. */
   private static Set<String> safeRacks(StatusSnapshot snapshot) {
     Set<String> halls = new TreeSet<>(Set.of(snapshot.status().fromHall()));
-    snapshot.status().drains().stream().map(DrainStatus::hall).filter(Objects::nonNull).forEach(halls::add);
+    snapshot.status().drains().stream()
+        .map(DrainStatus::hall)
+        .filter(Objects::nonNull)
+        .forEach(halls::add);
     Set<String> racks = new TreeSet<>();
     for (String hall : halls) {
       snapshot.racks(hall).stream()

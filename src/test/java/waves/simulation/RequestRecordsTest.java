@@ -1,8 +1,6 @@
 package waves.simulation;
-import static java.util.Objects.requireNonNull;
-import waves.scheduler.api.Verdict;
-import waves.control.proto.EventRecord;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -14,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
+import waves.control.proto.EventRecord;
 import waves.control.proto.Reply;
 import waves.report.Notice;
 import waves.report.Report;
@@ -21,6 +20,7 @@ import waves.report.VmRow;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.site.Evacuation;
 import waves.site.Site;

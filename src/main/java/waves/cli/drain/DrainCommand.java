@@ -1,5 +1,4 @@
 package waves.cli.drain;
-import waves.cli.common.When;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import waves.cli.common.Exit;
 import waves.cli.common.Watch;
+import waves.cli.common.When;
 import waves.cli.status.DrainsCommand;
 import waves.cli.status.StatusText;
 import waves.cli.status.SteeringCommand;
@@ -52,7 +52,10 @@ final class DrainCommand extends SteeringCommand {
   @Option(names = "--start", paramLabel = "WHEN", description = "When to begin: " + When.FORMS)
   @Nullable String start;
 
-  @Option(names = "--within", paramLabel = "TIME", description = "Its deadline from its start, such as 20m.")
+  @Option(
+      names = "--within",
+      paramLabel = "TIME",
+      description = "Its deadline from its start, such as 20m.")
   @Nullable String within;
 
   @Option(names = "--priority", paramLabel = "P", description = "Higher goes first. Default: 0.")

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Action;
@@ -81,7 +81,8 @@ public final class Archive {
     Snapshot.Builder kept =
         whole.toBuilder()
             .clearPast()
-            .clearDiskTable().clearDrainUsage()
+            .clearDiskTable()
+            .clearDrainUsage()
             .clearRetiredIds()
             .clearEvents()
             .clearActions();

@@ -15,9 +15,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Allowance;
@@ -43,7 +43,8 @@ public final class Attempts {
 
   Attempts(Tables tables) {
     byId =
-        tables.logged(TableName.ATTEMPTS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Attempt.parser()));
+        tables.logged(
+            TableName.ATTEMPTS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Attempt.parser()));
     lastId = tables.loggedCell(TableName.LAST_ATTEMPT_ID, 0L, RowCodec.LONG);
     allowances =
         tables.logged(

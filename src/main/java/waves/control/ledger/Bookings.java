@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Booking;
@@ -37,7 +37,8 @@ public final class Bookings {
 
   Bookings(Tables tables) {
     byId =
-        tables.logged(TableName.BOOKINGS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Booking.parser()));
+        tables.logged(
+            TableName.BOOKINGS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Booking.parser()));
     version = tables.loggedCell(TableName.BOOKINGS_VERSION, 0L, RowCodec.LONG);
     byId.indexedBy(this::follow);
   }

@@ -18,9 +18,9 @@ import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.CloudChanges;
@@ -67,7 +67,10 @@ public final class CloudRows {
             TableName.CLOUD_VMS, new TreeMap<>(), RowCodec.STRING, RowCodec.of(CloudVm.parser()));
     hosts =
         tables.logged(
-            TableName.CLOUD_HOSTS, new TreeMap<>(), RowCodec.STRING, RowCodec.of(CloudHost.parser()));
+            TableName.CLOUD_HOSTS,
+            new TreeMap<>(),
+            RowCodec.STRING,
+            RowCodec.of(CloudHost.parser()));
     deleted =
         tables.logged(
             TableName.CLOUD_DELETED_VMS, new LinkedHashMap<>(), RowCodec.STRING, RowCodec.BOOLEAN);

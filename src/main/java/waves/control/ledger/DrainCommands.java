@@ -108,10 +108,14 @@ record DrainCommands(Ledger ledger, long epochMs) {
     return reply;
   }
 
-  /** A repeat may name the start again, even as a delay, which has come to a slightly later time. */
+  /**
+   * A repeat may name the start again, even as a delay, which has come to a slightly later time.
+   */
   private void requireSameStart(Request known, long startEpochMs) throws Refusal {
     if (startEpochMs != 0
-        && Math.abs(Math.max(startEpochMs, epochMs) - Math.max(HostDrains.beginsEpochMs(known), epochMs))
+        && Math.abs(
+                Math.max(startEpochMs, epochMs)
+                    - Math.max(HostDrains.beginsEpochMs(known), epochMs))
             > SAME_START_MS) {
       throw new Refusal(
           "drain %s is open, and a repeat does not change its start; start it now with `%s`, or end it and ask again"

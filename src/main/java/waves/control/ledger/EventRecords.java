@@ -1,5 +1,4 @@
 package waves.control.ledger;
-import waves.control.ledger.inventory.HallRack;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
@@ -7,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
 import waves.control.proto.Attempt;

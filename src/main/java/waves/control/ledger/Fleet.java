@@ -1,12 +1,11 @@
 package waves.control.ledger;
-import com.google.common.collect.Sets;
-import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Objects.requireNonNull;
 import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.FilesCodec;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationScopes;
@@ -30,9 +30,9 @@ import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmTable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.AgentState;

@@ -25,8 +25,8 @@ import waves.control.ledger.rows.HostKeys;
 import waves.control.ledger.rows.Transfers;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.AgentState;
@@ -44,9 +44,9 @@ import waves.planner.work.Goal;
 import waves.site.Host;
 
 /**
- * All that outlives a leader. Every part of it is a {@link RowTable} or a {@link Cell}, whose changes
- * are noted. So the {@link LedgerRules} run on one ledger alone, the leader's draft, and every other gets
- * the rows that they changed: see {@link LedgerReplica}.
+ * All that outlives a leader. Every part of it is a {@link RowTable} or a {@link Cell}, whose
+ * changes are noted. So the {@link LedgerRules} run on one ledger alone, the leader's draft, and
+ * every other gets the rows that they changed: see {@link LedgerReplica}.
  */
 public final class Ledger {
   /**
@@ -67,7 +67,10 @@ public final class Ledger {
   private final WithdrawnRows withdrawn = new WithdrawnRows(tables);
   private final RowTable<String, AgentState> agents =
       tables.logged(
-          TableName.AGENTS, new LinkedHashMap<>(), RowCodec.STRING, RowCodec.of(AgentState.parser()));
+          TableName.AGENTS,
+          new LinkedHashMap<>(),
+          RowCodec.STRING,
+          RowCodec.of(AgentState.parser()));
   private final RowTable<String, Long> excessBytes =
       tables.logged(TableName.EXCESS_BYTES, new TreeMap<>(), RowCodec.STRING, RowCodec.LONG);
   private final Cell<Settings> settings =

@@ -68,11 +68,11 @@ public final class LedgerReplica {
   private long lastDecision;
 
   public LedgerReplica() {
-    this(new Ledger(), Rules::decide);
+    this(new Ledger(), LedgerRules::decide);
   }
 
   public LedgerReplica(Snapshot snapshot) {
-    this(Snapshots.restore(snapshot), Rules::decide);
+    this(Snapshots.restore(snapshot), LedgerRules::decide);
     lastDecision = snapshot.getLastDecision();
     snapshot.getHeldList().forEach(entry -> hold(entry, null));
   }

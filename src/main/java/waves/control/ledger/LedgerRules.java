@@ -108,7 +108,8 @@ final class LedgerRules {
       case RETREAT -> moves.retreat(entry.getRetreat(), entry.getWaysBackList());
       case ADVANCE -> moves.advance(entry.getAdvance());
       case CLOUD -> new CloudRecords(ledger, moves, presences).apply(entry.getCloud());
-      case USAGE -> ledger.history().add(entry.getUsage(), !fleet.hostDrains().wholeHalls().isEmpty());
+      case USAGE ->
+          ledger.history().add(entry.getUsage(), !fleet.hostDrains().wholeHalls().isEmpty());
       case FINDINGS -> {
         told.ofFindings(entry.getFindings());
         new DrainCommands(ledger, epochMs).noteEmptied(entry.getFindings().getEmptiedList());

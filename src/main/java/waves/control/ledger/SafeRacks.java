@@ -1,5 +1,4 @@
 package waves.control.ledger;
-import waves.control.ledger.inventory.HallRack;
 
 import java.util.List;
 import java.util.function.Function;
@@ -7,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.PowerOff.Sight;
 import waves.control.ledger.PowerOff.State;
 import waves.control.ledger.PowerOff.Verdict;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.site.Host;

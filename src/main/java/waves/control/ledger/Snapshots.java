@@ -97,7 +97,8 @@ public final class Snapshots {
   public static Snapshot forPlanning(Snapshot whole) {
     Snapshot.Builder part =
         whole.toBuilder().clearPast().clearEvents().clearActions().clearUsage().clearEra();
-    part.clearRetiredIds().clearDrainUsage()
+    part.clearRetiredIds()
+        .clearDrainUsage()
         .clearHostKeys()
         .getRequestedBuilder()
         .getSettingsBuilder()

@@ -1,5 +1,4 @@
 package waves.scheduler.view;
-import waves.control.ledger.rows.DrainPauses;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.ProgramRuns;
 import waves.control.ledger.rows.Demand;
+import waves.control.ledger.rows.DrainPauses;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.ProgramRun;

@@ -1,10 +1,10 @@
 package waves.scheduler.view;
-import org.jspecify.annotations.Nullable;
-import waves.scheduler.api.DrainStatus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import waves.report.Figures;
 import waves.report.Report.Tone;
+import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.Verdict;
@@ -21,7 +21,8 @@ import waves.scheduler.api.Verdict.Outcome;
  * @param stopsUnheard some of those may run, since their hosts do not answer
  * @param held how many VMs wait for a person
  * @param draining a drain of hosts has work left
- * @param hallDrain the latest open drain of a whole hall. It gives the headline if no evacuation does
+ * @param hallDrain the latest open drain of a whole hall. It gives the headline if no evacuation
+ *     does
  */
 record Judge(
     State state,
@@ -98,7 +99,8 @@ record Judge(
   private Headline ofHall(DrainStatus drain) {
     String risk = drain.late() ? "; deadline at risk" : "";
     return switch (drain.state()) {
-      case SCHEDULED -> new Headline(drain.late() ? Tone.ALARM : Tone.PLAIN, "Drain scheduled" + risk);
+      case SCHEDULED ->
+          new Headline(drain.late() ? Tone.ALARM : Tone.PLAIN, "Drain scheduled" + risk);
       case PAUSED -> new Headline(drain.late() ? Tone.ALARM : Tone.WARNING, "Drain paused" + risk);
       case BLOCKED -> new Headline(Tone.ALARM, "Drain blocked");
       case DONE -> drained(drain);

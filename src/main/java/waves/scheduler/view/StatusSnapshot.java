@@ -1,5 +1,4 @@
 package waves.scheduler.view;
-import java.util.function.LongPredicate;
 
 import static waves.scheduler.view.VmRows.orNull;
 
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -108,8 +108,8 @@ class DecidedRowsTest {
                   || field.isAnnotationPresent(NotLogged.class)
                   || field.getDeclaringClass() == FleetIndex.class)
           .as(
-              "No entry would carry %s to the followers. Make it a final RowTable or Cell, or mark it"
-                  + " @NotLogged if it is an index or a cache.",
+              "No entry would carry %s to the followers. Make it a final RowTable or Cell, or mark"
+                  + " it @NotLogged if it is an index or a cache.",
               LedgerContents.nameOf(field))
           .isTrue();
     }

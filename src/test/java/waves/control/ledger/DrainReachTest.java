@@ -1,5 +1,4 @@
 package waves.control.ledger;
-import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
 import waves.control.proto.Request;
@@ -40,7 +40,8 @@ class DrainReachTest {
   }
 
   private @Nullable String objection() {
-    return new SafeRacks(log.ledger).objectionInLog(new HallRack(log.ledger.fleet().files().fromHall(), "last"));
+    return new SafeRacks(log.ledger)
+        .objectionInLog(new HallRack(log.ledger.fleet().files().fromHall(), "last"));
   }
 
   private Request drain() {

@@ -1,5 +1,4 @@
 package waves.control.ledger;
-import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.ledger.rows.VmState;
@@ -36,13 +36,16 @@ import waves.site.Host;
 class RandomRequestsTest {
   private static final int ENTRIES = 400;
 
+  /** The time of the entry at hand. */
+  private long epochMs;
+
   /** Looks at the ledger before an entry, and returns the check of what it then is. */
   private interface Watch {
     /** The check is given the entry's command if that was accepted, and else an empty one. */
     Consumer<Command> before(Ledger ledger);
   }
 
-  private static void replay(Supplier<Watch> watches) {
+  private void replay(Supplier<Watch> watches) {
     for (long seed = 0; seed < Long.getLong("replay.seeds", 300); seed++) {
 
       var ledger = new Ledger();
@@ -51,6 +54,7 @@ class RandomRequestsTest {
       Watch watch = watches.get();
       for (int i = 0; i < ENTRIES; i++) {
         Entry entry = seed % 2 == 0 ? withAnEmptyRack(entries.next()) : entries.next();
+        epochMs = entry.getEpochMs();
         Consumer<Command> check = watch.before(ledger);
 
         Ledger.Applied applied = ledger.apply(entry);
@@ -274,7 +278,7 @@ class RandomRequestsTest {
     }
   }
 
-  private static void checkKept(Request was, Request drain, SteerDrain steer) {
+  private void checkKept(Request was, Request drain, SteerDrain steer) {
     if (!steer.getResume()) {
       assertThat(drain.getPausesList())
           .map(DrainPause::getOwner)
@@ -282,6 +286,8 @@ class RandomRequestsTest {
               was.getPausesList().stream()
                   .filter(pause -> !drain.getBackList().contains(pause.getHost()))
                   .map(DrainPause::getOwner)
+                  .filter(owner ->
+                      owner != DrainPause.Owner.START || epochMs < was.getClock().getStartEpochMs())
                   .toList());
     }
     if (drain.getEndedEpochMs() == 0 || drain.getGivenUp() == 0) {

@@ -1,5 +1,4 @@
 package waves.control.leader.poweroff;
-import waves.control.ledger.inventory.HallRack;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.SafeRacks;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.proto.Entry;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
@@ -90,7 +90,9 @@ public final class Announcer {
     findBlocks(findings, blocked(dispatcher, nowS), nowS);
     dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
     // The ledger learns the time only from an entry, and an idle cluster writes none.
-    if (findings.getEventsCount() > 0 || ledger.fleet().hasSpentWait(epochMs) || !ledger.fleet().hostDrains().dueToStart(epochMs).isEmpty()) {
+    if (findings.getEventsCount() > 0
+        || ledger.fleet().hasSpentWait(epochMs)
+        || !ledger.fleet().hostDrains().dueToStart(epochMs).isEmpty()) {
       submitted = true;
       outbox.submit(Entry.newBuilder().setFindings(findings), (_, _) -> submitted = false);
     }

@@ -1,5 +1,4 @@
 package waves.control.leader.poweroff;
-import waves.control.ledger.inventory.HallRack;
 
 import static waves.site.Problems.quote;
 
@@ -25,6 +24,7 @@ import waves.control.leader.storage.Finding;
 import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
 import waves.site.Host;

@@ -1,5 +1,4 @@
 package waves.control.leader.poweroff;
-import waves.control.ledger.inventory.HallRack;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
@@ -23,6 +22,7 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.SafeRacks;
 import waves.control.ledger.ShutOffVms;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Listing;
 import waves.control.proto.Request;

@@ -1,5 +1,4 @@
 package waves.control.ledger.history;
-import waves.control.ledger.inventory.HallRack;
 
 import static java.util.Comparator.reverseOrder;
 
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.tables.Cell;
 import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;

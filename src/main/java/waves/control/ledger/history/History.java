@@ -3,16 +3,13 @@ package waves.control.ledger.history;
 import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
 
 import com.google.common.collect.Iterables;
-import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Action;
@@ -37,7 +34,10 @@ public final class History {
   public History(Tables tables) {
     actions =
         tables.logged(
-            TableName.ACTIONS, new LinkedHashMap<>(), RowCodec.STRING, RowCodec.of(Action.parser()));
+            TableName.ACTIONS,
+            new LinkedHashMap<>(),
+            RowCodec.STRING,
+            RowCodec.of(Action.parser()));
     retired = new RetiredIds(tables);
     usage = new UsageSeries(tables, TableName.USAGE);
     drainUsage = new UsageSeries(tables, TableName.DRAIN_USAGE);

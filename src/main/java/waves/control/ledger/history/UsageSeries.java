@@ -1,13 +1,13 @@
 package waves.control.ledger.history;
-import waves.control.proto.TableName;
+
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import waves.control.ledger.tables.RowCodec;
-import waves.control.ledger.tables.Tables;
 import waves.control.ledger.tables.RowTable;
-
+import waves.control.ledger.tables.Tables;
+import waves.control.proto.TableName;
 import waves.control.proto.Usage;
 
 /** The links' use over time, oldest first, with fewer points as it grows long. */

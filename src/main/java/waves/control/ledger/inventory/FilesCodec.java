@@ -9,8 +9,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.Intake.Difference;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.proto.FilesRow;
 
 /**

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.Request;
@@ -63,7 +63,8 @@ public final class EvacuationScopes {
 
   EvacuationScopes(Tables tables, Requests requests) {
     this.requests = requests;
-    keptEmpty = tables.logged(TableName.KEPT_EMPTY, new TreeMap<>(), RowCodec.STRING, RowCodec.BOOLEAN);
+    keptEmpty =
+        tables.logged(TableName.KEPT_EMPTY, new TreeMap<>(), RowCodec.STRING, RowCodec.BOOLEAN);
     openUntilStart = tables.loggedCell(TableName.OPEN_UNTIL_START, 0L, RowCodec.LONG);
     paused = tables.loggedCell(TableName.EVACUATION_PAUSED, "", RowCodec.STRING);
     keptEmpty.indexedBy((_, _) -> emptiedIn = null);

@@ -1,7 +1,4 @@
 package waves.control.ledger.rows;
-import java.util.Collections;
-import com.google.common.collect.TreeMultiset;
-import com.google.common.collect.Multiset;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
@@ -12,10 +9,13 @@ import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
+import com.google.common.collect.TreeMultiset;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.Demand.Hold;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.AskDrain;
 import waves.control.proto.ProgramRun;
@@ -375,7 +375,8 @@ public final class HostDrains {
       wholeHalls.add(now.getSubject().getHall());
     }
     scheduled.remove(was.getId());
-    FleetIndex.list(scheduled, now.getId(), now.getEndedEpochMs() == 0 && DrainPauses.awaitsStart(now));
+    FleetIndex.list(
+        scheduled, now.getId(), now.getEndedEpochMs() == 0 && DrainPauses.awaitsStart(now));
     fillingIn = null;
   }
 

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.tables.Cell;
-import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.NotLogged;
+import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
 import waves.control.proto.DiskTable;
@@ -47,7 +47,10 @@ public final class Transfers {
             TableName.TRANSFERS, new TreeMap<>(), RowCodec.LONG, RowCodec.of(Transfer.parser()));
     setAside =
         tables.logged(
-            TableName.SET_ASIDE, new TreeMap<>(), RowCodec.STRING, RowCodec.of(HostSetAside.parser()));
+            TableName.SET_ASIDE,
+            new TreeMap<>(),
+            RowCodec.STRING,
+            RowCodec.of(HostSetAside.parser()));
     preparingSinceEpochMs = tables.loggedCell(TableName.PREPARING_SINCE, 0L, RowCodec.LONG);
     byId.indexedBy(this::follow);
   }

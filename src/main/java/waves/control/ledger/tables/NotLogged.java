@@ -6,8 +6,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a field of the ledger that is no {@link RowTable} or {@link Cell}, and that no entry therefore
- * carries to the other replicas. A test refuses any such field that lacks this mark.
+ * Marks a field of the ledger that is no {@link RowTable} or {@link Cell}, and that no entry
+ * therefore carries to the other replicas. A test refuses any such field that lacks this mark.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.FIELD)

@@ -29,7 +29,8 @@ public final class Tables {
   private @Nullable List<TableChanges<?, ?>> noted;
 
   /** With a {@code LinkedHashMap} for its rows, every replica has them in the same order too. */
-  public <K, V> RowTable<K, V> logged(TableName name, Map<K, V> rows, RowCodec<K> keys, RowCodec<V> codec) {
+  public <K, V> RowTable<K, V> logged(
+      TableName name, Map<K, V> rows, RowCodec<K> keys, RowCodec<V> codec) {
     RowTable<K, V> table = add(rows, new Logging<>(name, keys, codec));
     if (byName.put(name, table) != null) {
       throw new IllegalArgumentException("two tables are named " + name);
