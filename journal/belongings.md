@@ -82,4 +82,13 @@ The records are defined at the destination before its QEMU starts, parents first
 
 `checks/belongings` moves nine harder kinds there and back, each with one fault at one of nine steps, and then boots and reverts them.
 
+| faults | trials that passed |
+| --- | --- |
+| the owner changes the CD, or takes an internal or an external snapshot, at each of six steps | 18 of 18 |
+| the destination loses its power, or its agent is killed, at each step | 15 of 15 |
+| the source's agent or libvirt is killed, at ten drawn steps | 10 of 10 |
+
+These ran on four cores of a machine whose load average was about 100. Freezes were drawn only twice, and the death of the leader or of the destination's libvirt not at all.
+The cut of power ends the processes but keeps unsynced writes, so it does not test the syncs. No pause was timed.
+
 Two failures were the tools' own. QEMU 10.0.2 aborts when it saves a guest's memory into an encrypted qcow2 image, with no move at all. And libvirt names the overlays of a revert by the second, and also by the stem of a CD's name, so two quick reverts collide.
