@@ -52,6 +52,7 @@ public final class DiskNames {
         disks.stream()
             .filter(disk ->
                 disk.getStore().isEmpty()
+                    && disk.getPath().startsWith("/")
                     && RealPath.parse(disk.getPath()).normalize().startsWith(folder))
             .forEach(disk -> addClaims(vm, disk, answer)));
     return answer.build();

@@ -207,13 +207,24 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
     }
   }
 
-  /** Whether every disk of the transfer is here, and could be copied. */
+  /** Whether every disk of the transfer could be copied, with all the images beneath it. */
   boolean covers(Transfer transfer) {
-    return disks().stream()
-        .filter(disk -> disk.getObstacle().isEmpty())
-        .map(GuestDisk::getName)
-        .toList()
-        .containsAll(transfer.getDisksList().stream().map(DiskCopy::getName).toList());
+    List<String> names = transfer.getDisksList().stream().map(DiskCopy::getName).toList();
+    var chosen =
+        new Manifest(
+            parts.stream()
+                .filter(part -> names.contains(part.disk.getName()))
+                .filter(part -> part.disk.getObstacle().isEmpty())
+                .toList(),
+            Map.of());
+    List<String> paths = chosen.files().stream().map(Belonging::path).toList();
+    return chosen.parts.size() == names.size()
+        && chosen.files().stream()
+            .allMatch(file -> file.backing().isEmpty() || paths.contains(file.backing()));
+  }
+
+  List<Belonging> files() {
+    return Stream.concat(ownFiles().stream(), readOnlyFiles().stream()).toList();
   }
 
   List<Drive> drives() {

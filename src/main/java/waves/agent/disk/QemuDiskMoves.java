@@ -231,11 +231,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /** The files that could go with a guest byte for byte. */
   public List<Belonging> belongings(String vm) throws IOException {
-    if (folders.stores().isEmpty()) {
-      return List.of();
-    }
-    Manifest all = manifest(vm);
-    return Stream.concat(all.ownFiles().stream(), all.readOnlyFiles().stream()).toList();
+    return folders.stores().isEmpty() ? List.of() : manifest(vm).files();
   }
 
   /** Only a disk that can move needs current sizes, for which QEMU touches all its storage. */

@@ -67,7 +67,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     Set<Disk> movable =
         Relocation.onlyIn(
             Relocation.Chain.all(domain, source.libvirt(), diskFolders),
-            chain -> chain.isIn(diskFolders));
+            chain -> chain.isIn(diskFolders) && !isCarried(Disk.file(chain.path(), false)));
     // These are the guest's own obstacle, which no destination could remove.
     movable.addAll(Relocation.unopened(domain, source.libvirt(), diskFolders));
     movable.removeIf(this::isCarried);

@@ -239,6 +239,17 @@ class BelongingsIT {
     assertThat(run("qemu-img info", pair.image("b", 0))).doesNotContain("backing");
   }
 
+  /** The destination could not open it, whereas a flattened copy needs nothing of the source. */
+  @Test
+  void aChainWithAnImageThatWouldStayIsFlattened() throws IOException {
+    Path base = bootOnBase();
+    Files.copy(base, folder.resolve("b/base"));
+    pair.ifChainsAreKept.set(1, belonging(base, "raw", true, "/dev/vg0/template"));
+    pair.seed();
+    pair.copy(2);
+    assertThat(run("qemu-img info", pair.image("b", 0))).doesNotContain("backing");
+  }
+
   private void moveAsChain() throws IOException {
     assertThatIOException().isThrownBy(pair::seed).withMessageContaining("backing chains");
     pair.seed();

@@ -35,6 +35,18 @@ final class DiskNamesTest {
   }
 
   @Test
+  void aDiskThatMayBeRenamedOrHasNoPathClaimsNoName() {
+    GuestDisk renamable =
+        GuestDisk.newBuilder().setPath(folder + "/debian.qcow2").setMayBeRenamed(true).build();
+    GuestDisk standIn = GuestDisk.newBuilder().setName(Manifest.STAND_IN).setAsFile(true).build();
+    assertThat(
+            new DiskNames(folder)
+                .claims(Map.of("web", List.of(renamable, standIn)))
+                .getClaimsList())
+        .isEmpty();
+  }
+
+  @Test
   void aFolderThatCannotBeListedIsNotCalledFree() throws IOException {
     Path noFolder = Files.createFile(folder.resolve("file"));
     assertThat(new DiskNames(noFolder).claims(Map.of()).getIncomplete()).isTrue();
