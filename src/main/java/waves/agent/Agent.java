@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.sflow.Collector;
 import waves.agent.stream.Rehearsal;
@@ -83,7 +84,7 @@ public final class Agent implements Closeable {
       var lost = new CompletableFuture<Boolean>();
       Hypervisor hypervisor = attach(lost);
       boolean awaited = mayHoldStoppedGuest(hypervisor);
-      warmUpOnce(awaited);
+      warmUpOnce(hypervisor, awaited);
       var loop = new Loop(config.clock());
       var schedulers = new Schedulers(config, description, settings.credentials(), loop, awaited);
       if (earlier != null) {
@@ -132,23 +133,31 @@ public final class Agent implements Closeable {
   }
 
   /** A guest that stands stopped is waiting for this agent, so then the warm-up comes later. */
-  private void warmUpOnce(boolean awaited) throws IOException, InterruptedException {
+  private void warmUpOnce(Hypervisor hypervisor, boolean awaited)
+      throws IOException, InterruptedException {
     if (warm) {
       return;
     }
     if (!awaited) {
       warmUp();
-      return;
     }
     warm = true;
-    Thread.startVirtualThread(() -> {
-      try {
+    // The agent's virtual threads share one carrier, which loading classes would keep from them.
+    Thread.ofPlatform().name("warm-up").daemon().start(() -> finishWarmUp(hypervisor, awaited));
+  }
+
+  private void finishWarmUp(Hypervisor hypervisor, boolean late) {
+    try {
+      if (late) {
         Thread.sleep(LATE_WARM_UP);
         WarmUp.run(settings.credentials());
-      } catch (IOException | InterruptedException e) {
-        LOG.warn("the warm-up failed cause=\"{}\"", e.toString());
       }
-    });
+      if (hypervisor instanceof DrivenHost driven) {
+        DriverWarmUp.run(driven);
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.warn("the warm-up failed cause=\"{}\"", e.toString());
+    }
   }
 
   private static boolean mayHoldStoppedGuest(Hypervisor hypervisor) {

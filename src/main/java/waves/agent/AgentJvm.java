@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,12 @@ public final class AgentJvm {
   /** The program that runs this JVM. */
   public static String java() {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  /** The product's jar, or its folder of classes. */
+  public static Path ownJar() {
+    return Path.of(
+        URI.create(AgentJvm.class.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   /** Those of {@code jvm.options}. */

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -59,7 +58,7 @@ public enum StartCache {
 
   /** Only classes that come from jars can be cached. */
   public static boolean possible() {
-    return Files.isRegularFile(ownJar());
+    return Files.isRegularFile(AgentJvm.ownJar());
   }
 
   /**
@@ -74,7 +73,7 @@ public enum StartCache {
       if (!Files.exists(home.resolve("classes"))) {
         delete(home);
         dropOldBuilds(folder);
-        train(home, copyProduct(ownJar(), home));
+        train(home, copyProduct(AgentJvm.ownJar(), home));
       }
     }
     return List.of(
@@ -134,7 +133,7 @@ public enum StartCache {
               "waves.cli.rehearse.Training",
               clusterFile.toString()));
       if (this == COMMAND) {
-        command.add(ownJar().toString());
+        command.add(AgentJvm.ownJar().toString());
       }
     }
     Path log = home.resolve("training.log");
@@ -175,12 +174,6 @@ public enum StartCache {
     return ProcessHandle.allProcesses()
         .flatMap(process -> process.info().commandLine().stream())
         .anyMatch(line -> line.contains(jar));
-  }
-
-  private static Path ownJar() {
-    return Path.of(
-        URI.create(
-            StartCache.class.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   private static void delete(Path folder) throws IOException {

@@ -321,6 +321,11 @@ final class QemuHost extends DrivenHost
   }
 
   @Override
+  public List<Class<?>> jsonTypes() {
+    return List.of(OpenDisks.class, Note.class, PendingStart.class);
+  }
+
+  @Override
   protected DiskMoves diskMoves() {
     return diskMoves;
   }

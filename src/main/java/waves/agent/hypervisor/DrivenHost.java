@@ -16,6 +16,9 @@ public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, Ch
 
   protected abstract References references();
 
+  /** The types that it reads or writes as JSON in each migration, for the agent to prepare. */
+  public abstract List<Class<?>> jsonTypes();
+
   @Override
   public final <T extends Capability> Optional<T> capability(Class<T> kind) {
     return Stream.of(this, diskMoves(), references())

@@ -493,6 +493,16 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public List<Class<?>> jsonTypes() {
+    return List.of(
+        Description.class,
+        Description.Answer.class,
+        Definition.class,
+        Definitions.Label.class,
+        Note.class);
+  }
+
+  @Override
   protected DiskMoves diskMoves() {
     return diskMoves;
   }
