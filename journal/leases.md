@@ -137,7 +137,8 @@ As a second guard, the leader adds up each round of grants before it sends any, 
 budget. An agent also refuses a grant that takes its own traffic past one.
 
 An allowance is the lane's rate times the path's measured round trip plus a margin (`Window`). The margin is 5 ms, and
-grows up to 50 ms while it holds lanes back. Each millisecond costs 0.1% of the budget.
+grows up to 50 ms while it holds lanes back. Each millisecond costs 0.1% of the budget, and 0.4% past 22 ms, where a step
+is [kept only if the links then carry more](where-the-time-goes.md#what-was-changed).
 
 A lowered budget is in force once the allowances that are still out fit in it. If it is under 5% of the link, each
 destination must then reset that link's connections too, which drops the replies that a cut holds. The command's answer

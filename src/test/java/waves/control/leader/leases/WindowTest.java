@@ -22,6 +22,18 @@ class WindowTest {
   }
 
   @Test
+  void aShortfallThatNoMarginMendsIsNotPaidForTwice() {
+    double sumMs = 0;
+    for (int i = 0; i < 60; i++) {
+      window.watch(1, RATE, 0.7 * RATE);
+      window.review(++nowS);
+      sumMs += 1000 * window.marginS();
+    }
+    assertThat(sumMs / 60).isLessThan(24);
+    assertThat(window.isWidest()).isTrue();
+  }
+
+  @Test
   void theMarginFollowsLateAnswersWithinItsBounds() {
     assertThat(settleOn(1)).isEqualTo(5);
     assertThat(settleOn(10)).isBetween(9.0, 13.0);
