@@ -46,6 +46,18 @@ class StoppedGuestsTest {
   }
 
   @Test
+  void aCopyThatHasArrivedIsNotThrownAwayForALastCallThatIsALittleLate() {
+    Consumer<Attempt> freezeOnceConfirmed =
+        attempt -> {
+          String host = attempt.getDestination();
+          Node node = drill.simulation.halls.host(host).node;
+          node.after(0.0001, () -> drill.fault(Fault.Action.PAUSE, host, 0.17));
+        };
+    assertThat(pauseWith(Fault.Step.RECEIVED, freezeOnceConfirmed)).isLessThan(LIMIT_S);
+    assertThat(drill.events(Event.Stopped.class)).hasSize(1);
+  }
+
+  @Test
   void aGuestIsNotCommittedToAHostThatNoLongerHearsTheLeader() {
     assertThat(
             pauseWith(Fault.Step.RECEIVED, attempt -> cutFromSchedulers(attempt.getDestination())))

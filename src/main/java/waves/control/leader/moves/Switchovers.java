@@ -207,11 +207,14 @@ public final class Switchovers {
     double answerDueAtS = Session.LONG_AGO;
     boolean allHeard = true;
     boolean ready = true;
+    boolean arrived = true;
     // Shut-off members are barred ahead of the rest, and the pause begins only with those.
     List<Flight> running = running(unit);
     List<Flight> timed = running.stream().anyMatch(Flight::isSwitching) ? running : shutOff(unit);
     for (Flight flight : timed) {
       beganAtS = Math.min(beganAtS, flight.switchover.sinceS());
+      arrived &=
+          flight.reports.sourceStep() == Step.READY || flight.reports.source().getConfirmed();
       orderedS = Math.min(orderedS, flight.switchover.giveUpS());
     }
     for (Flight flight : unit) {
@@ -230,6 +233,10 @@ public final class Switchovers {
     }
     // An abort of a large group takes as long as its commit, so its order's time is never cut.
     boolean asOrdered = RightOfWay.isLarge(timed) && orderedS < Flight.NEVER;
+    if (arrived && !asOrdered) {
+      // Only the last call is left, and an abort now would also wait for a commit and a resume.
+      orderedS = Math.max(orderedS, StopGate.withSlackS(limitS(unit), 0, true));
+    }
     double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(timed, nowS)));
     dueAtS = Math.max(dueAtS, answerDueAtS);
     if (!allHeard) {
