@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.api.ClusterView;
+import waves.planner.api.Move;
 import waves.planner.cost.CostModel;
 import waves.planner.cost.Load;
 import waves.planner.cost.Needs;
@@ -46,6 +47,17 @@ final class CriticalPath {
 
   /** What would take this share of the rest of the night has no time to lose. */
   private static final double CRITICAL_SHARE = 0.95;
+
+  /** A move may lose this long before a report and a review have shown that it is late. */
+  private static final double REACTION_S = 0.5;
+
+  private static final double LAST_S = 10;
+
+  /** A guest that writes no more than this share of its stream's rate is cheap to park. */
+  private static final double QUIET_LOAD = 0.1;
+
+  /** Less than any other reason to go first. */
+  private static final double LONGEST_FIRST = 0.1;
 
   /** Paths with no time to lose count this much beside such a host or rack. */
   private static final double BUSY_PATHS = 0.25;
@@ -142,6 +154,9 @@ final class CriticalPath {
   private double uncountedS;
 
   private double leftS = Double.POSITIVE_INFINITY;
+
+  /** Only the last seconds are left, and the moves under way lose little by taking turns. */
+  private boolean endsTogether;
 
   CriticalPath(
       Set<HallPair> pairs,
@@ -247,6 +262,12 @@ final class CriticalPath {
     }
     leftS =
         Math.max(uncountedS, Math.max(countedPortS - (nowS - countedAtS), bytes / usableBytesPerS));
+    endsTogether = leftS < LAST_S && groups.stream().allMatch(CriticalPath::isCheapToPark);
+  }
+
+  private static boolean isCheapToPark(CommitGroup group) {
+    Migration only = group.first();
+    return group.isLone() && only.writesBytesPerS() <= QUIET_LOAD * only.topBytesPerS();
   }
 
   private double sum(ToDoubleFunction<HallPair> amount) {
@@ -463,7 +484,7 @@ final class CriticalPath {
 
   /** The units that would end the night late if they waited for their turn. */
   List<QueueEntry> pressing() {
-    return lengthy.stream().filter(entry -> entry.longestS >= PRESSING_SHARE * leftS).toList();
+    return lengthy.stream().filter(entry -> entry.longestS >= PRESSING_SHARE * leftS - (endsTogether ? REACTION_S : 0)).toList();
   }
 
   /** Whether some host or rack has no time to lose. */
@@ -492,7 +513,31 @@ final class CriticalPath {
       boolean rests = migration.schedule().wantedBytesPerS() == 0;
       ports = Math.max(ports, rests ? busy - 0.5 : busy);
     }
-    return paths + ports + (group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0);
+    return paths + ports + ownCriticality(group);
+  }
+
+  /**
+   * 1 for a move that takes as long as all that is left. In the last seconds the longest of those
+   * get a little more, so that they end together and keep the links full until then.
+   */
+  private double ownCriticality(CommitGroup group) {
+    if (!endsTogether) {
+      return group.schedule().toGoS() >= CRITICAL_SHARE * leftS ? 1 : 0;
+    }
+    double toGoS = presentToGoS(group.first());
+    return toGoS < CRITICAL_SHARE * leftS - REACTION_S
+        ? 0
+        : 1 + LONGEST_FIRST * Math.min(1, toGoS / LAST_S);
+  }
+
+  /** A move that is sending has gone on since its last report, where a parked one has not. */
+  private double presentToGoS(Migration migration) {
+    migration.reprice();
+    double sentBytes =
+        migration.move() instanceof Move move && move.round() > 0
+            ? move.leasedBytesPerS() * Math.min(REACTION_S, atS - move.measuredAtS())
+            : 0;
+    return Math.max(0, migration.toGoS() - sentBytes / Math.max(1, migration.topBytesPerS()));
   }
 
   /**
