@@ -196,6 +196,7 @@ A second model-run reading, by a reader that wrote neither change, found the fir
 | the faults of a trial's preparation (mixed 89120098) | A fault's time is rounded to 10 ms, so the last could begin just after the trial had found the cluster calm, and have its first request refused. | The preparation lasts until its last fault has begun, and then waits for calm as before. No fault is dropped, and other seeds take the same course. The audit is unchanged. |
 | `DrainReachTest.aRackThatTheEvacuationEmptiedStaysSafe…` | It opened closed hosts by a `drain --to` of one host, which no longer does. | It opens them by `cordon --undo --hall`, with the same assertions. `CommandsAloneTest` holds the drain to opening none. |
 | `LinkLimitsTest.movesThatGoBothWaysLeaveRoomForEachOthersReplies` | Its range for a link that is full both ways, 93 to 97%, held the cost of a reserve that [was too small](bugs/replies-pass-budget.md). | The range is 90.5 to 94.5%, lower by the 2.5% that was added. It is stricter on the budget, and looser on speed. |
+| `StopGateNightTest.aLogThatTurnsRatherSlowDoesNotStopTheNight` | It asked for one landing in 12 s. A change of timing let two guests through between stalls of 7 and 9 s, so the open bug seemed mended. | It asks for a landing in each half of those 12 s, which is stricter, and it still fails. |
 
 ## Shut-off VMs in the audit and the fault trials
 

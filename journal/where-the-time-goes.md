@@ -113,3 +113,45 @@ On a second machine of the same size, real guests did worse, and much worse at t
   Handovers cost a fixed time for each migration, so with the VMs' full memory their share would be a tenth of this.
 - **A short evacuation pays for its start and its tail**, 2.6 to 4.9% together, and about 1% more for handovers.
 - **Where the CPU is short, the margin doubles the loss.** Streams that cannot fill their leases widen it to 50 ms, which costs 13% of the link.
+
+## What was changed
+
+Single runs of `bench/full-link` vary by about 0.02, so each change is judged by the row of the table that it aims at.
+
+**The start.** A destination with no guests had never run its driver. A log of loaded classes showed 760 of them between its first
+admission and its first stream, 570 of which were Jackson's. The agent now loads them in the background when it starts (`DriverWarmUp`).
+What is left is the plan, QEMU's own start, and about 110 ms in which the source's QEMU is first set up.
+
+**Handovers.** The next migration's QEMU took 40 to 60 ms to give its first page, and began only once it had a rate.
+
+| option | verdict |
+| --- | --- |
+| start every waiting migration's copy | Tried before this entry, with no clear gain. Its guests' writes are tracked for seconds longer. |
+| give the next migration a sliver of the rate | Not built. The dispatcher would count it as begun, and rank a busy guest above the migrations that are sending. |
+| **start one copy for each migration that ends within 0.15 s, and hide that from the dispatcher** | `Successors`. Groups, disks and guests that need a throttle are left out. |
+
+The first version began 0.4 s ahead, and counted an ending migration again after its rate had been handed on. Some copies then waited for seconds,
+and the simulated `kestrel` sent 0.07% more and `write-heavy` 0.3% more. The simulator has no delay at a copy's start, so it shows only this cost.
+
+**The tail.** Three streams fill the link, and the last of them ended a second apart even in the simulator. A migration counted as critical
+only when it needed 95% of the time left, by a figure that could be 0.75 s old. The rule now allows for that delay, and in the last
+ten seconds the longest migrations go first. That took the simulated `full-link` from 1.048 to 1.039.
+The first version compared a parked migration's fresh figure with the stale ones of those that were sending, and on real guests it left a writer parked too long.
+It also parked busy guests, which took `fourteen-hot` from 1.325 to 1.353. So it applies only while every guest under way writes under a tenth of its stream's rate.
+
+**The margin.** It grew whenever lanes forwent more than it cost. Past 22 ms each millisecond costs 0.4% of the budget, and a stream that
+lacks CPU gains little by it. A step past that is now a trial, which is undone unless the links then carry more. Beside 64 busy
+loops the share that was kept back fell from 12.7 and 15.0% to 4.4 and 4.7%, and the leases that went unused did not grow.
+
+**Copies thrown away.** Beside those busy loops, aborts then cost more than anything else: 7 to 20%. In all three of one run the whole
+guest had arrived, and its source was ready after 159 to 165 ms. The leader gave up at 160 ms, while it waited for the last call's answer. An abort
+then needs a commit and a resume, just as the switchover does. So a guest that has arrived now gets the 210 ms that a second attempt always had,
+or less while commits or resumes are slow.
+
+### What failed
+
+- **Routing as soon as a migration stands by**, so that its lanes open up to 0.5 s sooner. It moved the timing of two simulated tests onto
+  weak spots of `HostRate`, and was taken out. Those weak spots remain. A trial of a second stream fails if no second migration is admitted in its
+  three seconds. And a host that stalls while it holds a sliver of the rate is limited to part of that sliver, which once left two migrations at 170 MB/s for five seconds.
+- **The guess that aborts came from guests stopped on a trickle.** A guest that waits for a slow log keeps 1% of its rate, and is stopped at that rate.
+  It was so in one abort of three, and in about half on three overloaded cores. It was not changed.

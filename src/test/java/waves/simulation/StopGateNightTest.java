@@ -93,10 +93,13 @@ class StopGateNightTest {
   void aLogThatTurnsRatherSlowDoesNotStopTheNight() {
     var drill = new Drill(Drill.hall(30)).evacuate().pass(5);
     drill.simulation.log.commitS = 0.1;
-    int before = drill.pass(2).ledger().fleet().vmsLeft();
-    assertThat(before - drill.pass(12).ledger().fleet().vmsLeft())
-        .as("guests that landed")
-        .isPositive();
+    drill.pass(2);
+    for (int half = 0; half < 2; half++) {
+      int before = drill.ledger().fleet().vmsLeft();
+      assertThat(before - drill.pass(6).ledger().fleet().vmsLeft())
+          .as("guests that landed")
+          .isPositive();
+    }
   }
 
   @Test

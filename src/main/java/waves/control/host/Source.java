@@ -46,6 +46,10 @@ final class Source extends Side {
   private @Nullable Remainder remainder;
 
   private boolean started;
+
+  /** This agent has told the hypervisor to begin the copy, perhaps ahead of its first rate. */
+  private boolean primed;
+
   private boolean released;
   private boolean overran;
   private boolean ownerActed;
@@ -133,14 +137,17 @@ final class Source extends Side {
       referredThroughout = referBytesPerS > 0 && (referredThroughout || !started);
       effects.refer(attempt, referBytesPerS);
     }
-    if (step == Step.ASSIGNED && order.getCopy()) {
-      step = Step.COPYING;
+    if (step == Step.ASSIGNED && !primed && (order.getCopy() || order.getPrime())) {
       started = true;
+      primed = true;
       if (order.getExpectsThrottle()) {
         throttle.expect();
         effects.expectThrottle(attempt);
       }
       effects.startSending(attempt);
+    }
+    if (step == Step.ASSIGNED && order.getCopy()) {
+      step = Step.COPYING;
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
       throttle.end();
@@ -242,7 +249,8 @@ final class Source extends Side {
     leastPollS = hovering ? Math.min(1.5 * leastPollS, URGENT_REPORT_S) : LEAST_POLL_S;
     polling = false;
     meter.obeyed(polledAtS, nowS);
-    progress = news;
+    // To the leader, round one begins with the first rate, even if the hypervisor was primed.
+    progress = step == Step.ASSIGNED && primed ? news.toBuilder().clearRound().build() : news;
     progressAtS = nowS;
     progressGrant = polledGrant;
     compression.hear(news, referredThroughout, nowS);

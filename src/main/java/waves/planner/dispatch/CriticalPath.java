@@ -484,7 +484,9 @@ final class CriticalPath {
 
   /** The units that would end the night late if they waited for their turn. */
   List<QueueEntry> pressing() {
-    return lengthy.stream().filter(entry -> entry.longestS >= PRESSING_SHARE * leftS - (endsTogether ? REACTION_S : 0)).toList();
+    return lengthy.stream()
+        .filter(entry -> entry.longestS >= PRESSING_SHARE * leftS - (endsTogether ? REACTION_S : 0))
+        .toList();
   }
 
   /** Whether some host or rack has no time to lose. */

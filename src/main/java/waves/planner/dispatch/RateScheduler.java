@@ -528,6 +528,7 @@ final class RateScheduler {
       Pace before = move.pace();
       if (rate != before.bytesPerS()
           || throttle != before.throttle()
+          || (move.stage() == Stage.STANDBY && member.throttle() > 0 != before.expectsThrottle())
           || member.compresses() != before.compress()
           || member.readBytesPerS() != before.readBytesPerS()
           || Math.abs(stopBelow - before.stopBelowBytes()) > 0.05 * stopBelow) {

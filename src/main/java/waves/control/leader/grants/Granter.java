@@ -139,6 +139,7 @@ public final class Granter {
     if (stateLanes(flight)
         || last.getAttempt() != flight.attempt()
         || last.getCopy() != copy
+        || last.getPrime() != flight.lease.primed
         || last.getReferBytesPerS() != readBytesPerS
         || last.getCompress() != flight.compresses()
         || last.getThrottle() != throttle
@@ -152,6 +153,7 @@ public final class Granter {
           Order.newBuilder()
               .setAttempt(flight.attempt())
               .setCopy(copy)
+              .setPrime(flight.lease.primed)
               .setReferBytesPerS(readBytesPerS)
               .setCompress(flight.compresses())
               .setThrottle(throttle)

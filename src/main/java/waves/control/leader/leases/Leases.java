@@ -252,6 +252,7 @@ public final class Leases {
       router.route(flights, nowS);
       sizeAllowances(nowS);
     }
+    Successors.prime(flights, toGrant, nowS);
   }
 
   private static void expire(Flight flight) {

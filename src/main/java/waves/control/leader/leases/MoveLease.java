@@ -37,6 +37,9 @@ public final class MoveLease {
 
   public double endsAtS = Session.LONG_AGO;
 
+  /** Its hypervisor is to begin the copy before it has a rate. See {@link Successors}. */
+  public boolean primed;
+
   private boolean yielding;
 
   /** Whether grants leave its rates out for now, though the book still holds them for it. */
