@@ -23,6 +23,9 @@ Three traps were met in the design:
   A difference of one agent does not count there, or an ordinary failover would wait 1.6 s whenever the replica with the longest log lacked one.
 - If leading itself is what starves a replica, each leader would hand over in turn. The time for which it is then passed over doubles, up to 16 minutes.
 
+A fourth was found on real processes. After a spell in which every disk was slow, a scheduler was replaced, and the leader handed over to the newcomer: it had stalled 33 times in 30 s, and the newcomer once,
+because it had not run during the spell. Stalls are now compared only over the time for which both replicas have run.
+
 Ratis's own transfer of leadership was not used, because elections here are started by `Succession` and checked by the restart rule.
 
 One evacuation of 48 stand-in guests on real processes, with the fault held for 60 s. The machine was crowded, and each figure is one run.

@@ -76,8 +76,18 @@ final class Handover {
   }
 
   private static boolean stallsMore(Fitness one, Fitness other) {
-    return one.getDiskStalls() >= HABITUAL_STALLS
-        && other.getDiskStalls() <= CLEARLY_LESS * one.getDiskStalls();
+    long spanMs = bothWatchedMs(one, other);
+    long stalls = stalls(one, spanMs);
+    return stalls >= HABITUAL_STALLS && stalls(other, spanMs) <= CLEARLY_LESS * stalls;
+  }
+
+  /** A replica that has just started has seen no stalls, which says nothing of its disk. */
+  private static long bothWatchedMs(Fitness one, Fitness other) {
+    return Math.min(one.getWatchedMs(), other.getWatchedMs());
+  }
+
+  private static long stalls(Fitness of, long spanMs) {
+    return of.getStallAgesMsList().stream().filter(ageMs -> ageMs <= spanMs).count();
   }
 
   private static boolean starvesMore(Fitness one, Fitness other) {
@@ -91,9 +101,9 @@ final class Handover {
 
   private static String describe(String id, Fitness better, Fitness own) {
     if (stallsMore(own, better)) {
+      long spanMs = bothWatchedMs(own, better);
       return "its disk has stalled %d times in %d s, and that of %s %d times"
-          .formatted(
-              own.getDiskStalls(), Vitals.STALLS_KEPT_MS / 1_000, id, better.getDiskStalls());
+          .formatted(stalls(own, spanMs), spanMs / 1_000, id, stalls(better, spanMs));
     } else if (starvesMore(own, better)) {
       return "it waits for a CPU %.0f%% of the time, and %s %.0f%%"
           .formatted(100 * own.getStarvedShare(), id, 100 * better.getStarvedShare());

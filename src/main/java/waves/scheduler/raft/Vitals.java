@@ -13,7 +13,7 @@ final class Vitals {
   /** A sync that takes this long would use up most of a usual downtime limit. */
   static final long STALL_MS = 100;
 
-  static final long STALLS_KEPT_MS = 30_000;
+  private static final long STALLS_KEPT_MS = 30_000;
 
   /** The CPU is judged over so many ticks, which take two seconds on an idle machine. */
   private static final int TICKS_KEPT = 40;
@@ -26,6 +26,7 @@ final class Vitals {
   private final Deque<Long> stallsAtMs = new ArrayDeque<>();
   private final long[] lateMs = new long[TICKS_KEPT];
   private int ticks;
+  private long startedMs = Long.MAX_VALUE;
   private long tickedMs = Long.MAX_VALUE;
 
   /** The log's end at the tick that first found it unsynced, or -1 while all of it is synced. */
@@ -39,12 +40,14 @@ final class Vitals {
     long late = tickedMs > nowMs ? 0 : nowMs - tickedMs - Tenure.TICK_MS;
     lateMs[ticks++ % TICKS_KEPT] = Math.clamp(late, 0, MOST_LATE_MS);
     tickedMs = nowMs;
+    startedMs = Math.min(startedMs, nowMs);
     watchDisk(logEndIndex, syncedIndex, nowMs);
     long allLateMs = Arrays.stream(lateMs).sum();
     latest =
         Fitness.newBuilder()
             .setAgents(agents)
-            .setDiskStalls(stallsAtMs.size())
+            .addAllStallAgesMs(stallsAtMs.stream().map(atMs -> nowMs - atMs).toList())
+            .setWatchedMs(Math.min(nowMs - startedMs, STALLS_KEPT_MS))
             .setStarvedShare((double) allLateMs / (allLateMs + TICKS_KEPT * Tenure.TICK_MS))
             .build();
   }

@@ -28,7 +28,7 @@ class HandoverTest {
 
     assertThat(outcome.atMs).isBetween(16_000L, 18_000L);
     assertThat(outcome.reason)
-        .isEqualTo("its disk has stalled 3 times in 30 s, and that of s2 0 times");
+        .isEqualTo("its disk has stalled 3 times in 17 s, and that of s2 0 times");
   }
 
   @Test
@@ -53,6 +53,12 @@ class HandoverTest {
     assertThat(play(STARVED, STARVED, true).atMs).isEqualTo(NEVER);
     assertThat(play(HICCUPING, STARVED, true).atMs).isEqualTo(NEVER);
     assertThat(play(HICCUPING, new Host(ALWAYS, ALWAYS, 50), true).atMs).isEqualTo(NEVER);
+  }
+
+  @Test
+  void aFollowerThatHasJustStartedIsJudgedOnlyByTheTimeThatItHasRun() {
+    assertThat(play(HICCUPING, HICCUPING, true, 43_000).atMs).isEqualTo(NEVER);
+    assertThat(play(HICCUPING, SOUND, true, 43_000).atMs).isBetween(64_000L, 66_000L);
   }
 
   @Test
@@ -91,12 +97,18 @@ class HandoverTest {
   }
 
   private static Outcome play(Host leading, Host following, boolean eager) {
+    return play(leading, following, eager, 0);
+  }
+
+  private static Outcome play(Host leading, Host following, boolean eager, long followsFromMs) {
     var leader = new Replica(leading);
     var follower = new Replica(following);
     var handover = new Handover();
     for (long nowMs = 0; nowMs < 120_000; nowMs++) {
-      follower.ticks(nowMs);
-      if (leader.ticks(nowMs)) {
+      if (nowMs >= followsFromMs) {
+        follower.ticks(nowMs);
+      }
+      if (leader.ticks(nowMs) && nowMs >= followsFromMs) {
         Report report =
             Report.newBuilder().setEager(eager).setFitness(follower.vitals.latest()).build();
         Optional<String> reason =
