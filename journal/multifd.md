@@ -30,6 +30,8 @@ empty syncs would need all channels to agree on which, and was not built.
 **libvirt resumes a suspended guest whose copy breaks.** So the keeper that outlives an agent now holds every channel, and drains the side ones. While the agent is frozen, a cancel does not reach a thread that is blocked on a
 side channel, so the keeper follows it with QEMU's `yank`. No test covers that last step.
 
+A fifth was found after it had landed. The bare driver left the capability on at the destination, where it would have spoilt a snapshot or a migration by hand. Settling now turns it off.
+
 ## Guests that keep one channel
 
 | guest | why |

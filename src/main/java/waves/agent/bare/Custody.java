@@ -13,6 +13,7 @@ import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.Idle;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.qemu.RunState;
@@ -243,6 +244,8 @@ final class Custody {
     openLatches(note);
     if (note.settings() instanceof Settings before && isOfAnAttempt() && RunState.isSettled(qmp)) {
       before.restore(qmp);
+    } else if (!note.phase().isAtSource() && isOfAnAttempt() && RunState.isSettled(qmp)) {
+      Multifd.turnOff(qmp);
     }
     keep(note.in(Phase.SETTLED));
   }

@@ -3,6 +3,7 @@ package waves.agent.bare;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.Disks;
 import waves.agent.qemu.Idle;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.Outgoing;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.RunState;
@@ -127,7 +129,8 @@ record Note(
 
   /** Earlier releases left only their capabilities, which a guest that was booted since lacks. */
   private static Phase phaseWithoutNote(QemuCommands qmp) throws IOException {
-    List<String> capabilities = Capabilities.on(qmp);
+    List<String> capabilities = new ArrayList<>(Capabilities.on(qmp));
+    capabilities.remove(Multifd.CAPABILITY);
     String runState = RunState.of(qmp);
     if (capabilities.contains(Outgoing.SWITCHOVER_ACK)) {
       return switch (runState) {

@@ -3,6 +3,7 @@ package waves.agent.qemu;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,14 @@ public final class Multifd {
       qmp.call(
           "migrate-set-parameters", Map.of(PARAMETER, channels, "multifd-compression", "none"));
       Capabilities.add(qmp, List.of(CAPABILITY));
+    }
+  }
+
+  /** While it is on, QEMU takes no snapshot, and cannot migrate to a destination without it. */
+  public static void turnOff(QemuCommands qmp) throws IOException {
+    List<String> on = new ArrayList<>(Capabilities.on(qmp));
+    if (on.remove(CAPABILITY)) {
+      Capabilities.only(qmp, on);
     }
   }
 

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,6 +17,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.reference.QemuPages;
 
 @Timeout(60)
 class SourceSocketTest {
@@ -45,6 +48,32 @@ class SourceSocketTest {
         assertThat(got.flip()).isEqualTo(ByteBuffer.wrap(sent));
         socket.close();
       }
+    }
+  }
+
+  @Test
+  @Timeout(20)
+  void theMarkOfASyncIsNotKeptShortThoughWhatFollowsIs() throws IOException {
+    Path path = folder.resolve("stream");
+    try (var server =
+            ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+                .bind(UnixDomainSocketAddress.of(path));
+        var qemu = SocketChannel.open(server.getLocalAddress());
+        var main = server.accept();
+        var side = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      var socket = new SourceSocket(List.of(main, side));
+      var got = ByteBuffer.allocate(100);
+      qemu.write(ByteBuffer.allocate(20).putLong(12, QemuPages.MULTIFD_FLUSH));
+      while (got.position() < 20) {
+        socket.read(got);
+      }
+      qemu.write(ByteBuffer.allocate(5));
+      qemu.shutdownOutput();
+      while (socket.read(got) >= 0) {
+        assertThat(got.position()).isLessThan(25);
+      }
+      assertThat(got.position()).isEqualTo(24);
+      socket.close();
     }
   }
 

@@ -895,7 +895,7 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
 
   @Test
   @Execution(CONCURRENT)
-  void aGuestMovesOnSideChannelsAfterATurnBackAndThenReturnsOnOne() throws IOException {
+  void aGuestMovesOnSideChannelsAfterATurnBackAndReturnsWithMultifdOffAgain() throws IOException {
     sideChannels = 3;
     copyAndHold(source, destination);
     source.cancel(VM);
@@ -905,9 +905,12 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     source.settle(VM, 1, Ending.LEFT);
     destination.settle(VM, 1, Ending.ARRIVED);
     assertThat(states(destination)).containsExactly(Guest.State.RUNNING);
-    sideChannels = 0;
+    sideChannels = 2;
     move(destination, source);
+    source.settle(VM, 1, Ending.ARRIVED);
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+    assertThat(qemu("query-migrate-capabilities", Map.of()))
+        .noneMatch(QemuOwnershipIT::isMultifdOn);
   }
 
   @ParameterizedTest

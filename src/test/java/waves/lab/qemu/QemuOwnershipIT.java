@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static waves.agent.hypervisor.Capable.handshake;
 import static waves.agent.hypervisor.Capable.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.net.URI;
 import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -29,6 +34,8 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.SideChannels;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.QemuProcess;
 
@@ -192,6 +199,34 @@ final class QemuOwnershipIT extends OrdinaryQemus {
     source.settle(VM, 1, Ending.STAYED);
     assertThat(monitor("query-migrate-parameters", Map.of())).isEqualTo(parameters);
     assertThat(monitor("query-migrate-capabilities", Map.of())).isEqualTo(capabilities);
+  }
+
+  /** QEMU would refuse a snapshot, and a migration by hand to an ordinary destination. */
+  @Test
+  void aGuestThatArrivedOnSeveralChannelsIsNotLeftWithMultifdOn() throws IOException {
+    boot(PLAIN, 64 * MIB);
+    var offer = handshake(source).describe(VM, 1);
+    handshake(source).accept(VM, handshake(destination).prepare(VM, 1, offer));
+    WritableByteChannel in = destination.startReceiving(VM, 1, 64 * MIB);
+    ReadableByteChannel out = source.startSending(VM, 1);
+    Thread.ofPlatform()
+        .start(
+            new FutureTask<>(() ->
+                ByteStreams.copy(
+                    SideChannels.ofSending(out).getFirst(),
+                    SideChannels.ofReceiving(in).getFirst())));
+    source.stopAndFinish(VM);
+    ByteStreams.copy(out, in);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    destination.settle(VM, 1, Ending.ARRIVED);
+    assertThat(monitor("b", "query-migrate-capabilities", Map.of()))
+        .noneMatch(QemuOwnershipIT::isMultifdOn);
+  }
+
+  static boolean isMultifdOn(JsonNode capability) {
+    return capability.path("capability").asText().equals(Multifd.CAPABILITY)
+        && capability.path("state").asBoolean();
   }
 
   @Test
