@@ -48,3 +48,40 @@ I had also left out of the choice the guests that compress no slower than their 
 The last row came from a test with three guests, which had become slower than with no compression at all.
 
 Sampling why scarce cores idled was what found each next step. On seed 71003 after step 1: members waiting for their timetable 6.6%, no rate left on the links 6.4%, their own host's port 2.8%, nothing launched 1.7%.
+
+## At full size
+
+| `kestrel-fast` | time, s | ratio | uncompressed, TB added | scarce cores busy | links under 90% at the end, s | p99 pause, ms | chatter, TB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| before | 1,180 | 0.639 | 39.6 | 83% | about 25 | 52 | 6.2 |
+| up to "uncompressed once 50% of it should" | 1,159 | 0.628 | 32.3 | 84% | 65 | 54 | 4.0 |
+| up to step 4 | 1,113 | 0.603 | 30.7 | 88% | 28 | 97 | 4.1 |
+
+The last row of the table above was not run at this size, where one simulation takes 12 minutes of an idle core.
+**The cost is in the pauses.** Seven groups paused for 65 to 166 ms, within their limit of 300. In the one such group that was traced, on a small hall, a busy member caught up on a single core,
+where it used to go uncompressed on the links' spare rate.
+
+The older sites did not get slower: `kestrel` 1.0378, `kestrel-real` 0.4525, `write-heavy-real` 0.6278, `forty-group` 1.0557, `fourteen-hot` 1.3251 and `fourteen-together` 1.0534, each within 0.001 of before.
+
+Halls that nothing was tuned on, with the other traits that their seeds pick (`bench/nights fast`):
+
+| seed | bound by | limit | before | after |
+| --- | --- | ---: | ---: | ---: |
+| 71011 | links and cores | 0.633 | 0.707 | 0.667 |
+| 71014 | links and cores | 0.620 | 0.678 | 0.649 |
+| 71015 | links and cores | 0.638 | 0.743 | 0.683 |
+| 71012 | racks | 2.63 | 3.20 | 3.24 |
+| 71013 | racks | 2.59 | 2.99 | 2.97 |
+| 71016 | racks | 2.85 | 3.63 | 3.72 |
+
+I suspected step 3 of slowing the halls that racks bind. But unrelated commits then moved 71012 to 3.37 and 71016 to 3.59, and switching the early starts off gave 3.28 and 3.84. So those differences are noise.
+Such halls are 14 to 30% over their limit, before and after, and nothing here addresses that.
+
+## What stands in the way
+
+The aim for `kestrel-fast` is 0.585, which is 33 s less. By the last schedule:
+
+- **The choice of guests is no longer the loss.** Given the cores' true busy time, less the 8% of it that resent pages take, the best choice adds 29.4 TB where the run added 30.5 (the middle row).
+- **Scarce cores idle for 12% of the time,** worth about 70 s. Nothing is launched on them for 3.4%, most of it in the first 25 s and the last 60. Their guest is past round one and waits for its group for 2.2%.
+- **The tail loses about 15 s.** The last guests are large, and a port of 10 Gbps needs 55 s for 64 GiB.
+- The limit of 0.534 counts neither groups' waits nor resent pages in a guest's busy spells.

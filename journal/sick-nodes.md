@@ -48,7 +48,19 @@ And every new plan restarted a queued VM's wait, so commands could keep it waiti
 `SilentDestinations` applies the rule of renting against buying: wait as long as sending the memory again would take, and then go elsewhere. That is never worse than twice the best choice.
 It blames a destination only on evidence: its agent is gone and its stream is unanswered, or its stream is unanswered while another between the same halls gets through.
 
+In the same test as above, with commands arriving throughout, one run each:
+
+| fault | idle s | at 7eb84657, s lost | longest pause, ms |
+| --- | ---: | ---: | ---: |
+| a rack of destinations dies | 1.6 | 95 | 120 |
+| one destination's migration port is dead | 2.2 | 76 | 120 |
+
 Two first attempts failed:
 
 - It asked the ledger whether another host could take the VM. The answer is always no while the VM has a live attempt, so the rule never fired. It now asks the plan's books.
 - It ended attempts to a host that had lost the schedulers but still answered its stream. That stream is the evidence by which `resolve --host-off` refuses to take a live host as off, and `DoubtTest` caught the loss.
+
+## Not yet mended
+
+With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so the cause is not known.
+The API's quotas are for all callers together, so one client can use them up.
