@@ -290,8 +290,16 @@ class Guest:
         return bool(self.marker) or until(lambda: written() > first, 20)
 
     def times_started(self) -> int:
+        """Counts each QEMU under its name, but for the two that the move of a saved guest may leave in the log.
+
+        One has no disk and 16 MiB, and so can be no guest here. The other has ended at an option that it does not know.
+        """
+        def is_harmless(launch: bytes) -> bool:
+            is_empty = b"-m size=16384k" in launch and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch)
+            return is_empty or bool(re.search(rb"(?m)^\S*qemu\S*: -waves: .*: invalid option$", launch))
         logs = (Path(f"{host.home}/log/libvirt/qemu/{self.name}.log") for host in self.zoo.hosts.values())
-        return sum(log.read_bytes().count(b": starting up libvirt") for log in logs if log.exists())
+        return sum(not (self.saved_as and is_harmless(launch))
+                   for log in logs if log.exists() for launch in log.read_bytes().split(b": starting up libvirt")[1:])
 
     def read(self, path: str) -> bytes:
         copy = self.zoo.scratch(b"")
@@ -382,6 +390,7 @@ class Guest:
         return Look(state, facts, memory)
 
     def record(self) -> None:
+        self.before = Look("", {}, None)  # A look goes by the state in any earlier record.
         self.before, self.starts = self.look(), self.times_started()
         facts = self.before.facts
         if facts.get("record of writes") or self.marker and not (facts.get("NVRAM") and facts.get("TPM state")):

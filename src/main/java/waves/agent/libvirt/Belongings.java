@@ -87,6 +87,9 @@ final class Belongings {
     others.addAll(Snapshots.read(libvirt, domain).parsed());
     // A flattened copy would lose the point at which each snapshot was taken.
     boolean hasSnapshots = others.size() > 1;
+    if (!domain.isActive() && libvirt.hasSavedImage(domain)) {
+      others.add(Xml.parse(SavedImage.definition(libvirt, domain)));
+    }
     return new Belongings(
             host.diskFolders(),
             libvirt,

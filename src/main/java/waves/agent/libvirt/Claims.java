@@ -20,7 +20,7 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.Held;
 
 /**
- * The things of which a libvirt host has only one: what each running guest would take on any host,
+ * The things of which a libvirt host has only one: what each guest would take on any host,
  * and what else has taken such things here. The leader compares the hosts' lists, so a guest costs
  * no question to each destination.
  */
@@ -70,15 +70,20 @@ final class Claims {
 
   private void addRunning(Domain domain, List<Element> definitions, String hostUuid)
       throws IOException {
-    String vm = domain.name();
     claim(domain, "host " + hostUuid, "a host UUID other than " + hostUuid).setShared(true);
-    claim(domain, "domain " + vm, "the domain name " + vm);
-    claim(domain, "uuid " + domain.uuid(), "the domain UUID " + domain.uuid());
-    StateFiles.names(definitions).stream()
-        .distinct()
-        .forEach(file -> claim(domain, "file " + file, "the file " + file));
+    claimIdentity(domain, definitions);
     ofDevices(Xml.parse(host.libvirt().xml(domain, Libvirt.XML_MIGRATABLE)))
         .forEach(thing -> claim(domain, thing, thing));
+  }
+
+  /** The claims of a shut-off domain are shared, so that this host goes on holding those things. */
+  private void claimIdentity(Domain domain, List<Element> definitions) {
+    boolean shared = !domain.isActive();
+    claim(domain, "domain " + domain.name(), "the domain name " + domain.name()).setShared(shared);
+    claim(domain, "uuid " + domain.uuid(), "the domain UUID " + domain.uuid()).setShared(shared);
+    StateFiles.names(definitions).stream()
+        .distinct()
+        .forEach(file -> claim(domain, "file " + file, "the file " + file).setShared(shared));
   }
 
   /** A domain keeps its name and UUID from every guest but the one of which it is a copy. */
@@ -97,6 +102,7 @@ final class Claims {
 
   private void addShutOff(Domain domain, List<Element> definitions) throws IOException {
     String name = domain.name();
+    claimIdentity(domain, definitions);
     holdIdentity(domain);
     for (String file : StateFiles.names(definitions).stream().distinct().toList()) {
       holdFor(

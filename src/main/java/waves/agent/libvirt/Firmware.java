@@ -38,6 +38,15 @@ record Firmware(Platform platform, String file, long bytes) implements Need {
     return needs;
   }
 
+  /** A saved guest could be restored at its source only with a file of the size that is there. */
+  static Optional<Need> ofSaved(Element domain) throws IOException {
+    String file = Xml.text(child(domain, "os"), "loader").strip();
+    Path found = OptionRom.find(file, List.of()).orElse(null);
+    return found == null || !Xml.attribute(child(domain, "os"), "loader", "format").matches("|raw")
+        ? Optional.empty()
+        : Optional.of(new Firmware(Platform.of(domain), file, Files.size(found)));
+  }
+
   @Override
   public String words() {
     return bytes == 0

@@ -152,7 +152,7 @@ final class Reception {
   }
 
   /** libvirt syncs each record, but not the folder that names it. */
-  private void storeSnapshots() throws IOException {
+  void storeSnapshots() throws IOException {
     if (described.snapshots() instanceof Snapshots snapshots) {
       snapshots.store(libvirt, expected, this::admitSnapshot);
       BootFiles.syncFolder(snapshotsIn.resolve(vm));

@@ -149,6 +149,7 @@ final class ShutOffArrival implements Closeable {
     definition.autostart().requireKnownTo(libvirt, domain);
     definition.autostart().turn(libvirt, domain, true);
     new Checkpoints(libvirt).store(domain, definition.checkpoints());
+    reception.storeSnapshots();
     if (description.savedBytes() > 0) {
       custody().image().saveStandIn(reception.admit(""), bar);
     }

@@ -10,9 +10,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.w3c.dom.Element;
+import waves.agent.disk.Belonging;
 import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.storage.Disk;
 
@@ -52,7 +52,10 @@ record ShutOffDomain(
   }
 
   /** The indexes of the places that other hosts do not reach. */
-  List<Integer> carried(List<Path> places) {
+  List<Integer> carried(List<Path> places) throws IOException {
+    for (Path place : places) {
+      StatePlaces.requireAnswers(place);
+    }
     return IntStream.range(0, places.size())
         .filter(index -> isThisHostsOwn(host, places.get(index)))
         .boxed()
@@ -92,11 +95,6 @@ record ShutOffDomain(
       return Optional.of(
           "a live migration left its definition here, and it may have been started on another host"
               + " since. Start it here once, or undefine it here");
-    } else if (libvirt.call(Procedure.COUNT_SNAPSHOTS, Libvirt.on(domain()).integer(0)).integer()
-        > 0) {
-      return Optional.of(
-          "it is shut off and has snapshots, whose records would be left behind; it can move once"
-              + " they are deleted");
     }
     try {
       if (Offer.isNeededFor(definitions.getLast())) {
@@ -107,13 +105,9 @@ record ShutOffDomain(
         return Optional.of(
             "its saved image is on shared storage, where the move could not keep one host from"
                 + " restoring it. Start it, or run `virsh managedsave-remove`");
-      } else if (images().stream().anyMatch(disk -> host.diskFolders().isLocal(disk.name()))) {
-        return Optional.of(
-            "it is shut off and has local disks, which only a running guest's move copies: start"
-                + " it");
       }
       var _ = stateBytes();
-      return Optional.empty();
+      return definition.snapshotsOrNone().obstacle(host.places()::isShared);
     } catch (AccessDeniedException | NoSuchFileException hidden) {
       return Optional.of(
           "the agent cannot read its %s: give it the capability CAP_DAC_READ_SEARCH"
@@ -121,14 +115,19 @@ record ShutOffDomain(
     }
   }
 
-  /** {@code copied} tells the images that the attempt copies, by their paths. */
-  ShutOffDescription describe(Predicate<String> copied) throws IOException {
+  /** {@code belongings} are the images and files that the attempt copies. */
+  ShutOffDescription describe(List<Belonging> belongings) throws IOException {
     List<Path> places = places();
     List<Integer> carried = carried(places);
-    Set<Need> needs = new LinkedHashSet<>();
-    for (Disk disk : images()) {
-      if (!copied.test(DomainDisks.asFarAsKnown(disk, host.libvirt()).name())) {
-        needs.add(SameVolume.of(disk, host));
+    Set<Need> needs =
+        new LinkedHashSet<>(
+            new Needs(host, domain(), belongings)
+                .knownToTheSource(Set.of(), SharedFiles.of(host, domain(), _ -> false), ""));
+    for (Disk image : images()) {
+      Disk file = DomainDisks.asFarAsKnown(image, host.libvirt());
+      if (belongings.stream()
+          .noneMatch(own -> own.isNamed(image.words()) || Relocation.isFile(file, own.path()))) {
+        needs.add(SameVolume.of(image, host));
       }
     }
     for (Path place : places) {
@@ -136,9 +135,8 @@ record ShutOffDomain(
         needs.add(SameVolume.of(Disk.file(LibvirtFiles.text(place), false), host));
       }
     }
-    for (Element definition : definitions) {
-      needs.addAll(ListenAddress.of(definition));
-      needs.addAll(Resource.of(definition));
+    if (!savedXml.isEmpty()) {
+      Firmware.ofSaved(definitions.getFirst()).ifPresent(needs::add);
     }
     var guest =
         new Description(
@@ -146,7 +144,7 @@ record ShutOffDomain(
             Cpu.of(host.libvirt(), domain()),
             definition,
             List.copyOf(needs),
-            Relocation.Chain.all(domain(), host.libvirt(), host.diskFolders()),
+            List.of(),
             null);
     return new ShutOffDescription(
         guest,

@@ -109,7 +109,7 @@ final class ShutOffGuest {
     if (obstacle.isPresent()) {
       throw new IOException(vm + " cannot move: " + obstacle.get());
     }
-    return guest.describe(path -> diskMoves.isBeingFlattened(vm, path));
+    return guest.describe(diskMoves.leavingFiles(vm));
   }
 
   ReadableByteChannel send(long attempt) throws IOException {

@@ -35,10 +35,6 @@ import waves.site.Json;
  */
 final class ShutOffMover
     implements Hypervisor, Handshake, ChangeCheck, Recovery, LateEdits, Leftovers, HostParts {
-  private static final String UNTRIED =
-      "it is shut off, and such moves have yet to pass their fault trials: start it, or move it by"
-          + " hand";
-
   private final Attachment attachment;
   private final QemuDiskMoves diskMoves;
   private final HostParts parts;
@@ -86,7 +82,7 @@ final class ShutOffMover
       return Optional.empty(); // If it is still defined, the listing names it.
     }
     try {
-      return Optional.of(guest.withObstacle(ShutOffDomain.obstacle(host, custody).orElse(UNTRIED)));
+      return Optional.of(guest.withObstacle(ShutOffDomain.obstacle(host, custody).orElse("")));
     } catch (IOException e) {
       attachment.require();
       return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));

@@ -68,9 +68,7 @@ record StatePlaces(Path root) {
     List<File> files = new ArrayList<>();
     for (int index : chosen) {
       Path place = new File(index, "", 0, "").in(places);
-      if (!StorageProbe.answers(place)) {
-        throw new IOException("the storage of " + place + " does not answer");
-      }
+      requireAnswers(place);
       try {
         if (!Files.readAttributes(place, BasicFileAttributes.class).isDirectory()) {
           files.add(new File(index, "", Files.size(place), stamp(place)));
@@ -87,6 +85,12 @@ record StatePlaces(Path root) {
       }
     }
     return files;
+  }
+
+  static void requireAnswers(Path place) throws IOException {
+    if (!StorageProbe.answers(place)) {
+      throw new IOException("the storage of " + place + " does not answer");
+    }
   }
 
   static String stamp(Path file) throws IOException {

@@ -1,0 +1,73 @@
+# Moving a shut-off or saved guest, on its two hosts
+
+**The problem.** A hall was not empty while it held a shut-off or saved libvirt guest, and `checks/zoo` counted five of its 23 kinds left behind for that.
+No QEMU holds such a guest, so nothing keeps its owner from starting it, and no migration stream carries its NVRAM, its TPM's state or its saved memory.
+[Shut-off VMs](shut-off-vms.md) has the scheduler's half. All that follows was run on libvirt 11.3 and emulated QEMU 10.0.2.
+
+## No second protocol
+
+The move is an ordinary attempt, carried out by a second `Hypervisor` that the driver offers (`ShutOffMover`). So the live driver has no case for it, and
+to a live attempt a definition is still no guest.
+
+| step | what the hosts do |
+| --- | --- |
+| receive | The destination makes the checks of a live arrival, and stores the whole definition behind a bar, with its autostart. |
+| copy | The NVRAM, the TPM's state and the saved image cross in the attempt's stream, beside the disks. The owner can still start the guest. |
+| stop | The source bars its definition, syncs that, and only then looks. If the guest has run or was edited, the attempt fails. Otherwise the stream ends with a SHA-256 of its content. |
+| confirm | The destination has synced every file, and has labelled the definition as whole. |
+| resume | The destination syncs a label that says the guest may have run, and then lifts its bar. After an abort the source lifts its own. |
+| settle | The source undefines the domain. It never does so earlier, since libvirt deletes the TPM's state of a guest that stops while it is undefined. |
+
+`model/shut_off.pml` was written first. It holds in 0.9 million states and 8 s, and fails if any of nine rules is left out. It found one that the design lacked:
+after a restored log forgets a commit, an edit that the owner made at the destination would be dropped. Such a definition is now kept as a file.
+
+An edit during the copy could have been sent at the stop, as in a live move. Failing the attempt is simpler, checks the new definition in full, and costs little, since the disks' copies stay.
+
+## The bar
+
+| option | result |
+| --- | --- |
+| undefine the source | It can destroy the TPM's state, and loses autostart. |
+| the `Fence` of live arrivals, a firmware file that cannot exist | It needs a read and a redefinition, and an edit between the two is lost. The model's `BAR_BY_REDEFINING` shows that. |
+| attach a virtio disk whose file cannot exist | One call, so no edit is lost. But the disk takes a PCI slot, for which libvirt may add a controller that would stay. Not tried. |
+| **attach such a disk on the SD bus** | It needs no address. The definitions of a `pc` and a `q35` guest were the same, byte for byte, after it was detached. A start fails before QEMU is launched. |
+
+The path of that file states the attempt and the host's role, so the bar alone tells any later agent whose it is, even after a power cut.
+
+## The fence of a saved image
+
+libvirt restores a saved guest from the definition in its image, so the bar does not stop it. `virsh managedsave-define` changes that definition, but allows no new device.
+
+| option | result |
+| --- | --- |
+| ask for a QEMU capability that does not exist | It looked best, since the start fails at once. But it fails so early that libvirt leaves the image's definition in the place of the stored one. A test that tried a start at the destination then found the domain changed. |
+| point a disk at a missing file | The real source must be kept elsewhere, and an optional CD would be dropped and not fail. Not tried. |
+| **give QEMU an option that does not exist** | QEMU ends before it opens a file, libvirt clears up, and the image stays. After the fence was lifted the image was the same, byte for byte. |
+
+A refused start makes the domain look active for a moment, so every look waits for a start that is under way.
+
+## Writing in libvirt's folders
+
+The agent is unprivileged, and may only read the folders of NVRAMs, TPMs and saved images.
+
+| option | why not |
+| --- | --- |
+| put the files in the disk folder, and name them in the definition | A host with only shared storage has no such folder, backups would no longer find them, and a saved image has no path in a definition. |
+| have libvirt copy a file as a helper domain's NVRAM template | It needs a second copy of a saved image on the way, makes no folder, and would run after the stop. |
+| **upload it as a volume of a transient storage pool** | The bytes go straight to their place. It needs libvirt's storage driver, which the usual packages install. |
+
+## Arriving as saved
+
+libvirt sets a domain's "Managed save" flag only when it saves the domain, and when the daemon starts. With the image alone in place, a start would restore it, but `virsh dominfo` would
+deny that, and `virsh undefine` would not protect it. To restore the guest paused and save it again would take its memory and open its disks.
+So the destination saves an empty stand-in of 16 MiB under the guest's name, with no disk and a processor that never runs, and writes the real image over that one.
+The stand-in shows in the domain's log and events, and libvirt's hooks run for it.
+
+## What is left
+
+- An owner who defines the guest anew at the source removes the bar. The agent bars it again within about half a second if it has not run, and if that agent has lived since the stop.
+  One who also starts it after the source is `READY` leaves two guests, as with a running one.
+- An edit at the source between the last look at the definition and the call that undefines it is lost. libvirt has no conditional undefine.
+- A saved image crosses in the attempt, so `prepare` does not copy it ahead, and a failed attempt sends it again.
+- Nothing checks that the destination's option ROMs have the sizes that a saved image expects.
+- A power cut in these checks ends every process and wipes `/run`, but loses no unsynced write. Only the model covers that.
