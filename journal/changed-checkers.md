@@ -193,6 +193,7 @@ A second model-run reading, by a reader that wrote neither change, found the fir
 
 | check | what was wrong | now |
 | --- | --- | --- |
+| "it was started", in `checks/zoo` | It counted every QEMU in the log of the guest's name. libvirt calls a domain saved only after it has itself saved one of that name, so [a destination saves an empty stand-in](shut-off-guests-on-hosts.md#arriving-as-saved), and that counted as a start. | For a saved guest only, two launches do not count: one with 16 MiB and no disk, kernel or incoming state, and one that QEMU ended at the fence's unknown option. Neither can run the guest or open its disks. Any other launch counts as before, and the guest must still come back with its saved memory. |
 | the faults of a trial's preparation (mixed 89120098) | A fault's time is rounded to 10 ms, so the last could begin just after the trial had found the cluster calm, and have its first request refused. | The preparation lasts until its last fault has begun, and then waits for calm as before. No fault is dropped, and other seeds take the same course. The audit is unchanged. |
 | `DrainReachTest.aRackThatTheEvacuationEmptiedStaysSafe…` | It opened closed hosts by a `drain --to` of one host, which no longer does. | It opens them by `cordon --undo --hall`, with the same assertions. `CommandsAloneTest` holds the drain to opening none. |
 | `LinkLimitsTest.movesThatGoBothWaysLeaveRoomForEachOthersReplies` | Its range for a link that is full both ways, 93 to 97%, held the cost of a reserve that [was too small](bugs/replies-pass-budget.md). | The range is 90.5 to 94.5%, lower by the 2.5% that was added. It is stricter on the budget, and looser on speed. |
