@@ -27,16 +27,18 @@ import waves.control.proto.GuestDisk;
  */
 final class FitQuestions {
   private final @Nullable Compatibility driver;
+  private final @Nullable Storage storage;
   private final @Nullable DiskNames diskNames;
   private final boolean tellsDedicated;
 
   FitQuestions(Hypervisor hypervisor) {
     driver = hypervisor.capability(Compatibility.class).orElse(null);
+    storage = hypervisor.capability(Storage.class).orElse(null);
     tellsDedicated = hypervisor.capability(HostParts.class).isPresent();
     diskNames =
         hypervisor
             .capability(Storage.class)
-            .map(storage -> storage.storeFolders().get(""))
+            .map(own -> own.storeFolders().get(""))
             .map(DiskNames::new)
             .orElse(null);
   }
@@ -69,10 +71,11 @@ final class FitQuestions {
     return answer.build();
   }
 
-  private static void addNeeds(Compatibility driver, int format, CpuAnswer.Builder answer)
+  private void addNeeds(Compatibility driver, int format, CpuAnswer.Builder answer)
       throws IOException {
     Map<Requirement, List<String>> needs =
         Maps.filterKeys(driver.requirements(), need -> need.format() <= format);
+    Set<String> shutOff = storage == null ? Set.of() : Set.copyOf(storage.shutOff());
     Iterator<Optional<String>> ownObjections =
         driver
             .objections(
@@ -87,7 +90,8 @@ final class FitQuestions {
               .addNeedsBuilder()
               .setCpu(need.terms())
               .setWords(need.words())
-              .addAllVms(vms)
+              .addAllVms(vms.stream().filter(vm -> !shutOff.contains(vm)).toList())
+              .addAllShutOffVms(vms.stream().filter(shutOff::contains).toList())
               .setFormat(need.format())
               .setOneWay(need.way() == Way.BACK);
       if (need.way() == Way.OUT_AND_BACK) {

@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -85,7 +86,9 @@ final class FitFindings {
   }
 
   private void takeNeed(String host, CpuAnswer.Need told, Predicate<String> vms, FitFacts facts) {
-    for (String vm : told.getVmsList()) {
+    Iterable<String> shutOff =
+        Iterables.filter(told.getShutOffVmsList(), vm -> facts.runsOn(vm, host));
+    for (String vm : Iterables.concat(told.getVmsList(), shutOff)) {
       if (vms.test(vm)
           && (!told.hasIfCopiedFrom()
               || facts.copiedFrom().containsEntry(vm, told.getIfCopiedFrom()))) {

@@ -150,6 +150,15 @@ class FitCheckTest {
   }
 
   @Test
+  void whatALeftoverDefinitionNeedsIsNotHeldAgainstItsVm() {
+    host("a").addNeedsBuilder().setCpu("cpu-99").addShutOffVms("off").addShutOffVms("moved");
+    facts.hosts().putAll(Map.of("off", "a", "moved", "b"));
+    assertThat(check("old").misfits())
+        .extracting(Misfit::sources)
+        .containsExactly(Map.of("off", "a"));
+  }
+
+  @Test
   void pinnedCpusAreReadFromTheListings() {
     claim("a", "web", PORT);
     Guest.Builder web =

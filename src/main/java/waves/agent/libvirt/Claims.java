@@ -20,9 +20,9 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.Held;
 
 /**
- * The things of which a libvirt host has only one: what each guest would take on any host,
- * and what else has taken such things here. The leader compares the hosts' lists, so a guest costs
- * no question to each destination.
+ * The things of which a libvirt host has only one: what each guest would take on any host, and what
+ * else has taken such things here. The leader compares the hosts' lists, so a guest costs no
+ * question to each destination.
  */
 final class Claims {
   private static final List<String> SOCKET_TABLES = List.of("/proc/net/tcp", "/proc/net/tcp6");
