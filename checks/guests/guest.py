@@ -114,6 +114,7 @@ class Guest:
         self.starts = 0
         self.told = self.said = ""  # What the mover said of it before the moves, and after them.
         self.moving = False
+        self.may_be_barred = False  # In mid-move, its definition may have the disk that keeps it from starting.
         self.result = UNCHECKED, "the checks ended early"
 
     # Setting up
@@ -266,7 +267,11 @@ class Guest:
         return "saved" if info["State"] == "shut off" and info["Managed save"] == "yes" else info["State"]
 
     def tree(self, *flags: str) -> ElementTree.Element:
-        return ElementTree.fromstring(self.ask("dumpxml", *flags))
+        tree = ElementTree.fromstring(self.ask("dumpxml", *flags))
+        for disk in tree.findall("devices/disk") if self.may_be_barred else ():
+            if attributes(disk, "source").get("file", "").startswith("/proc/waves: "):
+                tree.findall("devices")[0].remove(disk)
+        return tree
 
     def memory(self) -> Memory | None:
         def words(address: int, count: int) -> list[int]:
