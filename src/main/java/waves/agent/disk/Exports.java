@@ -1,5 +1,7 @@
 package waves.agent.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -241,7 +243,8 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     String path = drive.disk().getPath();
     Map<String, @Nullable Object> options =
         new HashMap<>(Map.of("driver", "qcow2", "node-name", node, "read-only", true));
-    options.put("file", Map.of("driver", "file", "filename", path, "locking", "off"));
+    String driver = requireNonNull(Drive.nodes(qmp).get(drive.file().name())).path("drv").asText();
+    options.put("file", Map.of("driver", driver, "filename", path, "locking", "off"));
     options.put("backing", null);
     if (drive.hasDataFile()) {
       // The guest has locked the real one, which holds no tables.

@@ -192,6 +192,11 @@ interface ImageStore {
    */
   String asideImage(String vm, String name, String image) throws IOException;
 
+  /** Whether the storage keeps snapshots of the image, which no copy has. */
+  default boolean hasSnapshots(String image) throws IOException {
+    return false;
+  }
+
   /** Moves an image to where no guest's definition names it. */
   void setAside(String image, String aside) throws IOException;
 

@@ -397,6 +397,11 @@ final class RbdImages implements ImageStore {
     return prefix + name + IN_TRASH + id;
   }
 
+  @Override
+  public boolean hasSnapshots(String image) throws IOException {
+    return pool.info(nameOf(image)).filter(header -> header.snapshots() > 0).isPresent();
+  }
+
   /** The image keeps its name in the trash, and has it again once it is restored. */
   @Override
   public void setAside(String image, String aside) throws IOException {

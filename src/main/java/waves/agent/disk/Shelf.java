@@ -164,6 +164,12 @@ record Shelf(Folders folders) {
               other,
               from);
           continue;
+        } else if (images.hasSnapshots(from)) {
+          LOG.warn(
+              "left an image of which a snapshot was taken during its move vm={} image={}",
+              vm,
+              from);
+          continue;
         } else if (isInUseAgain(entry, now, note.getKey())) {
           LOG.warn("left an image that is open or has been written since vm={} image={}", vm, from);
           continue;

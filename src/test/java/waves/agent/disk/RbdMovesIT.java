@@ -235,6 +235,18 @@ final class RbdMovesIT {
     assertWhole();
   }
 
+  /** Ceph would never delete it from the trash. */
+  @Test
+  void anImageThatGetsASnapshotDuringItsMoveStaysWhereItIs() throws IOException {
+    bootOnImage();
+    pair.stream(1, () -> ceph.run("rbd snap create %s/web@late".formatted(from.settings().pool())));
+    land(1);
+
+    assertWhole();
+    assertThat(names(from)).isEqualTo("web");
+    assertThat(setAside(pair.source, "from")).isEmpty();
+  }
+
   private static ImageServer serve(RbdPool pool, String image) throws IOException {
     try (var options = new RbdOptions(pool, image)) {
       return new ImageServer(options.forServer(), ImageServer.Orphan.DIES, image);
