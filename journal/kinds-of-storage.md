@@ -41,6 +41,9 @@ between clusters was not built, and they are refused.
 
 So a clone sends what differs in pieces of 64 KiB, which for scattered small writes is up to 16 times their size.
 
+From the end of a guest's memory until its copy is flushed and closed, one RBD disk took 105 to 133 ms and one file 26 to 35 ms, in five runs each with a paused QEMU
+on three busy cores. So RBD adds about 85 ms to the pause.
+
 ## What went wrong
 
 - QEMU names an RBD node's monitors as `server.0.host`, not as a list, so at first no disk was found in its pool.
@@ -52,4 +55,5 @@ So a clone sends what differs in pieces of 64 KiB, which for scattered small wri
 ## Not measured
 
 The runs of `checks/disks --storage ceph` had three cores of a machine with a load of 60 to 130, and emulated guests. There a pair of guests often missed a pause
-limit of 1 s and was tried again, and a crossing took three minutes. So neither the pause that RBD adds nor the rate of seeding against `rbd bench` is known.
+limit of 1 s and was tried again, on loop devices too, and a crossing took three minutes. In one run of `checks/ceph` the pair had not moved after three minutes.
+The rate of seeding was not compared with `rbd bench`. The source has only 128 KiB of reads under way, which will limit it on a distant cluster.
