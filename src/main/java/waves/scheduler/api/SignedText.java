@@ -9,7 +9,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.Set;
-import javax.net.ssl.X509TrustManager;
 import waves.net.Credentials;
 import waves.net.Role;
 
@@ -54,7 +53,7 @@ record SignedText(X509Certificate signer, String text) {
           (X509Certificate)
               CertificateFactory.getInstance("X.509")
                   .generateCertificate(new ByteArrayInputStream(base64.decode(parts[0])));
-      var trust = (X509TrustManager) own.trustManager(user -> roles.contains(user.role()));
+      var trust = own.trustManager(user -> roles.contains(user.role()));
       trust.checkClientTrusted(new X509Certificate[] {certificate}, "EC");
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(certificate);
