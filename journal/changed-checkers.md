@@ -201,7 +201,7 @@ A second model-run reading, by a reader that wrote neither change, found the fir
 
 ## Shut-off VMs in the audit and the fault trials
 
-These apply only to guests that were recorded as shut off, so no earlier trial is judged otherwise. They have yet to be reviewed by somebody else.
+These apply only to guests that were recorded as shut off, so no earlier trial is judged otherwise.
 
 | check | change | why it is as strict |
 | --- | --- | --- |
@@ -209,9 +209,17 @@ These apply only to guests that were recorded as shut off, so no earlier trial i
 | `PlacementCheck` | A shut-off VM takes no memory, nor does one whose start the cluster need not have heard of. | A guest that a tenant boots has the same time. |
 | the trials' operator | `ForgottenBars` lifts or removes by hand the bars of an attempt that the log has forgotten. | It touches only attempts that waited for nothing but hosts that were declared off. It stands for the manual step of a known issue, and does not mend it. Without it, `--cold` 61, 101, 133, 174, 175, 202, 231 and 298 fail. |
 
+A second model-run reading of the diffs, by a reader that wrote none of them, found:
+
+- `DurableCheck` is no wider than its cause. It needs a `resolve --host-off` of that very host that was not refused, and it ends once the cluster must have heard the host.
+- `PlacementCheck` is sound, with one slack: it times a start by when the *destination* must have been heard, even if the VM was started on another host. That matters only if the destination has been unheard ever since.
+- Neither excuse has a test of its own in `src/test/java/waves/audit` that shows where it ends.
+- `ForgottenBars` is **weaker** than a trial without it: it clears up after an open bug, which the README lists. It should go when that bug is mended.
+- `LinkLimitsTest`'s new range is as wide as the old, and lower by just the reserve that was added. It records a real loss of speed, and hides none.
+
 ## Changed for decided rows
 
-An entry is now decided before it is submitted, so a test can no longer change or drop one on its way to the log.
+These have yet to be reviewed by somebody else. An entry is now decided before it is submitted, so a test can no longer change or drop one on its way to the log.
 
 | check | now | as strict? |
 | --- | --- | --- |
