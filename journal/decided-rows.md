@@ -40,6 +40,31 @@ fault trial of sixteen. `WAVES_JAVA_OPTS=-Dshadow=true bench/faults` has it in a
 
 `tools/upgrade-check` from 7eb84657 passed with the leader first and with the followers first, and the stored data folders of earlier releases opened (`StoredNightIT`).
 
+The shadow agreed in 70 fault trials in which every inventory was held, and in 84 more in which every command above 200 bytes was. That is far short of the 10,000 seeds that were aimed at:
+a trial with a shadow takes about 7 s of processor time.
+
+## Figures
+
+`bench/ledger` ran beside the same entries on the ledger of 01ca5cef, in turn, on four cores of a busy machine. Times are means in ms on the decision thread, with no network or disk.
+A cell has the range of three runs at 100,000 VMs, and then one run at 1,000,000. A hall is an eleventh of the VMs.
+
+| entry | before, on every replica | now: the leader decides | and later commits | a follower stores | bytes, before and now |
+| --- | --- | --- | --- | --- | --- |
+| a move's commit | 0.25 to 0.42; 0.25 | 0.52 to 0.86; 0.23 | 0.03; 0.01 | 0.12 to 0.46; 0.06 | 16, 307 |
+| a proof with one allowance | 0.03 to 0.04; 0.02 | 0.09 to 0.10; 0.04 | under 0.01 | 0.04; 0.01 | 21, 54 |
+| a drain of one host | 12 to 15; 23 | 11 to 15; 20 | 0.2; 0.2 | 4 to 6; 5 | 26, 399 |
+| `evacuate` | 207 to 259; 1,159 | 305 to 371; 867 | 13 to 26; 90 | 117 to 207; 663 | 14, 2 MB |
+| the first survey | 1,856 to 1,941; 7,565 | 2,509 to 2,758; 9,625 | 155 to 175; 627 | 910 to 962; 4,911 | 61 MB, and 37 MB more |
+| `return` | 1,708 to 1,881; 12,682 | 1,961 to 2,394; 15,205 | 113 to 162; 1,148 | 1,652 to 1,896; 9,734 | 17, 40 MB |
+| an entry that throws | 867 to 956; 4,877 | 4 to 6; 7 | | | |
+
+The bytes are those at a million VMs. A move costs no more at a million than at 100,000, where the 900 moves of a run are too few to warm the compiler.
+At 100,000 a commit costs the leader about 0.3 ms more than it did. A first survey or a `return` costs it 10 to 55% more, and an `evacuate` at 100,000 up to 80% more. Followers mostly pay less.
+
+At a million VMs the draft takes 104 MiB beside the ledger's 473, and adds 2.1 s to the 3.9 s in which a snapshot loads. A deposed leader undid a `cancel --all` of 91,000 VMs in 135 ms.
+
+Guests' downtime on real processes has not been compared between the two.
+
 ## What went wrong, and what is left
 
 - Followers first told hosts of every changed attempt, which included those whose costs alone were counted. The entry now lists the attempts to announce.
