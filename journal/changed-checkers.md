@@ -207,7 +207,6 @@ These apply only to guests that were recorded as shut off, so no earlier trial i
 | --- | --- | --- |
 | `DurableCheck` | Status may call a shut-off VM unrequested from a `resolve --host-off` of its host until the cluster must have heard that host again. | The same read of a running guest is excused, since it died with its host. Found by `--cold 32`. |
 | `PlacementCheck` | A shut-off VM takes no memory, nor does one whose start the cluster need not have heard of. | A guest that a tenant boots has the same time. |
-| the trials' operator | `ForgottenBars` lifts or removes by hand the bars of an attempt that the log has forgotten. | It touches only attempts that waited for nothing but hosts that were declared off. It stands for the manual step of a known issue, and does not mend it. Without it, `--cold` 61, 101, 133, 174, 175, 202, 231 and 298 fail. |
 
 A second model-run reading of the diffs, by a reader that wrote none of them, found:
 

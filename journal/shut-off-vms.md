@@ -95,8 +95,16 @@ The evacuation is 14% shorter, with 20% less memory to move. The rest of that ga
 ### What the fault trials found
 
 `bench/faults --cold` broke no rule of the commit. In about 3% of seeds it left a barred definition behind, for one reason in each case that was traced. The log forgets an attempt that waits
-only for hosts that were declared off, once files drop either of its hosts. A process dies with its host, but a bar does not. To keep such attempts would need
-attempts that name hosts outside the inventory, which much of the ledger assumes away. So the bar stays, its host lists it with the steps to take, and the README has it as a known issue.
+only for hosts that were declared off, once files drop either of its hosts. A process dies with its host, but a bar does not. 
+
+| option | result |
+| --- | --- |
+| have the trials' operator clear those bars by hand | It was on the main branch for some minutes, and was withdrawn: it changed a failing trial, and mended nothing. |
+| keep the attempt | It would name a host outside the inventory, which much of the ledger assumes away. |
+| have the agent lift any bar that the log does not name | That is a guess. A wiped or restored log names none. |
+| **keep the outcome with the host that has yet to carry it out** | `ForgottenAttempts` does. The host's next agent gets it with its welcome, and treats it as any attempt that it has adopted. |
+
+An attempt that was doubted when it was forgotten has no outcome. Its bars stay, and their hosts list them with the steps to take.
 
 ### Left open
 

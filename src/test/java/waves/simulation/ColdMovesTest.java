@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -147,6 +148,33 @@ class ColdMovesTest {
             });
     // The drill's operator resolves a guest whose copy never ran.
     assertThat(kinds(drill.pass(30))).contains(EventRecord.Kind.REVERTED);
+  }
+
+  @Test
+  void aHostThatComesBackLiftsItsBarThoughFilesHaveDroppedTheOtherHost() {
+    World world = Drill.hall(1, ColdMovesTest::firstOff);
+    var drill = new Drill(world);
+    List<Runnable> cures = new ArrayList<>();
+    drill
+        .evacuate()
+        .at(Fault.Step.STOPPED, _ -> cures.add(drill.simulation.injector.cutPower("a0")));
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff("a0"));
+    String dropped = drill.pass(5).events(Event.Receiving.class).getFirst().host();
+    Site fewer =
+        world
+            .site()
+            .withHosts(
+                world.site().hosts().stream()
+                    .filter(host -> !host.name().equals(dropped))
+                    .toList());
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(fewer)));
+    assertThat(drill.ledger().attempts().all()).isEmpty();
+
+    cures.getFirst().run();
+
+    assertThat(safeRacks(drill.pass(30))).contains("r0");
+    assertThat(host(drill, status(drill).host()).hypervisor.shutOff()).containsExactly("vm0");
+    assertThat(drill.ledger().agent("a0").getForgottenList()).isEmpty();
   }
 
   @Test

@@ -47,8 +47,6 @@ final class Upheavals {
   /** The VMs that churn creates or deletes. Nobody boots those again. */
   private final Set<String> churned = new HashSet<>();
 
-  private final ForgottenBars forgottenBars;
-
   private boolean cutsAtResume;
   private boolean over;
 
@@ -59,7 +57,7 @@ final class Upheavals {
     this.files = files;
     site = simulation.scene.world.site();
     simulation.halls.watchSteps(this::reached);
-    forgottenBars = new ForgottenBars(simulation);
+
     simulation.scene.world.script().churn().forEach(churn -> churned.add(churn.vm()));
     churned.forEach(files::noteMisreported);
     simulation.scene.agenda.every(1, this::tendRefusedCopies);
@@ -250,12 +248,7 @@ final class Upheavals {
   void end() {
     over = true;
     hostsOff().forEach(this::restorePower);
-    simulation.scene.agenda.every(
-        1,
-        () -> {
-          endOutdatedCopies();
-          forgottenBars.tend();
-        });
+    simulation.scene.agenda.every(1, this::endOutdatedCopies);
   }
 
   private void noteDeath(Ledger ledger, Vm vm) {

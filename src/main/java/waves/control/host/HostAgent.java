@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ import waves.control.proto.Welcome;
  */
 public final class HostAgent {
   private static final double JOIN_EVERY_S = 0.5;
+
+  /** The attempts that the log has forgotten, and so will not count among those finished here. */
+  private final Set<Long> forgotten = new HashSet<>();
 
   private final HostEffects effects;
   private final IndexOrders indexOrders;
@@ -224,6 +228,10 @@ public final class HostAgent {
               new BookingKeeper(incarnation, welcome.getBookings(), effects, nowS));
       guestsAtJoin = Set.copyOf(welcome.getGuestsList());
       welcome.getProgramsOwedList().forEach(programs::owe);
+      for (Attempt attempt : welcome.getForgottenList()) {
+        forgotten.add(attempt.getId());
+        take(attempt, member, true, nowS);
+      }
       for (Attempt attempt : welcome.getAttemptsList()) {
         take(attempt, member, true, nowS);
       }
@@ -675,7 +683,11 @@ public final class HostAgent {
       member.reporter().reportNow(nowS);
       if (side.step == Step.DONE && !side.counted) {
         side.counted = true;
-        member.census().attemptFinished(nowS);
+        if (forgotten.remove(side.attempt.getId())) {
+          member.census().listSoon(nowS);
+        } else {
+          member.census().attemptFinished(nowS);
+        }
         // The destination of a reverted move may have run its program before it fell silent.
         boolean hasGuest =
             side instanceof Destination destination

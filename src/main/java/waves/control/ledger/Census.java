@@ -45,6 +45,7 @@ public final class Census {
       record.setOccupiedOutsider(occupied);
     }
     new Definitions(ledger).compare(host, listing, record);
+    new ForgottenAttempts(ledger).compare(host, listing, record);
     StorageCensus.compareForwards(ledger, host, listing, record);
     if (outsider) {
       StorageCensus.compareStrays(ledger, host, listing, record);

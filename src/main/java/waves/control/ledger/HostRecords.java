@@ -111,7 +111,8 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
     next.addAllForwards(before.getForwardsList())
         .addAllLeft(before.getLeftList())
-        .addAllLeftovers(before.getLeftoversList());
+        .addAllLeftovers(before.getLeftoversList())
+        .addAllForgotten(before.getForgottenList());
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
     ledger.transfers().awaiting(host).stream()
         .filter(transfer -> transfer.getSource().equals(host))
@@ -139,6 +140,9 @@ record HostRecords(Ledger ledger, MoveRecords moves, Presences presences) {
     }
     if (own && record.hasShutOff()) {
       ledger.putAgent(ShutOffVms.relisted(ledger.agent(agent.getHost()), record.getShutOff()));
+    }
+    if (own && record.getClearedCount() > 0) {
+      new ForgottenAttempts(ledger).clear(agent.getHost(), record.getClearedList());
     }
     if (own && record.hasForwards()) {
       ledger.putAgent(

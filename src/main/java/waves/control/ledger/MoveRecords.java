@@ -554,8 +554,9 @@ record MoveRecords(
     ledger.revise();
   }
 
-  /** Nobody will be told of the attempt again. */
+  /** The ledger waits for neither host any longer. */
   void forget(Attempt attempt) {
+    new ForgottenAttempts(ledger).keep(attempt);
     put(attempt.toBuilder().setSourceSettled(true).setDestinationSettled(true));
     tellIfDoubtedAbort(attempt);
   }

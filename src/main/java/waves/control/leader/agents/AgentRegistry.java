@@ -283,6 +283,7 @@ public final class AgentRegistry {
             .setEra(ledger.era().getNumber())
             .setIncarnation(agent.getIncarnation())
             .setNonce(agent.getNonce())
+            .addAllForgotten(agent.getForgottenList())
             .addAllAttempts(ledger.attempts().awaiting(session.host))
             .setBookings(BookingTracker.ofHost(ledger, session.host))
             .addAllTransfers(ledger.transfers().awaiting(session.host));
