@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import javax.net.ssl.X509TrustManager;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -171,7 +170,7 @@ class AgentAuthorityTest {
   }
 
   private void check(String chain) throws GeneralSecurityException {
-    ((X509TrustManager) peer.trustManager(_ -> true))
+    peer.trustManager(_ -> true)
         .checkClientTrusted(Pem.certificates(chain).toArray(X509Certificate[]::new), "EC");
   }
 }
