@@ -26,6 +26,10 @@ Three traps were met in the design:
 A fourth was found on real processes. After a spell in which every disk was slow, a scheduler was replaced, and the leader handed over to the newcomer: it had stalled 33 times in 30 s, and the newcomer once,
 because it had not run during the spell. Stalls are now compared only over the time for which both replicas have run.
 
+A fifth: with every sync on every replica taking 80 ms, the lead changed three times in a minute. `Vitals` timed how long an entry waited. A leader's entries arrive during a sync and wait for two,
+while a follower takes one batch at a time, so equal disks crossed the 100 ms threshold only on whoever led. It now times single syncs. In the same case the lead then stayed where it was.
+About 20 s of the links' time are still lost there, because `LogSpeed` on purpose lets no guest stop until a slower log has lasted two spans of 8 s.
+
 Ratis's own transfer of leadership was not used, because elections here are started by `Succession` and checked by the restart rule.
 
 One evacuation of 48 stand-in guests on real processes, with the fault held for 60 s. The machine was crowded, and each figure is one run.

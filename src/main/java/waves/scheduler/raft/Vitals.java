@@ -3,6 +3,7 @@ package waves.scheduler.raft;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import waves.scheduler.raft.wire.Fitness;
 
 /**
@@ -29,8 +30,8 @@ final class Vitals {
   private long startedMs = Long.MAX_VALUE;
   private long tickedMs = Long.MAX_VALUE;
 
-  /** The log's end at the tick that first found it unsynced, or -1 while all of it is synced. */
-  private long awaitedIndex = -1;
+  /** How far the log was synced at the last tick, or null if all of it was. */
+  private @Nullable Long waitingAtIndex;
 
   private long awaitedMs;
   private volatile Fitness latest = Fitness.getDefaultInstance();
@@ -53,11 +54,14 @@ final class Vitals {
   }
 
   /**
-   * Only ticks count as waiting, so that a process that was not running does not blame its disk.
+   * Times single syncs, and not how long an entry waits. A leader's entry also waits for the sync
+   * before its own and a follower's does not, so equal disks would look slower on the leader. Only
+   * ticks count as waiting, so that a process that was not running does not blame its disk.
    */
   private void watchDisk(long logEndIndex, long syncedIndex, long nowMs) {
-    if (syncedIndex >= Math.min(awaitedIndex, logEndIndex)) {
-      awaitedIndex = syncedIndex < logEndIndex ? logEndIndex : -1;
+    Long before = waitingAtIndex;
+    waitingAtIndex = syncedIndex < logEndIndex ? syncedIndex : null;
+    if (before == null || !before.equals(waitingAtIndex)) {
       awaitedMs = 0;
     } else if ((awaitedMs += Tenure.TICK_MS) == STALL_MS) {
       stallsAtMs.add(nowMs);

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.scheduler.raft.wire.Report;
 
 /** A leader and a follower on made-up machines, each measured by its own {@link Vitals}. */
@@ -59,6 +61,25 @@ class HandoverTest {
   void aFollowerThatHasJustStartedIsJudgedOnlyByTheTimeThatItHasRun() {
     assertThat(play(HICCUPING, HICCUPING, true, 43_000).atMs).isEqualTo(NEVER);
     assertThat(play(HICCUPING, SOUND, true, 43_000).atMs).isBetween(64_000L, 66_000L);
+  }
+
+  /**
+   * A leader's entries arrive during its syncs. A follower takes a batch between two of its own.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {60, 80, 99, 110, 130, 400})
+  void aLeaderStaysWhenEveryDiskIsEquallySlow(long syncMs) {
+    var leader = new Vitals();
+    var follower = new Vitals();
+    var handover = new Handover();
+    for (long nowMs = 0; nowMs < 120_000; nowMs += Tenure.TICK_MS) {
+      long beingSynced = nowMs / syncMs * syncMs;
+      leader.tick(nowMs, beingSynced - syncMs, 100, nowMs);
+      follower.tick(beingSynced, beingSynced - syncMs, 100, nowMs);
+      Report report = Report.newBuilder().setEager(true).setFitness(follower.latest()).build();
+
+      assertThat(handover.reason(leader.latest(), Map.of("s2", report), nowMs)).isEmpty();
+    }
   }
 
   @Test
