@@ -63,7 +63,14 @@ At 100,000 a commit costs the leader about 0.3 ms more than it did. A first surv
 
 At a million VMs the draft takes 104 MiB beside the ledger's 473, and adds 2.1 s to the 3.9 s in which a snapshot loads. A deposed leader undid a `cancel --all` of 91,000 VMs in 135 ms.
 
-Guests' downtime on real processes has not been compared between the two.
+A lab of 43 stand-in guests and three schedulers ran in turn under release 7eb84657 and under 7821cfa4, on the same four cores. The later build has other changes too, and the noise is larger than any difference.
+
+| | the evacuation, s | pauses, ms: median | longest |
+| --- | --- | --- | --- |
+| 7eb84657 | 15.4, 14.8, 17.4 | 96, 70, 97 | 194, 164, 205 |
+| 7821cfa4 | 15.6, 16.4, 16.3 | 71, 74, 53 | 166, 164, 167 |
+
+`bench/ten-times` and `bench/log` have not been run on the new log, so its cost on real processes at a million VMs is not known.
 
 ## What went wrong, and what is left
 
@@ -71,6 +78,7 @@ Guests' downtime on real processes has not been compared between the two.
 - At first every inventory was held, however small. The extra commit shifted the simulator's random numbers, and five scripted tests then came out otherwise.
   In one, `LinkLimitsTest`, a link took 848 MB against a bound of 820. Small inventories need no holding, and are now decided at once, so that finding has not been traced.
 - An index that began to read a VM's derived size would have differed on followers, which first join a VM without deriving it. That was seen while merging, and not by a test, since the random logs did not yet shut VMs off.
+- A rolling upgrade from 01ca5cef lost acknowledged commands. That unreleased build also called its log format 6, and its entries, which have no decision, were taken for held commands. Such an entry now stops the scheduler, with the reason.
 - **The ledger grew, by about 1,750 lines,** where the aim was to shrink it from 15,100 to 14,200. No rule could be deleted, since the leader still runs them all. The gain is that the next changed rule adds no frozen copy.
 - If storing rows throws, the scheduler stops, since it could only go on with other rows than its peers. Replay still derives states, so a bug there would stop every follower.
 - The settings are one row, and are logged whole whenever one changes. With the most revocations that are allowed, that is 2.7 MB.

@@ -121,6 +121,12 @@ public final class StoredLedger {
 
   /** Keeps a committed command that is yet to be decided. */
   void hold(Entry entry, @Nullable Intake intake) {
+    if (entry.getLeadership() == 0) {
+      // No decision will follow it, so to hold it would lose it in silence.
+      throw new IllegalStateException(
+          "a log entry was written by an unreleased build, whose format 6 held commands and no"
+              + " rows; finish its work with that build, and start this one on empty data folders");
+    }
     reachToday().hold(entry, intake);
   }
 

@@ -1,6 +1,7 @@
 package waves.control.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
@@ -70,6 +71,13 @@ class StoredLedgerTest {
     assertThat(stored.get().fleet().get("web").host().name()).isEqualTo("b1");
     assertThat(again.snapshot().get()).isEqualTo(stored.snapshot().get());
     assertThat(stored.snapshot().get().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void anEntryOfABuildThatLoggedNoRowsStopsTheSchedulerAndIsNotLostInSilence() throws IOException {
+    Entry command = TextFormat.parse("version: 6 seq: 1 " + EVACUATE, Entry.class);
+    assertThat(LedgerReplica.isToHold(command)).isTrue();
+    assertThatThrownBy(() -> stored.hold(command, null)).hasMessageContaining("unreleased build");
   }
 
   @Test
