@@ -4,7 +4,7 @@ from __future__ import annotations
 import os
 from typing import Callable
 
-from .guest import DESTINATIONS, KERNEL, SOURCES, Guest, virsh
+from .guest import DESTINATIONS, KERNEL, SOURCES, Guest, on, virsh
 from .hosts import IMAGES, Fault, until
 from .zoo import Kind
 
@@ -142,6 +142,22 @@ def block(it: Kind) -> None:
     for name in it.source, *DESTINATIONS:
         it.zoo.device(it.zoo.hosts[name], "/dev/guests/" + guest.name)
     guest.disk("/dev/guests/" + guest.name, "raw").start()
+
+
+@kind
+def block_qcow2(it: Kind) -> None:
+    """A qcow2 image on a local block device."""
+    guest = it.guest()
+    device, image = it.zoo.device(guest.host, "/dev/guests/" + guest.name), guest.image(guest.local("-first.qcow2"))
+    on(guest.host, "dd", "if=" + image, "of=" + device)
+    guest.attach(device).start()
+
+
+@kind
+def off_block(it: Kind) -> None:
+    """Shut off, on a local block device. Each destination has an empty one of that name and size."""
+    block(it)
+    it.guests[0].off()
 
 
 @kind

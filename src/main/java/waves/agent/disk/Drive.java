@@ -79,7 +79,6 @@ record Drive(
                 .setName(name(device))
                 .setFormat(format)
                 .setSizeBytes(sizeBytes)
-                .setDataBytes(Math.min(sizeBytes, dataBytes(device, sizeBytes)))
                 .setStore(store)
                 .setPath(path)
                 .setObstacle(obstacle(qmp, device, image, format));
@@ -88,6 +87,8 @@ record Drive(
           if (!found.obstacle().isEmpty()) {
             disk.setObstacle(found.obstacle());
           }
+        } else {
+          disk.setDataBytes(Math.min(sizeBytes, dataBytes(device, sizeBytes)));
         }
         String flattening = disk.getObstacle().isEmpty() ? flatteningObstacle(device, image) : "";
         if (!flattening.isEmpty()) {

@@ -93,6 +93,11 @@ public final class QemuDiskMoves implements DiskMoves {
     /** Every image that a running guest reads or writes. */
     List<Disk> disks(String vm) throws IOException;
 
+    /** The images that a shut-off guest would open. */
+    default List<Disk> storedDisks(String vm) throws IOException {
+      return List.of();
+    }
+
     /** The images that any guest would open at its next boot. */
     default List<Disk> definedDisks() throws IOException {
       return List.of();
@@ -226,7 +231,38 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
-    return folders.stores().isEmpty() ? List.of() : manifest(vm).disks();
+    if (folders.stores().isEmpty()) {
+      return List.of();
+    }
+    List<GuestDisk> disks = new ArrayList<>(manifest(vm).disks());
+    if (!(folders.pools().isEmpty() && folders.devices().isEmpty()) && qemus.isShutOff(vm)) {
+      disks.addAll(unreadableWhileShutOff(vm));
+    }
+    return disks;
+  }
+
+  /**
+   * Only QEMU reads these for the agent. They are listed so that their guest does not leave them.
+   */
+  private List<GuestDisk> unreadableWhileShutOff(String vm) throws IOException {
+    List<GuestDisk> disks = new ArrayList<>();
+    for (Disk disk : qemus.storedDisks(vm)) {
+      if (!disk.readOnly()
+          && folders.imageOf(disk).orElse(null) instanceof String image
+          && folders.storeOf(image).orElse(null) instanceof String store
+          && !(folders.images(store, image) instanceof FileImages)) {
+        disks.add(
+            GuestDisk.newBuilder()
+                .setName(image)
+                .setPath(image)
+                .setStore(store)
+                .setObstacle(
+                    "a disk on a block device or in Ceph moves only while its guest runs. Start the"
+                        + " guest, which may then be paused")
+                .build());
+      }
+    }
+    return disks;
   }
 
   /** The files that could go with a guest byte for byte. */

@@ -266,6 +266,11 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public List<Disk> storedDisks(String vm) throws IOException {
+    return opened(vm).disks();
+  }
+
+  @Override
   public Opened opened(String vm) throws IOException {
     return of(vm).opened();
   }
