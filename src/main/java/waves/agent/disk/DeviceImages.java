@@ -235,8 +235,7 @@ final class DeviceImages implements ImageStore {
     if (!Files.isWritable(Path.of(device))) {
       program().grant(device);
     }
-    return new ImageServer(
-        List.of("--cache=none", "--format=raw", device), ImageServer.Orphan.DIES, label);
+    return new ImageServer(List.of("--cache=none", "--format=raw", device), label);
   }
 
   @Override

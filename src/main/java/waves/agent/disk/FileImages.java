@@ -197,8 +197,7 @@ final class FileImages implements ImageStore {
 
   @Override
   public ImageServer open(Seed.Image copy, String label) throws IOException {
-    return new ImageServer(
-        List.of("--format=" + copy.format(), copy.file()), ImageServer.Orphan.DIES, label);
+    return new ImageServer(List.of("--format=" + copy.format(), copy.file()), label);
   }
 
   @Override

@@ -39,14 +39,6 @@ import waves.site.Json;
 final class ImageServer implements CopyWriter {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** What a server does when its agent dies. */
-  enum Orphan {
-    /** It must write nothing more, as somebody else may take its file over. */
-    DIES,
-    /** It closes its image, which on Ceph would otherwise count as open for 30 s more. */
-    CLOSES
-  }
-
   /** For all but flushes. */
   private final Nbd writer;
 
@@ -59,18 +51,18 @@ final class ImageServer implements CopyWriter {
   private final Process process;
 
   /** {@code image} is the arguments that tell {@code qemu-nbd} what to open. */
-  ImageServer(List<String> image, Orphan orphan, String label) throws IOException {
-    this(image, orphan, label, 2);
+  ImageServer(List<String> image, String label) throws IOException {
+    this(image, label, 2);
   }
 
-  ImageServer(List<String> image, Orphan orphan, String label, int clients) throws IOException {
+  ImageServer(List<String> image, String label, int clients) throws IOException {
     Path folder = Files.createTempDirectory("waves-nbd");
     Path socket = folder.resolve("socket");
     try (Closeable _ = () -> MoreFiles.deleteRecursively(folder)) {
       List<String> command =
           Lists.newArrayList(
               "setpriv",
-              orphan == Orphan.DIES ? "--pdeathsig=KILL" : "--pdeathsig=TERM",
+              "--pdeathsig=KILL",
               "qemu-nbd",
               "--discard=unmap",
               "--shared=" + clients,

@@ -306,7 +306,7 @@ final class RbdImages implements ImageStore {
     }
     pool.breakLocks(name);
     try (var options = new RbdOptions(pool, name)) {
-      return new ImageServer(options.forServer(), ImageServer.Orphan.CLOSES, label);
+      return new ImageServer(options.forServer(), label);
     }
   }
 

@@ -34,7 +34,7 @@ final class ServedBlocks implements Blocks {
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("--read-only"));
     arguments.addAll(image);
-    server = new ImageServer(arguments, ImageServer.Orphan.CLOSES, label, CONNECTIONS);
+    server = new ImageServer(arguments, label, CONNECTIONS);
     idle.addAll(server.connections);
     this.sizeBytes = sizeBytes;
     this.afterwards = afterwards;

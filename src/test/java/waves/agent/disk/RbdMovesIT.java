@@ -249,7 +249,7 @@ final class RbdMovesIT {
 
   private static ImageServer serve(RbdPool pool, String image) throws IOException {
     try (var options = new RbdOptions(pool, image)) {
-      return new ImageServer(options.forServer(), ImageServer.Orphan.DIES, image);
+      return new ImageServer(options.forServer(), image);
     }
   }
 
