@@ -13,6 +13,8 @@ from collections.abc import Callable, Iterable
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
+from real_guests import wait_for
+
 ROOT = Path(__file__).resolve().parent.parent
 GIVEN_ADDRESSES: set[str] = set()
 MIB = 1 << 20
@@ -121,8 +123,16 @@ class Cluster:
             carried_bytes, lambda host: f"qemu:{self.folder}/{host}?start={self.folder}/start&only={only(host)}")
         if link:
             self.commands["b"] += ["--advertise", f"*={link}"]
+        self.start_all()
+
+    def start_all(self) -> None:
+        """Returns once the agents have warmed up, since they send over the loopback for that."""
+        logs = [self.logs / f"{host}.log" for host in self.addresses]
+        before = [log.stat().st_size if log.exists() else 0 for log in logs]
         for name in self.commands:
             self.start(name)
+        wait_for("agents' connections", lambda: all(
+            b"connected scheduler" in log.read_bytes()[size:] for log, size in zip(logs, before)))
 
     def configure(self, carried_bytes: Callable[[], int], hypervisor: Callable[[str], str]) -> None:
         """Writes the cluster file and the certificates, and fills in `commands`."""

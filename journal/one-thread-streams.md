@@ -61,6 +61,28 @@ One pump at each end, in % of each agent's profile:
 
 So on these cores the kernel and the cipher alone take about 0.7 at each end, which is twice the roofline of the faster ones. Beyond that lie lent pages, TLS in the kernel, and a QEMU that shares its memory with the agent. None was tried here.
 
+## The outcome, with QEMU
+
+[Performance](../docs/performance.md#streams-at-real-rates) has the runs. Old and new took turns three times, but only one guest under a lease of 36 Gbps was in every turn.
+
+| | before | now | aim |
+| --- | --- | --- | --- |
+| CPU over QEMU's, which took 4.9: one guest at 10 Gbps, warm | 0.73 | 0.59 to 0.70 | 0.5 |
+| the same under a lease of 36 | 0.74 to 0.94 | 0.73 to 0.95 | 0.5 |
+| one guest's rate over QEMU's 12.0: first move; second | 1.0 to 1.2; 1.0 to 1.4 | 0.9 to 1.0; 1.4 to 1.6 | 2 |
+| its fifth move | not run | 1.9 to 2.2 | 2 |
+| four guests' rate over QEMU's | 0.7 to 0.9, earlier | 0.7 to 1.0 | 1.5 |
+| the median second of a budget of 28, while CPU was stolen | 58 to 67% | 41 to 85% | 98% |
+
+So only a warm agent's one guest meets its aim, and a first move is no quicker than before. Three things stand in the way.
+
+- **Each pump takes 1.1 s a GiB,** of which the kernel and the cipher are 0.7. Both QEMUs take 0.9, so half of QEMU's own 4.9 would leave the agents next to nothing beyond that 0.7.
+- **The rate rises from move to move,** and the fullest second was 25.85 to 25.88 Gbps in four moves of two series. That looks like the leader's limit on a host that fell short in its cold first move. It was not traced.
+- **Threads are replaced even on idle cores,** where waking a virtual core can take over 2 ms. The channels' own threads then still do a tenth to a third of the reading.
+
+A long path and a failover were not measured again on idle cores. Two first moves were mismeasured, at under 3 Gbps with a median second of 0, and are left out: they had 5% or more too many bytes, which fits
+the meter having begun with the agents' rehearsals. The benchmarks now wait for those.
+
 ## An idle agent
 
 With its start-up cache, it has 46 MB of its own, where it had 41, and as many threads. It had 50 until Netty's pool of buffers was turned off. Half of the rest is in the heap, and is probably the index of Ratis's jar.

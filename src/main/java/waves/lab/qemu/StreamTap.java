@@ -1,5 +1,7 @@
 package waves.lab.qemu;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.net.StandardSocketOptions.SO_SNDBUF;
 
 import java.io.BufferedInputStream;
@@ -28,7 +30,7 @@ import waves.net.SecureSocket;
 
 /**
  * Stands in one migration's socket, between a QEMU and its agent, and notes what passes. The sender
- * is the one that connects.
+ * is the one that connects. Later connections are multifd channels, whose bytes count in the digest, but whose pages it does not read.
  */
 final class StreamTap {
   private static final Logger LOG = LoggerFactory.getLogger(StreamTap.class);
@@ -41,11 +43,13 @@ final class StreamTap {
   /** Identifies all the bytes that have passed. */
   record Digest(long bytes, long checksum) {}
 
-  private final CRC32C checksum = new CRC32C();
-  private long passedBytes;
+  /** One for each channel. */
+ private final List<CRC32C> checksums = new ArrayList<>();
+
+ private long passedBytes;
   private volatile @Nullable SentMemory memory;
 
-  /** Passes the first connection at one path on to the other. */
+  /** Passes the connections at one path on to the other. */
   StreamTap(Path from, Path to) throws IOException {
     Files.deleteIfExists(from);
     var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
@@ -56,10 +60,10 @@ final class StreamTap {
   }
 
   synchronized Digest digest() {
-    return new Digest(passedBytes, checksum.getValue());
+    return new Digest(passedBytes, checksums.stream().mapToLong(CRC32C::getValue).sum());
   }
 
-  /** Empty until the final copy has passed, and for a stream that could not be read. */
+  /** Empty until the final copy has passed, and for a stream that could not be read, such as one with multifd channels. */
   Optional<SentMemory> memory() {
     return Optional.ofNullable(memory);
   }
@@ -70,11 +74,33 @@ final class StreamTap {
         var receiver = SocketChannel.open(UnixDomainSocketAddress.of(to))) {
       receiver.setOption(SO_SNDBUF, BUFFER_BYTES);
       Thread.startVirtualThread(() -> passBack(receiver, sender));
-      read(
+ Thread.startVirtualThread(() -> acceptSides(server, to));
+ read(
           new BufferedInputStream(
               Channels.newInputStream(passing(sender, receiver)), BUFFER_BYTES));
     } catch (IOException ended) {
       LOG.debug("the stream to {} has ended", to, ended);
+    }
+  }
+
+  private void acceptSides(ServerSocketChannel server, Path to) {
+    try {
+      while (true) {
+        SocketChannel sender = server.accept();
+        Thread.ofPlatform().daemon().name("stream-tap").start(() -> serveSide(sender, to));
+      }
+    } catch (IOException ended) {
+      LOG.debug("the stream to {} takes no more channels", to, ended);
+    }
+  }
+
+  private void serveSide(SocketChannel sender, Path to) {
+    try (sender;
+        var receiver = SocketChannel.open(UnixDomainSocketAddress.of(to))) {
+      receiver.setOption(SO_SNDBUF, BUFFER_BYTES);
+      Channels.newInputStream(passing(sender, receiver)).transferTo(OutputStream.nullOutputStream());
+    } catch (IOException ended) {
+      LOG.debug("a multifd channel to {} has ended", to, ended);
     }
   }
 
@@ -88,14 +114,16 @@ final class StreamTap {
   }
 
   /** Whatever is read from the result has been noted and passed on. */
-  private ReadableByteChannel passing(SocketChannel sender, SocketChannel receiver) {
+  private synchronized ReadableByteChannel passing(SocketChannel sender, SocketChannel receiver) {
+ var checksum = new CRC32C();
+ checksums.add(checksum);
     return new ReadableByteChannel() {
       @Override
       public int read(ByteBuffer into) throws IOException {
         int from = into.position();
         int bytes = sender.read(into);
         if (bytes > 0) {
-          note(into.slice(from, bytes));
+          note(checksum, into.slice(from, bytes));
           write(receiver, into.slice(from, bytes));
         }
         return bytes;
@@ -119,7 +147,7 @@ final class StreamTap {
     }
   }
 
-  private synchronized void note(ByteBuffer bytes) {
+  private synchronized void note(CRC32C checksum, ByteBuffer bytes) {
     passedBytes += bytes.remaining();
     checksum.update(bytes);
   }
