@@ -32,8 +32,7 @@ side channel, so the keeper follows it with QEMU's `yank`. No test covers that l
 
 A fifth was found after it had landed. The bare driver left the capability on at the destination, where it would have spoilt a snapshot or a migration by hand. Settling now turns it off.
 
-A model-run tester then found that no lab used the channels. The lab's tap passed on only a first connection, so each launch failed and the guest moved on one channel. The tap now passes all, and compares the bytes
-at both ends. It does not read their pages, so it does not count stale pages in such a move.
+A model-run tester then found that no lab used the channels. The lab's tap passed on only a first connection, so each launch failed and the guest moved on one channel. The tap now passes all, and reads their pages for the audit.
 
 ## Guests that keep one channel
 

@@ -1,7 +1,5 @@
 package waves.lab.qemu;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.net.StandardSocketOptions.SO_SNDBUF;
 
 import java.io.BufferedInputStream;
@@ -19,18 +17,19 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.net.SecureSocket;
 
 /**
  * Stands in one migration's socket, between a QEMU and its agent, and notes what passes. The sender
- * is the one that connects. Later connections are multifd channels, whose bytes count in the digest, but whose pages it does not read.
+ * is the one that connects. Later connections are multifd channels.
  */
 final class StreamTap {
   private static final Logger LOG = LoggerFactory.getLogger(StreamTap.class);
@@ -44,10 +43,11 @@ final class StreamTap {
   record Digest(long bytes, long checksum) {}
 
   /** One for each channel. */
- private final List<CRC32C> checksums = new ArrayList<>();
+  private final List<CRC32C> checksums = new ArrayList<>();
 
- private long passedBytes;
-  private volatile @Nullable SentMemory memory;
+  private long passedBytes;
+  private final SentMemory memory = new SentMemory();
+  private volatile boolean wholeRead;
 
   /** Passes the connections at one path on to the other. */
   StreamTap(Path from, Path to) throws IOException {
@@ -63,9 +63,9 @@ final class StreamTap {
     return new Digest(passedBytes, checksums.stream().mapToLong(CRC32C::getValue).sum());
   }
 
-  /** Empty until the final copy has passed, and for a stream that could not be read, such as one with multifd channels. */
+  /** Empty until the final copy has passed, and for a stream that could not be read. */
   Optional<SentMemory> memory() {
-    return Optional.ofNullable(memory);
+    return wholeRead ? Optional.of(memory) : Optional.empty();
   }
 
   private void serve(ServerSocketChannel server, Path to) {
@@ -74,8 +74,8 @@ final class StreamTap {
         var receiver = SocketChannel.open(UnixDomainSocketAddress.of(to))) {
       receiver.setOption(SO_SNDBUF, BUFFER_BYTES);
       Thread.startVirtualThread(() -> passBack(receiver, sender));
- Thread.startVirtualThread(() -> acceptSides(server, to));
- read(
+      Thread.startVirtualThread(() -> acceptSides(server, to));
+      read(
           new BufferedInputStream(
               Channels.newInputStream(passing(sender, receiver)), BUFFER_BYTES));
     } catch (IOException ended) {
@@ -98,7 +98,10 @@ final class StreamTap {
     try (sender;
         var receiver = SocketChannel.open(UnixDomainSocketAddress.of(to))) {
       receiver.setOption(SO_SNDBUF, BUFFER_BYTES);
-      Channels.newInputStream(passing(sender, receiver)).transferTo(OutputStream.nullOutputStream());
+      memory.readMultifd(
+          new DataInputStream(
+              new BufferedInputStream(
+                  Channels.newInputStream(passing(sender, receiver)), BUFFER_BYTES)));
     } catch (IOException ended) {
       LOG.debug("a multifd channel to {} has ended", to, ended);
     }
@@ -106,7 +109,8 @@ final class StreamTap {
 
   private void read(InputStream stream) throws IOException {
     try {
-      memory = SentMemory.read(new DataInputStream(stream));
+      memory.read(new DataInputStream(stream));
+      wholeRead = true;
     } catch (ProtocolException | RuntimeException e) {
       LOG.warn("cannot read a migration stream: {}", e.toString());
     }
@@ -115,8 +119,8 @@ final class StreamTap {
 
   /** Whatever is read from the result has been noted and passed on. */
   private synchronized ReadableByteChannel passing(SocketChannel sender, SocketChannel receiver) {
- var checksum = new CRC32C();
- checksums.add(checksum);
+    var checksum = new CRC32C();
+    checksums.add(checksum);
     return new ReadableByteChannel() {
       @Override
       public int read(ByteBuffer into) throws IOException {
