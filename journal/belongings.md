@@ -38,7 +38,7 @@ So the agent reads the file itself, and takes only the bitmap from QEMU. Tables 
 | How is the bitmap of a growing file read? | It is copied to an empty node of the file's size, again and again until the file has kept its size for three commands. | Serving the file's own bitmap marks it busy, and QEMU's source asserts that no busy bitmap is resized. A bitmap of guest offsets would need the tables mapped and compared. Neither was built. |
 | Who writes the copy? | The agent, with the locks that `qemu-nbd` would take. | `qemu-nbd` cannot lengthen a raw file, and a chain of twenty would need twenty of them. |
 | Where does a growing file lie among a stream's positions? | In a span of 2^50 bytes, with a record for its length. | With its real length, each growth would move every later disk and void the checkpoints. |
-| What tracks a file that no QEMU writes? | Its inode, length and time, whose hash is part of each checkpoint's name. | A note at the source could outlive what it speaks of. |
+| What tracks a file that no QEMU writes? | Its inode, length and times, whose hash is part of each checkpoint's name. | A note at the source could outlive what it speaks of. |
 
 QEMU reads an image's tables again when it takes the image over, but its source shows that it **keeps the key** that it found when it opened the file. An attempt that began on a stale seed, and mended it by hashes,
 could so run the guest with another master key. An attempt therefore goes on only from a checkpoint that is still valid. Otherwise it fails, and a seed's stream does the check.
@@ -87,8 +87,12 @@ The records are defined at the destination before its QEMU starts, parents first
 | the owner changes the CD, or takes an internal or an external snapshot, at each of six steps | 18 of 18 |
 | the destination loses its power, or its agent is killed, at each step | 15 of 15 |
 | the source's agent or libvirt is killed, at ten drawn steps | 10 of 10 |
+| an agent, a libvirt or the leader is frozen, or the leader or the destination's libvirt is killed: 16 drawn of 63 | 16 of 16 |
 
-These ran on four cores of a machine whose load average was about 100. Freezes were drawn only twice, and the death of the leader or of the destination's libvirt not at all.
+These ran on four cores of a machine whose load average was about 100.
 The cut of power ends the processes but keeps unsynced writes, so it does not test the syncs. No pause was timed.
+
+A tester found that a shut-off guest lost a write whose time had been set back, as `rsync --inplace -t` can. I had left the time of the last change out of a file's stamp, because libvirt moves it whenever it gives the file
+another owner. It is now in, and such a change costs a check by hashes. Only a copy that is still hidden goes without it, since each seed's link moves it too.
 
 Two failures were the tools' own. QEMU 10.0.2 aborts when it saves a guest's memory into an encrypted qcow2 image, with no move at all. And libvirt names the overlays of a revert by the second, and also by the stem of a CD's name, so two quick reverts collide.

@@ -32,6 +32,12 @@ final class FileDigests {
     return get(digests, List.of(FileStamp.of(path), format), () -> hash(path, format));
   }
 
+  /** As {@link #of}, for a copy that has no name yet by which anybody else could write it. */
+  String ofHidden(Path path, String format) throws IOException {
+    return get(
+        digests, List.of(FileStamp.of(path).ignoringLinks(), format), () -> hash(path, format));
+  }
+
   /** How much of a file is no hole. */
   long dataBytes(Path path) throws IOException {
     return get(

@@ -9,21 +9,32 @@ import java.nio.file.attribute.FileTime;
 import java.util.Map;
 
 /**
- * Equal for as long as a path leads to the same file, and nobody has written it. It leaves out the
- * time of the last change, which libvirt moves whenever it gives a file another owner.
+ * Equal for as long as a path leads to the same file, and nobody has written it.
+ *
+ * @param changed unlike the time of a write, no program can set this back. It also moves when the
+ *     file gets another owner or link, which then costs a needless check
  */
-record FileStamp(long device, long inode, long lengthBytes, FileTime written) {
+record FileStamp(long device, long inode, long lengthBytes, FileTime written, FileTime changed) {
+  private static final FileTime UNKNOWN = FileTime.fromMillis(0);
+
   static FileStamp of(Path file) throws IOException {
-    Map<String, Object> found = Files.readAttributes(file, "unix:dev,ino,size,lastModifiedTime");
+    Map<String, Object> found =
+        Files.readAttributes(file, "unix:dev,ino,size,lastModifiedTime,ctime");
     return new FileStamp(
         (long) requireNonNull(found.get("dev")),
         (long) requireNonNull(found.get("ino")),
         (long) requireNonNull(found.get("size")),
-        (FileTime) requireNonNull(found.get("lastModifiedTime")));
+        (FileTime) requireNonNull(found.get("lastModifiedTime")),
+        (FileTime) requireNonNull(found.get("ctime")));
   }
 
   /** For a file that is being written: equal for as long as it is the same file. */
   FileStamp identity() {
-    return new FileStamp(device, inode, 0, FileTime.fromMillis(0));
+    return new FileStamp(device, inode, 0, UNKNOWN, UNKNOWN);
+  }
+
+  /** For a file that only agents write, and to which they add links. */
+  FileStamp ignoringLinks() {
+    return new FileStamp(device, inode, lengthBytes, written, UNKNOWN);
   }
 }

@@ -269,7 +269,13 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
   /** A reboot may give a device another number. */
   private String stampOf(Belonging file) {
     FileStamp stamp = Objects.requireNonNull(stamps.get(file.path()));
-    return stamp.inode() + " " + stamp.lengthBytes() + " " + stamp.written();
+    return stamp.inode()
+        + " "
+        + stamp.lengthBytes()
+        + " "
+        + stamp.written()
+        + " "
+        + stamp.changed();
   }
 
   private static long hash(Stream<?> facts) {

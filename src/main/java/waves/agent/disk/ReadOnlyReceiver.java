@@ -153,9 +153,23 @@ final class ReadOnlyReceiver implements Closeable {
 
   private boolean matches(Wanted file, Path path) throws IOException {
     try {
-      return Files.size(path) == file.offer.getLengthBytes()
-          && host.digests.of(path, file.offer.getFormat()).equals(file.offer.getDigest());
+      if (Files.size(path) != file.offer.getLengthBytes()) {
+        return false;
+      }
+      String format = file.offer.getFormat();
+      boolean isHidden = isEntry(path, pooled(file, "")) || isEntry(path, pooled(file, PARTIAL));
+      return (isHidden ? host.digests.ofHidden(path, format) : host.digests.of(path, format))
+          .equals(file.offer.getDigest());
     } catch (AccessDeniedException closed) {
+      return false;
+    }
+  }
+
+  /** A file is in the pool only until it has a name that guests can use. */
+  private static boolean isEntry(Path path, Path entry) throws IOException {
+    try {
+      return Files.isSameFile(path, entry);
+    } catch (NoSuchFileException none) {
       return false;
     }
   }

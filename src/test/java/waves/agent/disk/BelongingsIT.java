@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.storage.Disk;
 import waves.control.proto.CopyState;
@@ -97,6 +100,22 @@ class BelongingsIT {
     pair.seed();
     pair.copy(2);
     assertThat(folder.resolve("b/memory")).hasSameBinaryContentAs(memory);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "a, true", "b, true"})
+  void aWriteIsNoticedThoughItsTimeIsSetBack(String host, boolean readOnly) throws IOException {
+    Path original = add(file("a/image"), "raw", readOnly, "");
+    Path written = host.equals("a") ? original : Files.copy(original, folder.resolve("b/image"));
+    pair.seed();
+    FileTime time = Files.getLastModifiedTime(written);
+    Files.setLastModifiedTime(file(host + "/image"), time);
+    pair.seed();
+    pair.copy(2);
+    assertThat(pair.destination.arriving(2))
+        .filteredOn(copy -> copy.from().equals(original.toString()))
+        .singleElement()
+        .satisfies(copy -> assertThat(copy.to()).hasSameBinaryContentAs(original));
   }
 
   @Test
