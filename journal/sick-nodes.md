@@ -30,6 +30,8 @@ A fifth: with every sync on every replica taking 80 ms, the lead changed three t
 while a follower takes one batch at a time, so equal disks crossed the 100 ms threshold only on whoever led. It now times single syncs. In the same case the lead then stayed where it was.
 About 20 s of the links' time are still lost there, because `LogSpeed` on purpose lets no guest stop until a slower log has lasted two spans of 8 s.
 
+A sixth: with five schedulers that each ran for 30 ms in every 100, the leader handed over once in each of two runs, for 3 or 4 stalls of its disk. The likely cause is that its log's thread waited for the CPU, so a tick that comes late no longer counts as waiting for the disk.
+
 Ratis's own transfer of leadership was not used, because elections here are started by `Succession` and checked by the restart rule.
 
 One evacuation of 48 stand-in guests on real processes, with the fault held for 60 s. The machine was crowded, and each figure is one run.

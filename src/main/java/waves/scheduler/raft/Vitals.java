@@ -42,7 +42,7 @@ final class Vitals {
     lateMs[ticks++ % TICKS_KEPT] = Math.clamp(late, 0, MOST_LATE_MS);
     tickedMs = nowMs;
     startedMs = Math.min(startedMs, nowMs);
-    watchDisk(logEndIndex, syncedIndex, nowMs);
+    watchDisk(logEndIndex, syncedIndex, late < Tenure.TICK_MS / 2, nowMs);
     long allLateMs = Arrays.stream(lateMs).sum();
     latest =
         Fitness.newBuilder()
@@ -56,14 +56,14 @@ final class Vitals {
   /**
    * Times single syncs, and not how long an entry waits. A leader's entry also waits for the sync
    * before its own and a follower's does not, so equal disks would look slower on the leader. Only
-   * ticks count as waiting, so that a process that was not running does not blame its disk.
+   * punctual ticks count as waiting, so that a process that lacks a CPU does not blame its disk.
    */
-  private void watchDisk(long logEndIndex, long syncedIndex, long nowMs) {
+  private void watchDisk(long logEndIndex, long syncedIndex, boolean punctual, long nowMs) {
     Long before = waitingAtIndex;
     waitingAtIndex = syncedIndex < logEndIndex ? syncedIndex : null;
     if (before == null || !before.equals(waitingAtIndex)) {
       awaitedMs = 0;
-    } else if ((awaitedMs += Tenure.TICK_MS) == STALL_MS) {
+    } else if (punctual && (awaitedMs += Tenure.TICK_MS) == STALL_MS) {
       stallsAtMs.add(nowMs);
     }
     stallsAtMs.removeIf(atMs -> nowMs - atMs > STALLS_KEPT_MS);

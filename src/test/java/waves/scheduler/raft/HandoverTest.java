@@ -83,6 +83,13 @@ class HandoverTest {
   }
 
   @Test
+  void whereAllLackACpuALeadersLateSyncsAreNotBlamedOnItsDisk() {
+    var busier = new Host(STARVED.runs, ms -> ms % 2_000 >= 300, 100);
+
+    assertThat(play(busier, STARVED, true).atMs).isEqualTo(NEVER);
+  }
+
+  @Test
   void aLeaderStaysThroughOneLongPauseOrOneLongSync() {
     LongPredicate butOnce = ms -> ms < 5_000 || ms > 7_000;
 
