@@ -34,6 +34,9 @@ A fifth was found after it had landed. The bare driver left the capability on at
 
 A model-run tester then found that no lab used the channels. The lab's tap passed on only a first connection, so each launch failed and the guest moved on one channel. The tap now passes all, and reads their pages for the audit.
 
+The same tester found that a compressed move on several channels stalled at once, four times in four. Each channel read on until its batch was full, and so kept back the very bytes that the destination needed
+before QEMU would give more. With side channels a batch is now one read.
+
 ## Guests that keep one channel
 
 | guest | why |

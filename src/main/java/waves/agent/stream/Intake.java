@@ -253,7 +253,8 @@ final class Intake {
 
   /**
    * Near the end a batch is whatever one read gives, since the next may be long in coming. A read
-   * that gives nothing ends it too.
+   * that gives nothing ends it too. With side channels every batch is one read, since the next may
+   * wait until the destination has this one.
    */
   private void readBatch(Way way, Codec codec) throws IOException {
     if (way == Way.BYPASS) {
@@ -268,6 +269,7 @@ final class Intake {
       } while (length > 0
           && batch.hasRemaining()
           && !stream.listener.awaitsNote()
+          && stream.sideCount() == 0
           && BATCH_SHARE_OF_REST * stream.restBytes() > batch.remaining());
     } catch (IOException e) {
       stage.buffers().giveBack(batch);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
+import java.nio.channels.Pipe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,6 +194,23 @@ class FastStreamTest implements OutgoingStream.Listener {
     held.close();
     awaitWholeStream();
     await(() -> events.contains("confirmed"));
+  }
+
+  /** QEMU gives no more on any channel until the destination has what each has given so far. */
+  @Test
+  void noChannelHoldsItsBytesBackToFillABatch() throws IOException {
+    prepare(1);
+    Pipe main = Pipe.open();
+    Pipe side = Pipe.open();
+    try (var toMain = main.sink();
+        var toSide = side.sink()) {
+      toMain.write(ByteBuffer.allocate(100));
+      toSide.write(ByteBuffer.allocate(100));
+      outgoing.compress(true);
+      outgoing.lease(Map.of(tap.route("one", 0), ONE_PUMP));
+      outgoing.start(main.source(), List.of(side.source()), ZstdCodec::new);
+      await(() -> destinations.stream().allMatch(each -> each.channel.keptBytes() == 100));
+    }
   }
 
   @Override
