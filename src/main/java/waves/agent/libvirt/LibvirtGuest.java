@@ -34,6 +34,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.NetworkCard;
+import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
@@ -1199,6 +1200,8 @@ final class LibvirtGuest implements DrivenGuest {
     Domain domain = active();
     if (domain != null && idleness(domain) != null) {
       return domain;
+    } else if (domain == null && isShutOff()) {
+      throw new OwnerActedException(vm + " is not running here, since it has been shut off");
     } else if (domain == null || state(domain) != State.RUNNING) {
       throw new IOException(vm + " is not running here");
     }

@@ -160,6 +160,13 @@ final class LibvirtShutOffIT {
   }
 
   @Test
+  void aLiveAttemptThatFindsItsGuestShutOffBlamesNobody() throws IOException {
+    define("");
+    assertThat(hostA.guest(vm)).isEmpty();
+    assertThatThrownBy(() -> handshake(hostA).describe(vm)).isInstanceOf(OwnerActedException.class);
+  }
+
+  @Test
   void anEditBeforeTheConfirmationEndsTheAttemptAndIsKept() throws IOException {
     define("");
     begin();
