@@ -63,8 +63,20 @@ deny that, and `virsh undefine` would not protect it. To restore the guest pause
 So the destination saves an empty stand-in of 16 MiB under the guest's name, with no disk and a processor that never runs, and writes the real image over that one.
 The stand-in shows in the domain's log and events, and libvirt's hooks run for it.
 
+## What the trials found
+
+`checks/shut-off-guests` made 143 trials on a crowded machine, and 121 passed. The other 22 were faults of that new check, which are mended:
+
+- In 20, a guest had an internal snapshot and then an external one. libvirt cannot revert to both in that order, even with no move. The two kinds are now apart.
+- In 2, the check read the bar as one of the guest's disks. A saved guest can rightly be started while its stored definition is barred and its image is not.
+
+A later tester found that a file which is overwritten with its old size and time, as by `cp -p`, passed for unchanged. The stamps of the NVRAM, the TPM's state and the saved image
+now hold the time of the last change too. Two shut-off domains with one local disk each moved with a copy of their own, and now stay.
+
 ## What is left
 
+- A shut-off guest's disks move only if they are files, and not if they are RBD images or block devices.
+- Two domains that name one local disk by different paths, or of which one runs, still get a copy each.
 - An owner who defines the guest anew at the source removes the bar. The agent bars it again within about half a second if it has not run, and if that agent has lived since the stop.
   One who also starts it after the source is `READY` leaves two guests, as with a running one.
 - An edit at the source between the last look at the definition and the call that undefines it is lost. libvirt has no conditional undefine.

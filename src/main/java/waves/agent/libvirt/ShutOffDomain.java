@@ -82,9 +82,10 @@ record ShutOffDomain(
   }
 
   /** Why it cannot move to any host, if so. */
-  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody) throws IOException {
-    Optional<Bar> bar = custody.bar();
-    return bar.isPresent() ? bar.map(Bar::advice) : read(host, custody).obstacle();
+  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody, DiskWriters writers) throws IOException {
+    Optional<String> found = custody.bar().map(Bar::advice);
+    found = found.isPresent() ? found : writers.obstacle(custody.domain().name());
+    return found.isPresent() ? found : read(host, custody).obstacle();
   }
 
   private Optional<String> obstacle() throws IOException {

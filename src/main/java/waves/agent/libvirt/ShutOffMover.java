@@ -61,10 +61,11 @@ final class ShutOffMover
     List<Guest> found = new ArrayList<>();
     try (Libvirt libvirt = attachment.connect()) {
       Need.Host host = attachment.host(libvirt);
+      DiskWriters writers = DiskWriters.read(host);
       for (Domain domain : libvirt.stored()) {
         var custody = new ShutOffCustody(libvirt, attachment.statePlaces, domain);
         if (!custody.isStarted()) {
-          examine(custody, host).ifPresent(found::add);
+          examine(custody, host, writers).ifPresent(found::add);
         }
       }
     }
@@ -73,7 +74,7 @@ final class ShutOffMover
   }
 
   /** One guest's trouble keeps only that guest from moving. */
-  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host) throws IOException {
+  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host, DiskWriters writers) throws IOException {
     Guest guest;
     try {
       guest = ShutOffGuest.inspect(custody);
@@ -82,7 +83,7 @@ final class ShutOffMover
       return Optional.empty(); // If it is still defined, the listing names it.
     }
     try {
-      return Optional.of(guest.withObstacle(ShutOffDomain.obstacle(host, custody).orElse("")));
+      return Optional.of(guest.withObstacle(ShutOffDomain.obstacle(host, custody, writers).orElse("")));
     } catch (IOException e) {
       attachment.require();
       return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));

@@ -93,8 +93,9 @@ record StatePlaces(Path root) {
     }
   }
 
+  /** Unlike the time of a write, that of a change cannot be set back, as by {@code cp -p}. */
   static String stamp(Path file) throws IOException {
-    return Files.readAttributes(file, "unix:ino,size,lastModifiedTime").entrySet().stream()
+    return Files.readAttributes(file, "unix:ino,size,lastModifiedTime,ctime").entrySet().stream()
         .map(String::valueOf)
         .sorted()
         .toList()

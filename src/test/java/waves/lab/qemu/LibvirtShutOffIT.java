@@ -17,6 +17,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -253,6 +254,34 @@ final class LibvirtShutOffIT {
     abort();
     assertThat(state).hasContent("newer");
     assertThat(copy).doesNotExist();
+  }
+
+  @Test
+  void aTpmThatWasOverwrittenWithItsOldTimeAndSizeEndsTheAttempt() throws IOException {
+    define(TPM);
+    Path state = write(tpmFolder("a").resolve("tpm2-00.permall"), "old");
+    FileTime written = Files.getLastModifiedTime(state);
+    begin();
+    Files.setLastModifiedTime(Files.writeString(state, "new"), written);
+    assertThatThrownBy(this::stop).isInstanceOf(OwnerActedException.class);
+    abort();
+  }
+
+  @Test
+  void aGuestWhoseLocalDiskAnotherDomainWritesTooStays(@TempDir Path local) throws IOException {
+    define("");
+    String twin = vm + "-twin";
+    Path disk = Files.write(local.resolve("common.img"), new byte[512]);
+    virsh("a", "attach-disk", vm, disk.toString(), "vdb", "--config");
+    String xml = virsh("a", "dumpxml", vm).replaceFirst("<uuid>.*", "").replace(vm + "<", twin + "<");
+    virsh("a", "define", Files.writeString(root.resolve("twin.xml"), xml).toString());
+    assertThat(source.guests())
+        .filteredOn(guest -> guest.vm().equals(vm))
+        .singleElement()
+        .satisfies(guest -> assertThat(guest.obstacle()).contains(twin, disk.toString()));
+    assertThatIOException().isThrownBy(this::begin).withMessageContaining(twin);
+    virsh("a", "detach-disk", twin, "vdb", "--config");
+    assertThat(handshake(source).describe(vm)).isNotEmpty();
   }
 
   @Test
