@@ -70,7 +70,7 @@ The stand-in shows in the domain's log and events, and libvirt's hooks run for i
 - In 20, a guest had an internal snapshot and then an external one. libvirt cannot revert to both in that order, even with no move. The two kinds are now apart.
 - In 2, the check read the bar as one of the guest's disks. A saved guest can rightly be started while its stored definition is barred and its image is not.
 
-A later tester found that a file which is overwritten with its old size and time, as by `cp -p`, passed for unchanged. The stamps of the NVRAM, the TPM's state and the saved image
+A later tester found that a file which is overwritten with its old size and time, as by `cp -p`, passed for unchanged. A seeded disk then arrived with its old content. The stamps of a guest's own images, its NVRAM, its TPM's state and its saved image
 now hold the time of the last change too. Two shut-off domains with one local disk each moved with a copy of their own, and now stay.
 
 ## What is left

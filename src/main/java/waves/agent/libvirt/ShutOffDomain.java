@@ -82,7 +82,8 @@ record ShutOffDomain(
   }
 
   /** Why it cannot move to any host, if so. */
-  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody, DiskWriters writers) throws IOException {
+  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody, DiskWriters writers)
+      throws IOException {
     Optional<String> found = custody.bar().map(Bar::advice);
     found = found.isPresent() ? found : writers.obstacle(custody.domain().name());
     return found.isPresent() ? found : read(host, custody).obstacle();

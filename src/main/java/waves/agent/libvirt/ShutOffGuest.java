@@ -105,7 +105,8 @@ final class ShutOffGuest {
       throw new OwnerActedException(vm + " was started before its move");
     }
     ShutOffDomain guest = read(custody);
-    Optional<String> obstacle = ShutOffDomain.obstacle(guest.host(), custody, DiskWriters.read(guest.host()));
+    Optional<String> obstacle =
+        ShutOffDomain.obstacle(guest.host(), custody, DiskWriters.read(guest.host()));
     if (obstacle.isPresent()) {
       throw new IOException(vm + " cannot move: " + obstacle.get());
     }

@@ -74,7 +74,8 @@ final class ShutOffMover
   }
 
   /** One guest's trouble keeps only that guest from moving. */
-  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host, DiskWriters writers) throws IOException {
+  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host, DiskWriters writers)
+      throws IOException {
     Guest guest;
     try {
       guest = ShutOffGuest.inspect(custody);
@@ -83,7 +84,8 @@ final class ShutOffMover
       return Optional.empty(); // If it is still defined, the listing names it.
     }
     try {
-      return Optional.of(guest.withObstacle(ShutOffDomain.obstacle(host, custody, writers).orElse("")));
+      return Optional.of(
+          guest.withObstacle(ShutOffDomain.obstacle(host, custody, writers).orElse("")));
     } catch (IOException e) {
       attachment.require();
       return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));

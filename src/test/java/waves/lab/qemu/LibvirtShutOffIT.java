@@ -273,7 +273,8 @@ final class LibvirtShutOffIT {
     String twin = vm + "-twin";
     Path disk = Files.write(local.resolve("common.img"), new byte[512]);
     virsh("a", "attach-disk", vm, disk.toString(), "vdb", "--config");
-    String xml = virsh("a", "dumpxml", vm).replaceFirst("<uuid>.*", "").replace(vm + "<", twin + "<");
+    String xml =
+        virsh("a", "dumpxml", vm).replaceFirst("<uuid>.*", "").replace(vm + "<", twin + "<");
     virsh("a", "define", Files.writeString(root.resolve("twin.xml"), xml).toString());
     assertThat(source.guests())
         .filteredOn(guest -> guest.vm().equals(vm))
