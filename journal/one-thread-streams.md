@@ -77,7 +77,7 @@ So on these cores the kernel and the cipher alone take about 0.7 at each end, wh
 So only a warm agent's one guest meets its aim, and a first move is no quicker than before. Three things stand in the way.
 
 - **Each pump takes 1.1 s a GiB,** of which the kernel and the cipher are 0.7. Both QEMUs take 0.9, so half of QEMU's own 4.9 would leave the agents next to nothing beyond that 0.7.
-- **The rate rises from move to move,** and the fullest second was 25.85 to 25.88 Gbps in four moves of two series. That looks like the leader's limit on a host that fell short in its cold first move. It was not traced.
+- **The rate doubles from an agent's first move to its fifth.** Compiling explains only part of that, and the rest was not traced. A fullest second of 25.9 Gbps in four moves was at first taken for a limit of the leader's, but is only the guest's whole 3 GiB.
 - **Threads are replaced even on idle cores,** where waking a virtual core can take over 2 ms. The channels' own threads then still do a tenth to a third of the reading.
 
 A long path and a failover were not measured again on idle cores. Two first moves were mismeasured, at under 3 Gbps with a median second of 0, and are left out: they had 5% or more too many bytes, which fits
