@@ -89,6 +89,8 @@ The records are defined at the destination before its QEMU starts, parents first
 | the source's agent or libvirt is killed, at ten drawn steps | 10 of 10 |
 | an agent, a libvirt or the leader is frozen, or the leader or the destination's libvirt is killed: 16 drawn of 63 | 16 of 16 |
 
+Seven more kinds were moved once with no fault, among them four clones that wanted one ISO and one template on one host at once. Read-only files have never been moved between two shared stores, nor to an agent of the first release.
+
 These ran on four cores of a machine whose load average was about 100.
 The cut of power ends the processes but keeps unsynced writes, so it does not test the syncs. No pause was timed.
 

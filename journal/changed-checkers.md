@@ -229,3 +229,11 @@ These have yet to be reviewed by somebody else. An entry is now decided before i
 | `SendersTest` | Its 2,674 revocations skip the fixture's comparisons, which had become too slow for them. | The last command, which must be refused, still has them. |
 | `RandomRequestsTest`, that only a command lifts a drain's pause | The new wait for a start may also end by itself, once that time has come. | Every other pause is held as before. |
 | `EventFollower` | It compares the events with the safe racks of drained halls too. | Stricter. |
+
+## Changed when belongings came to move
+
+| check | what was wrong | now |
+| --- | --- | --- |
+| two tests of a file in a disk's way, in `DiskMovesContract` | They expected a refusal under both drivers, and libvirt's guest now gets another name. | They are unchanged in `QemuDiskMovesIT`. `LibvirtDiskMovesIT.aDiskWhoseNameIsTakenGetsAnother` requires that the other file is untouched and the copy whole. |
+| `LibvirtDiskMovesIT.aLocalDiskThatIsOnlyInTheStoredDefinitionIsNamed` | It expected a refusal of a disk that now moves. | `…GoesAlong` requires its content and its new path at the destination. |
+| the reverts of `checks/zoo` | libvirt names a revert's overlays by the second, so two reverts in one second collided with no move at fault. | It waits a second before each revert. |
