@@ -163,10 +163,10 @@ or less while commits or resumes are slow.
 copy's start, so an early start shows there only as pages sent again. That is the likely cause, but the changes were not simulated one by one,
 and other work landed between the two builds.
 
-| one run each | `kestrel` | `write-heavy` | `six-hundred` | `fourteen-hot` | `forty-group` |
-| --- | ---: | ---: | ---: | ---: | ---: |
-| before | 1.0380 | 1.0903 | 1.1500 | 1.3251 | 1.0557 |
-| after | 1.0384 | 1.0931 | 1.1513 | 1.3267 | 1.0548 |
+| one run each | `kestrel` | `write-heavy` | `six-hundred` | `fourteen-hot` | `forty-group` | `chatty` | `huawei` |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| before | 1.0380 | 1.0903 | 1.1500 | 1.3251 | 1.0557 | 1.0387 | 1.0326 |
+| after | 1.0384 | 1.0931 | 1.1513 | 1.3267 | 1.0548 | 1.0391 | 1.0330 |
 
 Seeds 1 to 100 of `bench/faults` all passed afterwards.
 
@@ -251,7 +251,7 @@ the last call had a part in them was not traced. Before that, the two runs were 
 | 28 Gbps used to 98% | **missed**: the median second had 83%, or 91% with `--preallocate` | The destination's page faults. With `--preallocate` the time fell from 1.586 to 1.178 of the limit, and unused leases from 44.5% to 8.7. The rest is cold code, a margin of 18 ms, and a handover every 0.6 s. |
 | 95% of it at a round trip of 30 ms | **missed**: 80%, with `--preallocate` | Allowances for that round trip and a margin of 29 ms keep back 7.6% of the limit, and 16.8% is leased and unused. The relay that adds the delay shares the cores. |
 | 893 VMs in 0.51, with the slowest 1% of pauses under 80 ms | **missed**: 0.531, and 86 ms | The bytes alone take 0.476. Then 1.5% of the limit finds no migration that can take it, and 2.0 goes to handovers. |
-| no second over a budget | met: 99.4% at most, also with the leader killed, which cost 0.9 s | |
+| no second over a budget | met: 99.4% at most, also with the leader killed, which cost under a second | |
 
 Fresh memory at the destination is the next thing to work on. A migration stands by for about two seconds before its first lease, in which its
 QEMU could touch its memory. Today only the operator's start program can ask for that, with `prealloc=on`.
