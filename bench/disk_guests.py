@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from two_hosts import MIB, ROOT, agent_monitors, spawn
+from two_hosts import MIB, ROOT, agent_monitors, free_endpoint, spawn
 
 T = TypeVar("T")
 MEMORY_MIB = 128
@@ -67,7 +67,7 @@ class Relay:
 
     def __init__(self, target: str, link: Link | None = None) -> None:
         self.target, self.link = target, link or Link()
-        self.server = socket.create_server(("127.0.0.1", 0))
+        self.server = socket.create_server(free_endpoint())
         self.address = "%s:%d" % self.server.getsockname()
         spawn(self.serve)
 

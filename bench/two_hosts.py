@@ -37,6 +37,12 @@ def free_address() -> str:
             return address
 
 
+def free_endpoint() -> tuple[str, int]:
+    """For a server of this process. With port 0, it could take one that has been given to another."""
+    host, port = free_address().split(":")
+    return host, int(port)
+
+
 def loopback_bytes() -> int:
     return int(re.search(r"lo: *(\d+)", Path("/proc/net/dev").read_text())[1])
 
@@ -81,7 +87,7 @@ def serve_counters(stack: contextlib.ExitStack, carried_bytes: Callable[[], int]
         def log_message(self, *_: object) -> None:
             pass
 
-    server = HTTPServer(("127.0.0.1", 0), Page)
+    server = HTTPServer(free_endpoint(), Page)
     spawn(server.serve_forever)
     stack.callback(server.shutdown)
     return "http://%s:%d/" % server.server_address

@@ -49,8 +49,8 @@ on three busy cores. So RBD adds about 85 ms to the pause.
 - QEMU names an RBD node's monitors as `server.0.host`, not as a list, so at first no disk was found in its pool.
 - A note of an attempt that was never settled named the same image in the trash as a later attempt's note, so the image was listed twice, once without its
   mark as kept. An attempt now notes that it is the one which moves the image there.
-- A `qemu-nbd` on RBD first got SIGTERM when its agent died, so that it would close its image and spare the 30 s. But such a server can hang for good, and one
-  abort was still waiting for a watcher after three minutes. It now gets SIGKILL, as for files.
+- A `qemu-nbd` on RBD first got SIGTERM when its agent died, so that it would close its image and spare the 30 s. But a server that was still opening its image lived on,
+  and an abort waited for its watcher for good. It now gets SIGKILL, as for files.
 - The source's agent asked QEMU for an idle seed's bitmaps at every report. QEMU reads an RBD image under its global lock to answer, so a stalled cluster would
   have frozen the guest. It now asks every 30 s, after its own look at the cluster. A stream that is open still asks at each round.
 
