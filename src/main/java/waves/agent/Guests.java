@@ -35,7 +35,7 @@ import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Machine;
 import waves.agent.storage.Volumes;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.proto.Attempt;

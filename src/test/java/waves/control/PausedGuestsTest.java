@@ -3,6 +3,7 @@ package waves.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import waves.control.guests.PausedGuests;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import waves.audit.evidence.Event;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.proto.EventRecord;
 import waves.control.replica.SchedulerCore;
 import waves.scheduler.api.DrainStatus;

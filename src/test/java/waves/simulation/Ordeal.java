@@ -18,7 +18,7 @@ import waves.audit.Audit;
 import waves.audit.Night;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;

@@ -164,10 +164,13 @@ class RoomNightsTest {
   @KnownBug(value = "tenants-load-is-taken-for-chatter", failsWith = "VMs that are blocked")
   void norDoTheyStopOneThatIsNot() {
     World world = withRisingTenants(3);
-    var drill = new Drill(world.withDefects(world.defects().withNoFlowSamples(world.site())));
-    assertThat(drill.pass(25).evacuate().pass(600).status())
-        .as("VMs that are blocked")
-        .noneMatch(read -> read.standing() == Event.Standing.BLOCKED);
+    // Whether a rise is taken for chatter depends on how it falls among the switchovers.
+    for (int startS = 25; startS >= 15; startS--) {
+      var drill = new Drill(world.withDefects(world.defects().withNoFlowSamples(world.site())));
+      assertThat(drill.pass(startS).evacuate().pass(600).status())
+          .as("VMs that are blocked")
+          .noneMatch(read -> read.standing() == Event.Standing.BLOCKED);
+    }
   }
 
   /** Small guests cross so closely that the counters never show a span without a switchover. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;

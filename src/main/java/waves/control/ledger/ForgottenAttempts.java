@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Listing;

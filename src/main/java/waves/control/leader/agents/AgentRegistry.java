@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Gaps;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
 import waves.control.leader.impediments.ImpedimentTracker;

@@ -1,7 +1,7 @@
 package waves.control.leader.impediments;
 
 import org.jspecify.annotations.Nullable;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.ledger.Census;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;

@@ -1,7 +1,7 @@
 package waves.control.leader.leases;
 
 import org.jspecify.annotations.Nullable;
-import waves.control.PausedGuests;
+import waves.control.guests.PausedGuests;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Compressibility;
 import waves.control.proto.DiskMatch;

@@ -1,4 +1,4 @@
-package waves.control;
+package waves.control.guests;
 
 import java.util.function.Predicate;
 import waves.control.proto.AttemptReport;
