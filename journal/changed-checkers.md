@@ -237,3 +237,10 @@ These have yet to be reviewed by somebody else. An entry is now decided before i
 | two tests of a file in a disk's way, in `DiskMovesContract` | They expected a refusal under both drivers, and libvirt's guest now gets another name. | They are unchanged in `QemuDiskMovesIT`. `LibvirtDiskMovesIT.aDiskWhoseNameIsTakenGetsAnother` requires that the other file is untouched and the copy whole. |
 | `LibvirtDiskMovesIT.aLocalDiskThatIsOnlyInTheStoredDefinitionIsNamed` | It expected a refusal of a disk that now moves. | `…GoesAlong` requires its content and its new path at the destination. |
 | the reverts of `checks/zoo` | libvirt names a revert's overlays by the second, so two reverts in one second collided with no move at fault. | It waits a second before each revert. |
+
+## Two tests of simulated speed and timing
+
+| check | change | why |
+| --- | --- | --- |
+| `PathNightsTest.twoHallsThatSwap…` | Its limit on the time is 2.5% longer, so it is looser. | The larger [reserve for replies](bugs/replies-pass-budget.md) made it fail, at 98.3 s against 97.2. With the earlier reserve it passes unchanged. |
+| `RoomNightsTest.norDoTheyStopOneThatIsNot` | It tries eleven starting times, the original among them, so it is stricter. | Its known bug no longer showed at the original time, though nothing had mended it. It still shows at another. |

@@ -226,8 +226,9 @@ class PathNightsTest {
         drill, AskDrain.newBuilder().setName("in").setHall("b").addAllRacks(racks).addToHalls("a"));
 
     long each = drill.ledger().fleet().all().stream().filter(vm -> vm.goal() != null).count() / 2;
+    // Each direction keeps 2.5% more for the other's replies, in case the path reorders packets.
     assertThat(emptiedS(drill, vm -> vm.goal() != null) - askedS)
-        .isLessThan(1.1 * timeS((int) each, 70));
+        .isLessThan(1.1 * timeS((int) each, 0.975 * 70));
     drill.finish();
   }
 

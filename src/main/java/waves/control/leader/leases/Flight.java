@@ -3,8 +3,8 @@ package waves.control.leader.leases;
 import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
-import waves.control.guests.PausedGuests;
 import waves.control.Timing;
+import waves.control.guests.PausedGuests;
 import waves.control.ledger.Fleet;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
