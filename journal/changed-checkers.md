@@ -213,12 +213,12 @@ A second model-run reading of the diffs, by a reader that wrote none of them, fo
 - `DurableCheck` is no wider than its cause. It needs a `resolve --host-off` of that very host that was not refused, and it ends once the cluster must have heard the host.
 - `PlacementCheck` is sound, with one slack: it times a start by when the *destination* must have been heard, even if the VM was started on another host. That matters only if the destination has been unheard ever since.
 - Neither excuse has a test of its own in `src/test/java/waves/audit` that shows where it ends.
-- `ForgottenBars` is **weaker** than a trial without it: it clears up after an open bug, which the README lists. It should go when that bug is mended.
+- `ForgottenBars` is **weaker** than a trial without it: it clears up after an open bug, which the README lists. It should go when that bug is mended. Commit 0a8d132c has since removed it.
 - `LinkLimitsTest`'s new range is as wide as the old, and lower by just the reserve that was added. It records a real loss of speed, and hides none.
 
 ## Changed for decided rows
 
-These have yet to be reviewed by somebody else. An entry is now decided before it is submitted, so a test can no longer change or drop one on its way to the log.
+[The review below](#review-of-the-changes-after-01ca5cef) covers these. An entry is now decided before it is submitted, so a test can no longer change or drop one on its way to the log.
 
 | check | now | as strict? |
 | --- | --- | --- |
@@ -244,3 +244,43 @@ These have yet to be reviewed by somebody else. An entry is now decided before i
 | --- | --- | --- |
 | `PathNightsTest.twoHallsThatSwap…` | Its limit on the time is 2.5% longer, so it is looser. | The larger [reserve for replies](bugs/replies-pass-budget.md) made it fail, at 98.3 s against 97.2. With the earlier reserve it passes unchanged. |
 | `RoomNightsTest.norDoTheyStopOneThatIsNot` | It tries eleven starting times, the original among them, so it is stricter. | Its known bug no longer showed at the original time, though nothing had mended it. It still shows at another. |
+
+## Review of the changes after 01ca5cef
+
+A model that wrote none of these changes read the diff of the audit, and every line that was removed from or changed in an existing Java test.
+It also read the changes to `checks/zoo`, `checks/disks` and `checks/idle-guests`, but did not run those, nor any integration test.
+
+Three checks were looser than their cause, and have been tightened. Each passes. Nobody else has yet read these three changes.
+
+| check | how it was looser | now |
+| --- | --- | --- |
+| `PlacementCheck` | It skipped the test of free memory whenever the destination made a place for a shut-off VM. The scheduler chooses that kind of place, so a scheduler that wrongly called a running guest shut off excused itself. | The guest's own records must also show that it was shut off at some earlier time. `AuditTest.onlyAGuestThatWasReallyShutOff…` fails without this. |
+| `EffortChooserTest.anotherStreamsSpeedComesFirst…` | With the new utmost effort, "over 80% thorough" became "under 20% usual". A stream that stayed at the quick effort for ever would have passed. This change had not been recorded. | Over 80% must be thorough or utmost. |
+| `SendersTest.theListOfRevocationsIsBoundedInBytesToo` | To save time, it also dropped the cheap check for faults. Only a refused command still went through the fixture, so no accepted change to a long list was compared between schedulers. | Every revocation is checked for faults, and the last one that fits gets all the fixture's checks. The other 2,673 still skip the comparisons and invariants. |
+
+These are looser, but only by their stated cause:
+
+| check | verdict |
+| --- | --- |
+| `LinkLimitsTest`, both ways | Its floor fell from 93% to 90.5%, which is the larger reserve for replies, and its ceiling fell as far. It accepts a slower product than before. The one-way range is unchanged. |
+| `PathNightsTest.twoHallsThatSwap…` | Its limit was raised after it failed, by the same 2.5% of reserve and no more. It too accepts a slower product. This was read, and not run. |
+| `RandomRequestsTest`, a drain's pauses | Only the wait for a start may end by itself, and only in an entry at or after that start. The other changes follow new signatures. |
+| "it was started", in `checks/zoo` | Only a saved guest has launches excused. The zoo's guests have at least 64 MiB, so none can pass for the 16 MiB stand-in. A real start counts, and so does one that fails for any reason but the fence. An attempt to start a fenced guest is no longer noticed. |
+| `DurableCheck`, and the memory of other guests in `PlacementCheck` | Both excuses need a record that the guest was shut off. The earlier findings stand: a start is timed by when the destination was heard, and neither excuse has a test of where it ends. |
+| `BrokenVariantsTest`, where it skips the log | The same promise must break, and the sound product must pass the same script. The dropped cancel now never takes effect even on the leader, so that case no longer depends on the leader's death. The leader was killed straight after it before, so little is lost. |
+
+These are as strict as before, or stricter:
+
+| check | verdict |
+| --- | --- |
+| `BrokenVariantsTest` and `SeedsFollowThePlanTest`, where they rewrite an entry | The rewrites, scripts and assertions are the same. |
+| `EventFollowerTest` | It loses the same event, with the same assertions. |
+| `EventFollower` | Stricter, as it covers drained halls too. It now reads the list of racks, from which status makes its summary by the same filter. |
+| `CommandCostTest` | A held command's second entry comes after its first, whose place after the switchover is still asserted. |
+| the rest of `waves.audit` | `OneHostCheck` now also fails a shut-off guest that runs after its move. `Figures` changes only for shut-off guests. |
+| `@KnownBug` marks | Three were removed, two in `ReplyRateTest` and one in `CostRecordTest`. Their bodies are unchanged and must now pass. None was added. |
+| `RoomNightsTest.norDoTheyStopOneThatIsNot` | Stricter: the original starting time is still among those that it tries. This was read, and not run. |
+| `LedgerFixture`, `StopGateNightTest`, `DrainReachTest` | They keep or strengthen their assertions. |
+| the tests of a file in a disk's way | They moved unchanged to `QemuDiskMovesIT`. libvirt's new behaviour has its own assertions. |
+| `checks/zoo`'s unsupported kinds | Stricter: twelve kinds that were excused must now move. Only the new `off-block` is excused. CI leaves out the three kinds that need loop devices. |
+| `checks/disks`, `checks/idle-guests` | Their code moved to shared modules. The faults and their timing are the same, as is the comparison of blocks. |

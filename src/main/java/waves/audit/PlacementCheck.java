@@ -68,7 +68,10 @@ final class PlacementCheck {
             .filter(other -> mustTakeMemory(night, other, to.name(), fromS, start.atS()))
             .mapToDouble(other -> other.vm().memoryBytes())
             .sum();
-    if (!start.shutOff() && takenBytes + guest.vm().memoryBytes() > to.memoryBytes()) {
+    // The scheduler chooses the kind of place, so the guest's own records must bear that out.
+    boolean needsNoMemory =
+        start.shutOff() && guest.wasShutOff(Double.NEGATIVE_INFINITY, start.atS());
+    if (!needsNoMemory && takenBytes + guest.vm().memoryBytes() > to.memoryBytes()) {
       findings.lack(
           "at %.3f s %s was sent to %s, which had only %.2f GiB free",
           night.since(start.atS()),

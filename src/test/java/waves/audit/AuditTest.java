@@ -697,6 +697,19 @@ class AuditTest {
   @Nested
   class Placement {
     @Test
+    void onlyAGuestThatWasReallyShutOffMayBeSentToAHostWithoutMemoryForIt() {
+      History night =
+          History.withGroupMoved()
+              .soloMemory(3_500_000_000L)
+              .move("solo", "a1", "b1", 40, 0.05)
+              .without(new Event.Receiving(35, "solo", "b1")::equals)
+              .add(new Event.Receiving(35, "solo", "b1", true));
+      breaks("placement", night);
+      night.add(new Event.ShutOff(0.5, "solo", "a1"));
+      assertThat(night.failures()).doesNotContainKey("placement");
+    }
+
+    @Test
     void needsKeepAVmOffAHostOnWhichItWasOnlyOnceBooted() {
       breaks("placement", bootedOnB1AndMovedTo("b1"));
       breaks("placement", bootedOnB1AndMovedTo("b2"));

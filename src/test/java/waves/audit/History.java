@@ -36,6 +36,7 @@ final class History {
   private final List<Event> events = new ArrayList<>();
   private final Map<String, VmRules> rules = new HashMap<>();
   private double soloWrites;
+  private long soloMemoryBytes = 1_000_000_000;
   private boolean threeHalls;
   private List<String> spread = List.of();
   private List<Store> stores = List.of();
@@ -110,6 +111,11 @@ final class History {
   /** Puts solo's disk on the first of these. */
   History stores(Store... all) {
     stores = List.of(all);
+    return this;
+  }
+
+  History soloMemory(long bytes) {
+    soloMemoryBytes = bytes;
     return this;
   }
 
@@ -227,6 +233,7 @@ final class History {
         List.of(host("a1"), host("a2"), host("b1"), host("b2")),
         List.of(
             vm("solo", "a1", "", soloWrites)
+                .withMemory(soloMemoryBytes)
                 .withDisks(
                     stores.isEmpty()
                         ? VmDisks.UNSTATED

@@ -54,7 +54,9 @@ class EffortChooserTest {
     assertThat(run(chooser, 0.4, 40, 0))
         .contains(Effort.QUICK)
         .doesNotContain(Effort.THOROUGH, Effort.UTMOST);
-    assertThat(run(chooser, 0.4, 40, 1).count(Effort.USUAL)).isLessThan(BATCHES * 2 / 10);
+    Multiset<Effort> alone = run(chooser, 0.4, 40, 1);
+    assertThat(alone.count(Effort.THOROUGH) + alone.count(Effort.UTMOST))
+        .isGreaterThan(BATCHES * 8 / 10);
   }
 
   @Test

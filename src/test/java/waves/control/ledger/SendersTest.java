@@ -25,14 +25,17 @@ class SendersTest {
   @Test
   void theListOfRevocationsIsBoundedInBytesToo() {
     String wide = Character.toString(0x20000).repeat(250);
-    for (int i = 1000; i < 3674; i++) {
+    for (int i = 1000; i < 3673; i++) {
       // The fixture's checks would copy the whole list several times for each of these.
       Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
       entry.getCommandBuilder().setRevoke("agent:" + i + wide);
-      assertThat(fixture.ledger.apply(entry.build()).reply())
-          .extracting(Reply::getResult)
-          .isEqualTo(Reply.Result.ACCEPTED);
+      Ledger.Applied applied = fixture.ledger.apply(entry.build());
+      assertThat(applied.faults()).isEmpty();
+      assertThat(applied.reply()).extracting(Reply::getResult).isEqualTo(Reply.Result.ACCEPTED);
     }
+    assertThat(fixture.command(Command.newBuilder().setRevoke("agent:3673" + wide)).getResult())
+        .as("the last that fits")
+        .isEqualTo(Reply.Result.ACCEPTED);
     assertThat(fixture.command(Command.newBuilder().setRevoke("agent:" + wide)).getMessage())
         .contains("too many are revoked");
   }
