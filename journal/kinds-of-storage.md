@@ -60,3 +60,7 @@ The runs of `checks/disks --storage ceph` had three cores of a machine with a lo
 limit of 1 s and was tried again, on loop devices too, and a crossing took three minutes. In one run of `checks/ceph` the pair had not moved after three minutes.
 With the limit raised to 5 s for that machine, the check passed whole, with pauses of 457 to 737 ms.
 The rate of seeding was not compared with `rbd bench`. The source has only 128 KiB of reads under way, which will limit it on a distant cluster.
+
+Few moves under faults were run. On Ceph, three were right after a killed `qemu-nbd`, and three after a power cut of the destination's cluster, the latter with the
+limit of 5 s. A crossing with a full pool was stopped after three minutes with one guest of three moved. One with a cut link, beside a second test on the same cores,
+had moved none by then. On loop devices, twelve moves were right after a killed or frozen agent or `qemu-nbd`.
