@@ -284,3 +284,8 @@ These are as strict as before, or stricter:
 | the tests of a file in a disk's way | They moved unchanged to `QemuDiskMovesIT`. libvirt's new behaviour has its own assertions. |
 | `checks/zoo`'s unsupported kinds | Stricter: twelve kinds that were excused must now move. Only the new `off-block` is excused. CI leaves out the three kinds that need loop devices. |
 | `checks/disks`, `checks/idle-guests` | Their code moved to shared modules. The faults and their timing are the same, as is the comparison of blocks. |
+
+## The conversion of a split group in a paused evacuation
+
+`Format5ConversionTest` demands that each VM keeps its goal. It now allows a member of a split group to have none while the evacuation is paused and a member's restarted agent has yet to list it,
+because the rule changed so on purpose ([`untraced-seeds`](bugs/untraced-seeds.md)). The request is kept, and the goal comes back with that listing. The test is looser by that case, and the change has had no second reader.

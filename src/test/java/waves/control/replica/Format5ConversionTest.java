@@ -50,6 +50,13 @@ class Format5ConversionTest {
                     && vm.goal() == null
                     && now.fleet().members(vm.group()).stream()
                         .anyMatch(mate -> now.fleet().get(mate).observed().getPresumed());
+            // A pause now holds a split group until a member's restarted agent has listed it.
+            held |=
+                !now.fleet().evacuationPaused().isEmpty()
+                    && vm.goal() == null
+                    && now.fleet().isSplit(vm.group())
+                    && now.fleet().members(vm.group()).stream()
+                        .anyMatch(mate -> now.fleet().get(mate).unwatched());
             assertThat(
                     List.of(
                         vm.host().name(),
