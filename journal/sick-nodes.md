@@ -66,6 +66,21 @@ Two first attempts failed:
 - It asked the ledger whether another host could take the VM. The answer is always no while the VM has a live attempt, so the rule never fired. It now asks the plan's books.
 - It ended attempts to a host that had lost the schedulers but still answered its stream. That stream is the evidence by which `resolve --host-off` refuses to take a live host as off, and `DoubtTest` caught the loss.
 
+## Old against new, on an idle machine
+
+The same test, with 01ca5cef and 88cccf63 taking turns three times on 32 cores, and five cases side by side on six cores each. Cells are the idle seconds of each run.
+
+| fault, held for 60 s | 01ca5cef | 88cccf63 | most lost beyond the same turn's run with no fault | aim |
+| --- | --- | --- | ---: | ---: |
+| none | 35.7, 2.1, 1.6 | 3.2, 1.4, 1.7 | | |
+| the leader's disk stalls for 0.3 s every 8 s | timed out, 38.9, 37.7 | 5.6, 2.6, 4.4 | 2.7 | 20 |
+| the leader hears one hall's agents no more | no set-up, 65.3, 63.4 | 9.1, 8.6, 9.6 | 7.9 | 8 |
+| the leader has a tenth of a CPU | no set-up, 22.8, 11.1 | 6.5, 4.3, 5.6 | 3.9 | 8 |
+| one destination's migration port is dead | timed out, 77.8, 81.8 | 4.7, 2.5, 3.3 | 1.6 | 10 |
+
+The machine's host took much of the CPU during the older commit's first turn, so that turn says nothing of its code. No pause of the newer commit passed 280 ms.
+These runs' records were not audited. The lost agents meet their aim with no room to spare.
+
 ## Not yet mended
 
 With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so the cause is not known.
