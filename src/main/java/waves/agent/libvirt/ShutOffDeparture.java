@@ -47,6 +47,9 @@ final class ShutOffDeparture implements ReadableByteChannel {
   private final AtomicLong sentBytes = new AtomicLong();
   private volatile boolean open = true;
 
+  /** Why the files could not all be read, as when the owner cuts one short during the copy. */
+  private volatile @Nullable IOException readFailure;
+
   ShutOffDeparture(long attempt, ShutOffDescription description, ShutOffDomain guest)
       throws IOException {
     this.attempt = attempt;
@@ -101,7 +104,7 @@ final class ShutOffDeparture implements ReadableByteChannel {
   /** Returns once every file has been read, after which the saved image may be given its fence. */
   void awaitRead() throws IOException {
     if (!read.join()) {
-      throw new AsynchronousCloseException();
+      throw readFailure instanceof IOException failure ? failure : new AsynchronousCloseException();
     }
   }
 
@@ -121,6 +124,17 @@ final class ShutOffDeparture implements ReadableByteChannel {
 
   @Override
   public int read(ByteBuffer into) throws IOException {
+    try {
+      return readNext(into);
+    } catch (IOException e) {
+      // A switchover may be waiting for the rest of the files, which will now never come.
+      readFailure = e;
+      read.complete(false);
+      throw e;
+    }
+  }
+
+  private int readNext(ByteBuffer into) throws IOException {
     for (; reading < parts.size(); reading++) {
       Part part = parts.get(reading);
       long leftBytes = part.bytes - part.channel.position();
