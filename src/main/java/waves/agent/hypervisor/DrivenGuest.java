@@ -1,13 +1,10 @@
 package waves.agent.hypervisor;
 
 import java.io.IOException;
-import java.nio.channels.ReadableByteChannel;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 
-/** One VM of a {@link DrivenHost}. Each call is that of {@link Hypervisor}, for this VM. */
-public interface DrivenGuest {
+/** One VM of a {@link DrivenHost}. Each call is that of {@link Monitoring}, for this VM. */
+public interface DrivenGuest extends MovingGuest {
   List<String> addresses() throws IOException;
 
   List<NetworkCard> cards() throws IOException;
@@ -15,22 +12,4 @@ public interface DrivenGuest {
   long sample(double windowS) throws IOException;
 
   Monitoring.Pages samplePages(int mostBytes) throws IOException;
-
-  ReadableByteChannel send(long attempt) throws IOException;
-
-  void stopAndFinish() throws IOException;
-
-  void requireUnchanged(long attempt) throws IOException;
-
-  void cancel() throws IOException;
-
-  boolean owns(long attempt) throws IOException;
-
-  void resume(long attempt) throws IOException;
-
-  void pause(long attempt) throws IOException;
-
-  Optional<Instant> turnedAt();
-
-  void destroy(long attempt) throws IOException;
 }

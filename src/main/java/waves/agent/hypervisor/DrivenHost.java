@@ -1,15 +1,13 @@
 package waves.agent.hypervisor;
 
 import java.io.IOException;
-import java.nio.channels.ReadableByteChannel;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A hypervisor that keeps an object for each VM, and passes that VM's calls on to it. */
-public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, ChangeCheck {
-  /** There is one even for a VM that has no copy here. */
+/** A {@link MovingHost} whose guests have processes, and so can be measured too. */
+public abstract class DrivenHost extends MovingHost implements Monitoring {
+  @Override
   protected abstract DrivenGuest of(String vm);
 
   protected abstract DiskMoves diskMoves();
@@ -45,50 +43,5 @@ public abstract class DrivenHost implements Hypervisor, Monitoring, Recovery, Ch
   @Override
   public final Monitoring.Pages samplePages(String vm, int mostBytes) throws IOException {
     return of(vm).samplePages(mostBytes);
-  }
-
-  @Override
-  public final ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return of(vm).send(attempt);
-  }
-
-  @Override
-  public final void stopAndFinish(String vm) throws IOException {
-    of(vm).stopAndFinish();
-  }
-
-  @Override
-  public final void requireUnchanged(String vm, long attempt) throws IOException {
-    of(vm).requireUnchanged(attempt);
-  }
-
-  @Override
-  public final void cancel(String vm) throws IOException {
-    of(vm).cancel();
-  }
-
-  @Override
-  public final boolean owns(String vm, long attempt) throws IOException {
-    return of(vm).owns(attempt);
-  }
-
-  @Override
-  public final void resume(String vm, long attempt) throws IOException {
-    of(vm).resume(attempt);
-  }
-
-  @Override
-  public final void pause(String vm, long attempt) throws IOException {
-    of(vm).pause(attempt);
-  }
-
-  @Override
-  public final Optional<Instant> turnedAt(String vm) {
-    return of(vm).turnedAt();
-  }
-
-  @Override
-  public final void destroy(String vm, long attempt) throws IOException {
-    of(vm).destroy(attempt);
   }
 }

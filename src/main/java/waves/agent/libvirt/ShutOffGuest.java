@@ -2,6 +2,7 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
+import waves.agent.hypervisor.MovingGuest;
 import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.storage.Tokens;
@@ -19,7 +21,7 @@ import waves.site.Json;
  * One VM's part in the attempts that move it while it is shut off. It remembers only the streams,
  * and each call has a connection of its own, since most such guests never move.
  */
-final class ShutOffGuest {
+final class ShutOffGuest implements MovingGuest {
   private interface Question<T> {
     T ask(ShutOffCustody custody) throws IOException;
   }
@@ -113,7 +115,8 @@ final class ShutOffGuest {
     return guest.describe(diskMoves.leavingFiles(vm));
   }
 
-  ReadableByteChannel send(long attempt) throws IOException {
+  @Override
+  public ReadableByteChannel send(long attempt) throws IOException {
     if (!(described instanceof ShutOffDescription description)) {
       throw new IOException("no destination waits for " + vm);
     }
@@ -137,7 +140,8 @@ final class ShutOffGuest {
   }
 
   /** The bar comes before the look that counts, so that no start can go unseen. */
-  void stopAndFinish() throws IOException {
+  @Override
+  public void stopAndFinish() throws IOException {
     ShutOffDeparture under = departure();
     under.awaitRead();
     if (!ifDefined(custody -> bar(custody, under))) {
@@ -164,7 +168,8 @@ final class ShutOffGuest {
     requireUnchanged(custody, under);
   }
 
-  void requireUnchanged() throws IOException {
+  @Override
+  public void requireUnchanged(long attempt) throws IOException {
     ShutOffDeparture under = departure();
     if (!ifDefined(custody -> requireUnchanged(custody, under))) {
       throw undefined();
@@ -178,10 +183,17 @@ final class ShutOffGuest {
     }
   }
 
-  void cancel() {
+  @Override
+  public void cancel() {
     if (departure instanceof ShutOffDeparture under) {
       under.close();
     }
+  }
+
+  /** Its move has no downtime to measure. */
+  @Override
+  public Optional<Instant> turnedAt() {
+    return Optional.empty();
   }
 
   void prepare(long attempt, ShutOffDescription description, Tokens tokens) throws IOException {
@@ -224,7 +236,8 @@ final class ShutOffGuest {
     }
   }
 
-  boolean owns(long attempt) throws IOException {
+  @Override
+  public boolean owns(long attempt) throws IOException {
     return ask(custody -> owns(custody, attempt)).orElse(false);
   }
 
@@ -247,7 +260,8 @@ final class ShutOffGuest {
         .orElse(false);
   }
 
-  void resume(long attempt) throws IOException {
+  @Override
+  public void resume(long attempt) throws IOException {
     endStreams(attempt);
     boolean defined =
         ifDefined(custody -> {
@@ -261,7 +275,8 @@ final class ShutOffGuest {
     }
   }
 
-  void pause(long attempt) throws IOException {
+  @Override
+  public void pause(long attempt) throws IOException {
     var _ =
         ifDefined(custody -> {
           if (!owns(custody, attempt)) {
@@ -272,7 +287,8 @@ final class ShutOffGuest {
   }
 
   /** A source's definition stays barred until it is settled, so that a late edit can follow. */
-  void destroy(long attempt) throws IOException {
+  @Override
+  public void destroy(long attempt) throws IOException {
     endStreams(attempt);
     var _ =
         ifDefined(custody -> {

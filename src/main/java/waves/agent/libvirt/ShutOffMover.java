@@ -1,9 +1,7 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
-import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,16 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import waves.agent.disk.QemuDiskMoves;
-import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
-import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Leftovers;
+import waves.agent.hypervisor.MovingHost;
 import waves.agent.hypervisor.Progress;
-import waves.agent.hypervisor.Recovery;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.qemu.Postscript;
 import waves.agent.storage.Tokens;
@@ -33,8 +29,7 @@ import waves.site.Json;
  * The domains of one libvirt daemon that are shut off or saved. See {@link
  * waves.agent.hypervisor.ShutOffGuests#mover}.
  */
-final class ShutOffMover
-    implements Hypervisor, Handshake, ChangeCheck, Recovery, LateEdits, Leftovers, HostParts {
+final class ShutOffMover extends MovingHost implements Handshake, LateEdits, Leftovers, HostParts {
   private final Attachment attachment;
   private final QemuDiskMoves diskMoves;
   private final HostParts parts;
@@ -46,7 +41,8 @@ final class ShutOffMover
     this.parts = parts;
   }
 
-  private ShutOffGuest of(String vm) {
+  @Override
+  protected ShutOffGuest of(String vm) {
     return guests.computeIfAbsent(vm, _ -> new ShutOffGuest(vm, attachment, diskMoves));
   }
 
@@ -135,35 +131,9 @@ final class ShutOffMover
   @Override
   public void throttle(String vm, double percent) {}
 
-  /** Its move has no downtime to measure. */
-  @Override
-  public Optional<Instant> turnedAt(String vm) {
-    return Optional.empty();
-  }
-
-  @Override
-  public ReadableByteChannel startSending(String vm, long attempt) throws IOException {
-    return of(vm).send(attempt);
-  }
-
   @Override
   public Progress progress(String vm) throws IOException {
     return of(vm).departure().progress();
-  }
-
-  @Override
-  public void stopAndFinish(String vm) throws IOException {
-    of(vm).stopAndFinish();
-  }
-
-  @Override
-  public void requireUnchanged(String vm, long attempt) throws IOException {
-    of(vm).requireUnchanged();
-  }
-
-  @Override
-  public void cancel(String vm) {
-    of(vm).cancel();
   }
 
   @Override
@@ -178,28 +148,8 @@ final class ShutOffMover
   }
 
   @Override
-  public boolean owns(String vm, long attempt) throws IOException {
-    return of(vm).owns(attempt);
-  }
-
-  @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     return of(vm).neverResumed(attempt);
-  }
-
-  @Override
-  public void resume(String vm, long attempt) throws IOException {
-    of(vm).resume(attempt);
-  }
-
-  @Override
-  public void pause(String vm, long attempt) throws IOException {
-    of(vm).pause(attempt);
-  }
-
-  @Override
-  public void destroy(String vm, long attempt) throws IOException {
-    of(vm).destroy(attempt);
   }
 
   @Override
