@@ -112,6 +112,7 @@ class Guest:
         self.saved_as = ""
         self.before = Look("", {}, None)
         self.starts = 0
+        self.most_stand_ins = 1
         self.told = self.said = ""  # What the mover said of it before the moves, and after them.
         self.moving = False
         self.may_be_barred = False  # In mid-move, its definition may have the disk that keeps it from starting.
@@ -295,16 +296,16 @@ class Guest:
         return bool(self.marker) or until(lambda: written() > first, 20)
 
     def times_started(self) -> int:
-        """Counts each QEMU under its name, but for the two that the move of a saved guest may leave in the log.
+        """Counts each QEMU under its name, but for the stand-in with which a destination has libvirt call it saved.
 
-        One has no disk and 16 MiB, and so can be no guest here. The other has ended at an option that it does not know.
+        That has no disk and 16 MiB, and so can be no guest here. Only `most_stand_ins` are left out.
         """
-        def is_harmless(launch: bytes) -> bool:
-            is_empty = b"-m size=16384k" in launch and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch)
-            return is_empty or bool(re.search(rb"(?m)^\S*qemu\S*: -waves: .*: invalid option$", launch))
         logs = (Path(f"{host.home}/log/libvirt/qemu/{self.name}.log") for host in self.zoo.hosts.values())
-        return sum(not (self.saved_as and is_harmless(launch))
-                   for log in logs if log.exists() for launch in log.read_bytes().split(b": starting up libvirt")[1:])
+        launches = [launch for log in logs if log.exists()
+                    for launch in log.read_bytes().split(b": starting up libvirt")[1:]]
+        empty = sum(b"-m size=16384k" in launch and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch)
+                    for launch in launches)
+        return len(launches) - (min(empty, self.most_stand_ins) if self.saved_as else 0)
 
     def read(self, path: str) -> bytes:
         copy = self.zoo.scratch(b"")

@@ -113,6 +113,7 @@ class Host:
         self.home = f"{hall.dir}/{name}"
         self.socket = self.home + "/run/libvirt/libvirt-sock"
         self.agent_socket = "/run/libvirt/libvirt-sock"
+        self.cluster = f"{hall.dir}/cluster.json"  # Where its agent finds the schedulers.
         self.launcher = WAVES
         self.machine: subprocess.Popen[bytes] | None = None
         self.agent: subprocess.Popen[bytes] | None = None
@@ -169,7 +170,7 @@ class Host:
             self.enter("-m", "-p") + [
                 "setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--groups=libvirt,libvirt-qemu",
                 "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search",
-                self.launcher, "agent", "--host", self.name, "--cluster", self.hall.cluster, "--listen", address,
+                self.launcher, "agent", "--host", self.name, "--cluster", self.cluster, "--listen", address,
                 "--sflow", address,
                 "--hypervisor", f"libvirt:{self.agent_socket}?folder=/run/waves-libvirt&disks={IMAGES}"
                 "&devices=/dev/guests/"],

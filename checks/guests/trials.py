@@ -14,13 +14,14 @@ from typing import Callable, NoReturn, Sequence
 from .guest import Guest, domains
 from .hosts import WAVES, Fault, Hall, Host, run, send, until
 from .movers import records, write_site
-from .probes import Tap, Witness
+from .probes import Tap, Wire, Witness
 from .zoo import Kind, Zoo, each, note
 
 SOURCE, DESTINATION = "a1", "b1"
 OUTAGE_S = 3
 OUTAGES = [f"{verb}-{victim}" for verb in ("kill", "freeze")
            for victim in ("source-agent", "destination-agent", "source-daemon", "destination-daemon", "leader")]
+OUTAGES += ["isolate-source", "isolate-destination"]
 
 
 class Trial(ABC):
@@ -30,6 +31,7 @@ class Trial(ABC):
         zoo.kinds.append(Kind(zoo, f"{number}-{kind}", SOURCE))
         self.guest: Guest = zoo.kinds[-1].guest()
         self.witness = Witness(f"{zoo.shared}/witness-{number}")
+        self.wires: dict[str, Wire] = {}
         self.sprung = threading.Event()
         self.mend: Callable[[], object] = lambda: None
 
@@ -66,6 +68,9 @@ class Trial(ABC):
         elif verb == "cut":
             host.power_off()
             self.mend = lambda: (host.power_on(), host.await_daemon(), host.start_agent())
+        elif verb == "isolate":
+            self.wires[host.name].whole.clear()
+            self.mend = self.wires[host.name].whole.set
         elif verb == "freeze":
             pids = self.processes(host, victim)
             send(pids, signal.SIGSTOP)
@@ -122,6 +127,7 @@ def main(about: str | None, make: Callable[[Zoo, int, str, str, str], Trial], ki
 def play_all(zoo: Zoo, trials: list[Trial]) -> int:
     """Returns how many have failed."""
     taps = {name: Tap(host) for name, host in zoo.hosts.items()}
+    wires = {name: Wire(host) for name, host in zoo.hosts.items()}
     zoo.start()
     each(lambda trial: trial.build(), trials)
     for host in zoo.hosts.values():
@@ -132,6 +138,7 @@ def play_all(zoo: Zoo, trials: list[Trial]) -> int:
     trials[0].waves("survey", write_site(zoo), "--for", "5s")
     failures = 0
     for trial in trials:
+        trial.wires = wires
         try:
             wrong = trial.play(taps)
         except Fault as fault:

@@ -154,6 +154,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   public final Folders folders;
   public final Set<Waiver> waivers;
+  public final ImageHolds holds = new ImageHolds();
   private final Qemus qemus;
   private final Shelf shelf;
   private final Striped<Lock> locks = Striped.lazyWeakLock(1 << 20);
@@ -191,10 +192,11 @@ public final class QemuDiskMoves implements DiskMoves {
   /** The paths of the images that an attempt copies from here, whichever agent began it. */
   public List<String> leaving(String vm, long attempt) throws IOException {
     Set<String> stores =
-        qemus.disks(vm).stream()
-            .filter(disk -> !disk.readOnly())
-            .flatMap(disk -> folders.storeOf(disk).stream())
-            .collect(toSet());
+        (qemus.isShutOff(vm) ? qemus.storedDisks(vm) : qemus.disks(vm))
+            .stream()
+                .filter(disk -> !disk.readOnly())
+                .flatMap(disk -> folders.storeOf(disk).stream())
+                .collect(toSet());
     return Workers.await(Workers.begin(() -> shelf.notes(vm, attempt, stores))).values().stream()
         .map(Shelf.Entry::from)
         .toList();
@@ -731,12 +733,14 @@ public final class QemuDiskMoves implements DiskMoves {
           }
           endSending(attempt.getDisks());
           boolean watched = sentAttempts.remove(vm, attempt.getId());
-          if (ending == Ending.LEFT && qemus.monitor(vm).isEmpty()) {
+          if (ending == Ending.LEFT && (holds.has(vm) || qemus.monitor(vm).isEmpty())) {
+            var others = new OtherGuests(qemus.disksOfOthers(vm));
+            holds.release(vm); // The shelf leaves any image that is locked.
             shelf.take(
                 vm,
                 attempt.getId(),
                 storesOf(attempt.getDisks()),
-                new OtherGuests(qemus.disksOfOthers(vm)),
+                others,
                 watched ? Watch.UNBROKEN : Watch.RESTARTED);
           } else { // A guest of that name is here, and may have the images open.
             shelf.forgetExpected(vm, attempt.getId(), storesOf(attempt.getDisks()));

@@ -31,13 +31,18 @@ final class SparseFile implements Closeable {
   private static final int ENXIO = 6;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
   private static final int FADV_DONTNEED = 4;
+  private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
   private static final short F_RDLCK = 0;
   private static final short F_WRLCK = 1;
+  private static final short F_UNLCK = 2;
   private static final int FLOCK_BYTES = 32;
 
-  /** QEMU locks these bytes of an image to say that it writes it, and that nobody else may. */
-  private static final List<Long> WRITERS_BYTES = List.of(101L, 201L);
+  // QEMU locks these bytes of an image, to say what it does with it and what nobody else may do.
+  private static final long READS = 100;
+  private static final long WRITES = 101;
+  private static final long FORBIDS_READS = 200;
+  private static final long FORBIDS_WRITES = 201;
 
   private static final int MOST_EXTENTS = 1024;
   private static final long MOST_DESCRIBED_BYTES = 1 << 30;
@@ -176,10 +181,25 @@ final class SparseFile implements Closeable {
 
   /** Keeps any QEMU from writing the file until this is closed, as {@code qemu-nbd} would. */
   void keepQemuOut() throws IOException {
-    for (long at : WRITERS_BYTES) {
+    for (long at : List.of(WRITES, FORBIDS_WRITES)) {
       if (!lock(F_RDLCK, at)) {
         throw new IOException("another program has locked " + path);
       }
+    }
+  }
+
+  /**
+   * Until this is closed no QEMU can write the file, nor run on an overlay of it. Guests that
+   * already read it, as their template, go on doing so.
+   */
+  void reserve() throws IOException {
+    var _ = lock(F_RDLCK, FORBIDS_WRITES); // It fails only where QEMU could lock nothing either.
+    if (isLocked(WRITES)) {
+      throw new IOException(
+          "another program has %s open for writing. End that program, which `fuser` names"
+              .formatted(path));
+    } else if (!isLocked(READS)) {
+      var _ = lock(F_RDLCK, FORBIDS_READS);
     }
   }
 
@@ -190,12 +210,24 @@ final class SparseFile implements Closeable {
 
   private boolean lock(short type, long at) throws IOException {
     try (var arena = Arena.ofConfined()) {
-      MemorySegment range = arena.allocate(FLOCK_BYTES, Long.BYTES);
-      range.set(JAVA_SHORT, 0, type);
-      range.set(JAVA_LONG, Long.BYTES, at);
-      range.set(JAVA_LONG, 2 * Long.BYTES, 1);
-      return Libc.call(FCNTL, descriptor, F_OFD_SETLK, range).equals(0);
+      return Libc.call(FCNTL, descriptor, F_OFD_SETLK, oneByte(arena, type, at)).equals(0);
     }
+  }
+
+  private boolean isLocked(long at) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment range = oneByte(arena, F_WRLCK, at);
+      return Libc.call(FCNTL, descriptor, F_OFD_GETLK, range).equals(0)
+          && range.get(JAVA_SHORT, 0) != F_UNLCK;
+    }
+  }
+
+  private static MemorySegment oneByte(Arena arena, short type, long at) {
+    MemorySegment range = arena.allocate(FLOCK_BYTES, Long.BYTES);
+    range.set(JAVA_SHORT, 0, type);
+    range.set(JAVA_LONG, Long.BYTES, at);
+    range.set(JAVA_LONG, 2 * Long.BYTES, 1);
+    return range;
   }
 
   @Override

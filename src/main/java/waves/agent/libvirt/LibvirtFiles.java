@@ -53,7 +53,11 @@ record LibvirtFiles(Libvirt libvirt) {
     BootFiles.syncFile(file);
   }
 
-  /** It succeeds if there is no such file. */
+  void makeFolder(Path folder) throws IOException {
+    var _ = inPoolOf(folder, pool -> create(pool, folder, "dir"));
+  }
+
+  /** It succeeds if there is no such file, and also removes an empty folder. */
   void delete(Path file) throws IOException {
     if (!Files.notExists(file)) {
       var _ = inPoolOf(file, pool -> remove(pool, file));
@@ -70,7 +74,7 @@ record LibvirtFiles(Libvirt libvirt) {
       var _ = remove(pool, file);
     }
     byte[] volume =
-        find(pool, file).orElse(null) instanceof byte[] found ? found : create(pool, file);
+        find(pool, file).orElse(null) instanceof byte[] found ? found : create(pool, file, "raw");
     return libvirt.connection.upload(
         Procedure.VOLUME_UPLOAD, on(volume).hyper(0).hyper(bytes).integer(0), Libvirt.PATIENCE);
   }
@@ -81,16 +85,20 @@ record LibvirtFiles(Libvirt libvirt) {
     return volume.isPresent() ? Optional.of(volume.get().remaining()) : Optional.empty();
   }
 
-  private byte[] create(byte[] pool, Path file) throws IOException {
+  private byte[] create(byte[] pool, Path file, String format) throws IOException {
     Element described = Xml.parse(libvirt.call(Procedure.POOL_XML, on(pool).integer(0)).string());
     Element folder = Xml.child(Xml.child(described, "target"), "permissions");
     String xml =
         """
-        <volume><name>%s</name><capacity>0</capacity><target><format type='raw'/>
+        <volume><name>%s</name><capacity>0</capacity><target><format type='%s'/>
         <permissions><mode>0600</mode><owner>%s</owner><group>%s</group></permissions>
         </target></volume>
         """
-            .formatted(escaped(nameOf(file)), Xml.text(folder, "owner"), Xml.text(folder, "group"));
+            .formatted(
+                escaped(nameOf(file)),
+                format,
+                Xml.text(folder, "owner"),
+                Xml.text(folder, "group"));
     return libvirt.call(Procedure.VOLUME_CREATE, on(pool).string(xml).integer(0)).remaining();
   }
 

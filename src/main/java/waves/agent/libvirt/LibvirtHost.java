@@ -107,6 +107,7 @@ final class LibvirtHost extends DrivenHost
     var host = new LibvirtHost(attachment, waivers, undriven);
     try {
       attachment.notes.inherit(attachment.daemon);
+      EditStop.clearAll(attachment.daemon, attachment.statePlaces.definitions());
       attachment.daemon.subscribe(
           LibvirtGuest.EVENTS,
           (domain, event) -> {
@@ -639,6 +640,7 @@ final class LibvirtHost extends DrivenHost
   @Override
   public void close() {
     attachment.close();
+    diskMoves.holds.releaseAll();
     try {
       Runtime.getRuntime().removeShutdownHook(atExit);
     } catch (IllegalStateException exiting) {

@@ -133,9 +133,14 @@ record ShutOffCustody(Libvirt libvirt, StatePlaces state, Domain domain) {
    * holds an edit or may have been used is kept as a file.
    */
   void drop(long attempt, Definitions.Keeper keeper) throws IOException {
-    if (!isBarredBy(attempt)) {
-      return;
+    if (isBarredBy(attempt)) {
+      try (var _ = EditStop.raise(libvirt, state.definition(domain.name()))) {
+        undefine(attempt, keeper);
+      }
     }
+  }
+
+  private void undefine(long attempt, Definitions.Keeper keeper) throws IOException {
     boolean incomplete = classify() == Guest.State.RECEIVING;
     if (isStarted() || (!incomplete && image().exists() && image().fence().isEmpty())) {
       LOG.warn(

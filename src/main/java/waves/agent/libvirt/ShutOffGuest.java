@@ -6,6 +6,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -22,6 +24,8 @@ import waves.site.Json;
  * and each call has a connection of its own, since most such guests never move.
  */
 final class ShutOffGuest implements MovingGuest {
+  private static final Logger LOG = LoggerFactory.getLogger(ShutOffGuest.class);
+
   private interface Question<T> {
     T ask(ShutOffCustody custody) throws IOException;
   }
@@ -166,6 +170,25 @@ final class ShutOffGuest implements MovingGuest {
         .write(libvirt, custody.domain());
     attachment.statePlaces.syncDefinitions();
     requireUnchanged(custody, under);
+    holdImages(under.attempt);
+  }
+
+  private void holdImages(long attempt) throws IOException {
+    List<String> leaving = diskMoves.leaving(vm, attempt);
+    if (!leaving.isEmpty()) {
+      diskMoves.holds.take(vm, leaving);
+    }
+  }
+
+  /** An earlier agent's locks have ended with it. The bar still stands if these cannot be had. */
+  private void holdImagesAgain(ShutOffCustody custody, long attempt) {
+    try {
+      if (!diskMoves.holds.has(vm) && custody.bar().equals(Optional.of(new Bar(attempt, false)))) {
+        holdImages(attempt);
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot lock the images of vm={}", vm, e);
+    }
   }
 
   @Override
@@ -236,9 +259,15 @@ final class ShutOffGuest implements MovingGuest {
     }
   }
 
+  /** A new agent first learns from this question that the log still has the attempt. */
   @Override
   public boolean owns(long attempt) throws IOException {
-    return ask(custody -> owns(custody, attempt)).orElse(false);
+    return ask(
+            custody -> {
+              holdImagesAgain(custody, attempt);
+              return owns(custody, attempt);
+            })
+        .orElse(false);
   }
 
   /**
@@ -263,6 +292,7 @@ final class ShutOffGuest implements MovingGuest {
   @Override
   public void resume(long attempt) throws IOException {
     endStreams(attempt);
+    diskMoves.holds.release(vm);
     boolean defined =
         ifDefined(custody -> {
           if (custody.stage(attempt) == Stage.WHOLE) {
@@ -334,6 +364,9 @@ final class ShutOffGuest implements MovingGuest {
 
   void settle(long attempt, Ending ending) throws IOException {
     endStreams(attempt);
+    if (ending != Ending.LEFT) {
+      diskMoves.holds.release(vm);
+    }
     try (Libvirt libvirt = attachment.connect()) {
       attachment.nvramFiles.recallDeparture(vm, attempt, attachment, libvirt);
       if (ShutOffCustody.find(libvirt, attachment.statePlaces, vm).orElse(null)

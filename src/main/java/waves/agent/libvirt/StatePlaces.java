@@ -113,7 +113,11 @@ record StatePlaces(Path root) {
     BootFiles.syncFolder(definitions());
   }
 
-  private Path definitions() {
+  Path definition(String vm) {
+    return RealPath.parse(LibvirtFiles.text(definitions()) + "/" + vm + ".xml");
+  }
+
+  Path definitions() {
     return root.resolve("etc/libvirt/qemu");
   }
 

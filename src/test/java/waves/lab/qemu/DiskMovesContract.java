@@ -447,7 +447,16 @@ abstract class DiskMovesContract {
 
   /** Takes an attempt as far as {@code READY}, with writes until just before the stop. */
   Attempt admit() {
-    return leader.admit(++lastId, transfer, MEMORY_BYTES);
+    return leader.admit(++lastId, transfer, MEMORY_BYTES, false);
+  }
+
+  /** Takes the attempt of a guest that is shut off as far as {@code READY}. */
+  Attempt readyShutOff() {
+    Attempt attempt = leader.admit(++lastId, transfer, 0, true);
+    awaitStep(transfer.getDestination(), attempt, Step.PREPARED);
+    leader.order(attempt.getId(), FAST, Order.newBuilder().setCopy(true).setStopForS(50));
+    awaitStep(transfer.getSource(), attempt, Step.READY);
+    return attempt;
   }
 
   Attempt ready() throws IOException {

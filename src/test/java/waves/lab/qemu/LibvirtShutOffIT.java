@@ -12,6 +12,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -219,6 +221,17 @@ final class LibvirtShutOffIT {
     assertThat(source.guest(vm)).isEmpty();
   }
 
+  /** checks/shut-off-guests makes an edit while a living agent has such a folder in place. */
+  @Test
+  void theFolderThatRefusesEditsBeforeAnUndefineDoesNotOutlastItsAgent() throws IOException {
+    define("");
+    Files.createDirectory(hosts.daemon("a").home.resolve("etc/libvirt/qemu", vm + ".xml.new"));
+    assertThatIOException().isThrownBy(() -> virsh("a", "desc", vm, "--config", "refused"));
+    restartAgents();
+    virsh("a", "desc", vm, "--config", "taken");
+    assertThat(virsh("a", "desc", vm)).contains("taken");
+  }
+
   @Test
   void aDestinationThatHasADefinitionOfItsOwnKeepsIt() throws IOException {
     define("");
@@ -254,6 +267,22 @@ final class LibvirtShutOffIT {
     abort();
     assertThat(state).hasContent("newer");
     assertThat(copy).doesNotExist();
+  }
+
+  /** Nothing reads the stream until the file is short, so the switchover has to wait for it. */
+  @Test
+  void aFileThatIsCutShortWhileTheSwitchoverWaitsForItEndsTheAttempt() throws IOException {
+    define(TPM);
+    Path state = write(tpmFolder("a").resolve("tpm2-00.permall"), "long enough");
+    var _ = handshake(source).describe(vm);
+    ReadableByteChannel out = source.startSending(vm, attempt);
+    CompletableFuture<?> stop = aside(() -> source.stopAndFinish(vm));
+    Files.writeString(state, "");
+    assertThatThrownBy(() -> out.read(ByteBuffer.allocate(4096)))
+        .isInstanceOf(OwnerActedException.class);
+    assertThatThrownBy(() -> stop.get(30, TimeUnit.SECONDS))
+        .hasRootCauseInstanceOf(OwnerActedException.class);
+    abort();
   }
 
   @Test

@@ -176,7 +176,7 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
     restart(transfer.getDestination());
   }
 
-  synchronized Attempt admit(long id, Transfer disks, long memoryBytes) {
+  synchronized Attempt admit(long id, Transfer disks, long memoryBytes, boolean shutOff) {
     return log(
         Attempt.newBuilder()
             .setId(id)
@@ -187,6 +187,7 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
             .setSourceIncarnation(host(disks.getSource()).incarnation)
             .setDestinationIncarnation(host(disks.getDestination()).incarnation)
             .setDisks(disks)
+            .setShutOff(shutOff)
             .build(),
         Outcome.UNDECIDED);
   }
