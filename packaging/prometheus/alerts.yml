@@ -7,6 +7,20 @@ groups:
         expr: max(waves_longest_stop_seconds) > 5
         labels: {severity: page}
         annotations: {summary: "A guest runs nowhere. `waves status` names it first."}
+      - alert: WavesGuestRunsTwice
+        expr: max(waves_troubles{kind="RUNS_TWICE"}) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} VMs run on two hosts at once, which can corrupt their disks. See `waves status`."}
+      - alert: WavesPaused
+        expr: max(waves_troubles{kind="PAUSED"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "All moves have been paused for 15 minutes. To go on, run `waves resume`."}
+      - alert: WavesStalled
+        expr: max(waves_troubles{kind="STALLED"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Moves are due, and none is getting anywhere. `waves status` says why."}
       - alert: WavesNoLeader
         expr: (max(waves_scheduler_leader) or vector(0)) == 0
         for: 30s

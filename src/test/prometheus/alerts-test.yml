@@ -35,6 +35,19 @@ tests:
       - {eval_time: 7m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesVmsGone"}'}]}
       - {eval_time: 12m, expr: *firing, exp_samples: []}
 
+  - name: a guest on two hosts fires at once, a stall soon, and a pause only if it is forgotten
+    interval: 30s
+    input_series:
+      - {series: 'waves_scheduler_leader{instance="a"}', values: 1x40}
+      - {series: 'waves_troubles{instance="a",kind="RUNS_TWICE"}', values: 0 0 1 1 0x36}
+      - {series: 'waves_troubles{instance="a",kind="STALLED"}', values: 0 0 1x5 0x32}
+      - {series: 'waves_troubles{instance="a",kind="PAUSED"}', values: 0 0 1x38}
+    promql_expr_test:
+      - {eval_time: 1m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesGuestRunsTwice"}'}]}
+      - {eval_time: 3m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesStalled"}'}]}
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+      - {eval_time: 17m, expr: *firing, exp_samples: [{value: 1, labels: '{alertname="WavesPaused"}'}]}
+
   - name: tenants end VMs all the time
     interval: 30s
     input_series:

@@ -87,6 +87,7 @@ public final class PlanReport {
             planned,
             plan.blocked().size(),
             VmRow.blockedBytes(vms),
+            null,
             null);
     boolean ends = plan.timeS() != null;
     return new Report(

@@ -77,6 +77,7 @@ public record Report(
    * @param finishS of the last switchover, past or forecast
    * @param earliestFinishS the same if every silent agent answered at once, in a cluster's report
    * @param leader the scheduler that answered, in a cluster's report
+   * @param detail how the work stands, where the verdict speaks of a trouble or of a later drain
    */
   public record Heading(
       Source source,
@@ -95,7 +96,8 @@ public record Report(
       int movedVms,
       int blockedVms,
       double blockedBytes,
-      @Nullable String leader) {}
+      @Nullable String leader,
+      @Nullable String detail) {}
 
   /** A number in words. */
   public record Figure(String label, String value) {}

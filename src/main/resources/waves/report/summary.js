@@ -64,6 +64,7 @@ export function showSummary({ heading, figures, promises, seeds }, clock) {
       blocked > 0 && stat("Blocked", number(blocked), "ALARM"),
       times(heading, clock),
     ),
+    heading.detail && html("p", { class: "detail" }, heading.detail),
     html("div", { class: "meter" }, bar("migration", done), bar("blocked", blocked)),
     html(
       "div",

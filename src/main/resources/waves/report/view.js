@@ -78,7 +78,7 @@ export class View {
     const report = this.#stale
       ? {
           ...this.#report,
-          heading: { ...heading, verdict: "Out of date", tone: "WARNING" },
+          heading: { ...heading, verdict: "Out of date", detail: null, tone: "WARNING" },
           drains: drains.map((drain) => ({ ...drain, ...unheard })),
         }
       : this.#report;

@@ -111,6 +111,25 @@ final class PageOfDrainsIT {
   }
 
   @Test
+  void thePageLeadsWithTheWorstTroubleAndThenADrainButNeverWithAnOldEvacuation()
+      throws IOException {
+    Drill drill = HeadlineTest.drainHostOf(HeadlineTest.emptied(), "vm1");
+    open(drill);
+    assertThat(browser.texts("h1")).containsExactly("Draining");
+    assertThat(browser.texts("#summary .detail"))
+        .singleElement()
+        .asString()
+        .contains("drain \"patch\" has made", "The last evacuation is over");
+
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    open(HeadlineTest.bootAgain(drill, "vm0"));
+    assertThat(browser.texts("h1.ALARM")).containsExactly("1 VM running on two hosts; Paused");
+    assertThat(browser.texts("#summary .detail").getFirst()).startsWith("Drain paused");
+    assertThat(browser.texts(NOTICES).get(0)).contains("runs twice", "\"vm0\"");
+    assertThat(browser.texts(NOTICES).get(1)).contains("paused", "waves resume");
+  }
+
+  @Test
   void thePageSaysHowADrainEnded() throws IOException {
     open(endedHalfWay());
 

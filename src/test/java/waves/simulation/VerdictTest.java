@@ -19,6 +19,7 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.Exclude;
 import waves.report.Notice;
 import waves.report.Rack;
+import waves.report.Report.Heading;
 import waves.report.Report.Tone;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
@@ -46,7 +47,9 @@ class VerdictTest {
     drill.until(() -> verdict(drill).outcome() != Outcome.OPEN);
     status = status(drill);
     assertThat(status.verdict())
-        .isEqualTo(new Verdict(Outcome.DONE, Tone.GOOD, "Done", false, List.of()));
+        .isEqualTo(
+            new Verdict(
+                Outcome.DONE, Tone.GOOD, "Done", false, List.of(), List.of(), "Done", null));
     assertThat(status.racks().safe()).hasSize(status.racks().total());
   }
 
@@ -149,8 +152,9 @@ class VerdictTest {
     assertThat(verdict(drill).outcome()).isEqualTo(Outcome.OPEN);
     drill.ask(Command.newBuilder().setCancel(Cancel.newBuilder().addVms("vm0")));
     assertThat(verdict(drill).outcome()).isEqualTo(Outcome.MISSED);
-    assertThat(drill.lookAtRacks().report().heading().verdict())
-        .isEqualTo("Given up; 1 VM cancelled");
+    assertThat(drill.lookAtRacks().report().heading())
+        .extracting(Heading::verdict, Heading::detail)
+        .containsExactly("Paused", "Given up; 1 VM cancelled.");
   }
 
   @Test

@@ -6,12 +6,14 @@ import static waves.site.Units.GIB;
 
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.cli.common.When;
 import waves.cli.text.VmText;
 import waves.report.Notice;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Trouble;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 
@@ -24,17 +26,11 @@ public final class StatusText {
   private StatusText() {}
 
   static void print(Status status, PrintWriter out) {
-    section(
-        out,
-        "STOPPED GUESTS",
-        status.stopped(),
-        status.stopped().size(),
-        StatusText::stuck,
-        "stopped");
-    if (!status.stopped().isEmpty()) {
-      out.println();
+    status.verdict().troubles().forEach(trouble -> printTrouble(trouble, status, out));
+    if (status.verdict().troubles().isEmpty()) {
+      printStopped(status, out); // An earlier scheduler names no troubles.
     }
-    out.println(headline(status));
+    out.println(work(status));
     if (status.state() == Status.State.NO_INVENTORY) {
       return;
     }
@@ -43,7 +39,9 @@ public final class StatusText {
           "  To go on, run: waves resume, or after a pause of the evacuation alone, waves drain"
               + " --resume evacuation");
     }
-    printProgress(status, out);
+    if (status.verdict().drain() == null || status.verdict().outcome() == Verdict.Outcome.OPEN) {
+      printProgress(status, out);
+    }
     for (Verdict.Caveat caveat : status.verdict().caveats()) {
       if (!caveat.details().isEmpty()) {
         String label = caveat.doubt() ? "DOUBT" : "WARNING";
@@ -70,13 +68,39 @@ public final class StatusText {
     printHosts(status, out);
   }
 
+  private static void printTrouble(Trouble trouble, Status status, PrintWriter out) {
+    if (trouble.kind() == Trouble.Kind.STOPPED) {
+      printStopped(status, out);
+    } else {
+      out.printf(
+          "%s%n  %s%s%n%n",
+          trouble.headline().toUpperCase(Locale.ROOT), trouble.text(), fix(trouble.fix()));
+    }
+  }
+
+  private static void printStopped(Status status, PrintWriter out) {
+    List<VmStatus> stopped = status.stopped();
+    if (!stopped.isEmpty()) {
+      section(out, "STOPPED GUESTS", stopped, stopped.size(), StatusText::stuck, "stopped");
+      out.println();
+    }
+  }
+
   /** All that matters most, in one line. */
   static String headline(Status status) {
+    Verdict verdict = status.verdict();
+    return (verdict.troubles().isEmpty() ? "" : verdict.troubleWords() + ". ") + work(status);
+  }
+
+  private static String work(Status status) {
     Status.Counts vms = status.vms();
     String moved = vms.words();
     Verdict verdict = status.verdict();
     String caveats = verdict.caveatWords();
-    String judged = "%s: %s%s.".formatted(verdict.headline(), moved, caveats);
+    if (status.drainWords() instanceof String drain) {
+      return "%s%s: %s".formatted(verdict.work(), caveats, drain);
+    }
+    String judged = "%s: %s%s.".formatted(verdict.work(), moved, caveats);
     String state =
         verdict.outcome() != Verdict.Outcome.OPEN
             ? judged
@@ -87,12 +111,12 @@ public final class StatusText {
                   status.drains().isEmpty()
                       ? "%s: no VM is due to move%s. To begin, run: %s"
                           .formatted(
-                              verdict.headline(),
+                              verdict.work(),
                               caveats,
                               status.fromHall().isEmpty()
                                   ? "waves drain --host HOST"
                                   : "waves evacuate SITE")
-                      : "%s, with no evacuation%s.".formatted(verdict.headline(), caveats);
+                      : "%s, with no evacuation%s.".formatted(verdict.work(), caveats);
               case SCHEDULED -> "Scheduled: %s%s.".formatted(moved, caveats);
               case PAUSED -> "PAUSED: %s%s.".formatted(moved, caveats);
               case MOVING ->

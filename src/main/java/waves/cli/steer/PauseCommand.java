@@ -5,7 +5,9 @@ import waves.cli.status.SteeringCommand;
 import waves.control.proto.Command.Builder;
 import waves.scheduler.api.ApiClient;
 
-@Command(name = "pause", description = "Stop moving, but for groups that are already split.")
+@Command(
+    name = "pause",
+    description = "Stop every evacuation, drain and preparation, and say what was stopped.")
 final class PauseCommand extends SteeringCommand {
 
   @Override

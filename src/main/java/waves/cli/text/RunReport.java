@@ -142,6 +142,7 @@ public final class RunReport {
         moved,
         left,
         VmRow.blockedBytes(vms),
+        null,
         null);
   }
 

@@ -245,9 +245,11 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       }
       case SET_PAUSED -> {
         ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
-        if (!command.getSetPaused()) {
-          FailedChecks.acceptAll(ledger);
+        new EventRecords(ledger, epochMs).ofPause(command.getSetPaused(), command.getUser());
+        if (command.getSetPaused()) {
+          return PauseReply.of(ledger);
         }
+        FailedChecks.acceptAll(ledger);
       }
       case SET_PREPARING -> {
         return new TransferRecords(ledger, epochMs)

@@ -62,12 +62,13 @@ public record EventRecords(Ledger ledger, long epochMs) {
     }
     return Stream.concat(
             open.stream().map(event -> event.setEpochMs(epochMs).build()),
-            ledger.events().standing().stream()
-                .map(event ->
-                    event.getKind() == Kind.BLOCKED
-                        ? withOwner(ledger, event.toBuilder()).build()
-                        : event))
+            Stream.concat(ledger.events().standing().stream(), ledger.events().troubles().stream())
+                .map(event -> withPresentOwner(event).build()))
         .toList();
+  }
+
+  private EventRecord.Builder withPresentOwner(EventRecord event) {
+    return event.getVm().isEmpty() ? event.toBuilder() : withOwner(ledger, event.toBuilder());
   }
 
   private List<EventRecord.Builder> openDrains() {
@@ -129,6 +130,22 @@ public record EventRecords(Ledger ledger, long epochMs) {
     }
   }
 
+  /** Tells of the beginning or the end of the operator's pause of all moves. */
+  void ofPause(boolean paused, String user) {
+    ofTrouble(
+        EventRecord.newBuilder()
+            .setKind(paused ? Kind.TROUBLE : Kind.TROUBLE_OVER)
+            .setTrouble(EventRecord.Trouble.PAUSED)
+            .setReason((paused ? "paused by " : "resumed by ") + user)
+            .build());
+  }
+
+  private void ofTrouble(EventRecord event) {
+    if (ledger.events().hasTrouble(event) != (event.getKind() == Kind.TROUBLE)) {
+      add(withPresentOwner(event));
+    }
+  }
+
   /** Takes what a leader has found, as far as it is news and the ledger bears it out. */
   void ofFindings(Findings findings) {
     var racks = new SafeRacks(ledger);
@@ -151,6 +168,7 @@ public record EventRecords(Ledger ledger, long epochMs) {
             add(found.toBuilder());
           }
         }
+        case TROUBLE, TROUBLE_OVER -> ofTrouble(found);
         default -> throw new IllegalStateException("no leader finds " + found.getKind());
       }
     }

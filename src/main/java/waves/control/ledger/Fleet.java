@@ -211,6 +211,11 @@ public final class Fleet {
     return Collections.unmodifiableSet(index.declaredCold);
   }
 
+  /** The VMs that ended with their host, or in or soon after a switchover. */
+  public Set<String> lost() {
+    return Collections.unmodifiableSet(index.lost);
+  }
+
   /** Changes whenever {@link #shutOff} does. */
   public long shutOffDigest() {
     return index.shutOffDigest;

@@ -15,6 +15,7 @@ import waves.site.Json;
  * @param index null from a {@code RESET} until its {@code CAUGHT_UP}
  * @param cursor what to resume after: the index, with the cluster that it belongs to
  * @param host the VM's owner from now on, or null if it has none
+ * @param trouble which one has begun or ended, in a {@code TROUBLE} or a {@code TROUBLE_OVER}
  */
 public record EventLine(
     @Nullable Long index,
@@ -29,7 +30,8 @@ public record EventLine(
     @Nullable String hall,
     @Nullable String rack,
     @Nullable String drain,
-    @Nullable String reason) {
+    @Nullable String reason,
+    Trouble.@Nullable Kind trouble) {
   public static final String CONTENT_TYPE = "application/x-ndjson";
 
   /** The header with the index of the last event that had committed when the request came. */
@@ -58,6 +60,8 @@ public record EventLine(
     LEFT_SHUT_OFF,
     SHUT_OFF,
     STARTED,
+    TROUBLE,
+    TROUBLE_OVER,
     /** Forget all that was read. The lines up to {@code CAUGHT_UP} give the present state. */
     RESET,
     CAUGHT_UP,
@@ -95,7 +99,10 @@ public record EventLine(
         Strings.emptyToNull(logged.getHall()),
         Strings.emptyToNull(logged.getRack()),
         Strings.emptyToNull(logged.getDrain()),
-        Strings.emptyToNull(logged.getReason()));
+        Strings.emptyToNull(logged.getReason()),
+        logged.getTrouble() == EventRecord.Trouble.NO_TROUBLE
+            ? null
+            : Trouble.Kind.valueOf(logged.getTrouble().name()));
   }
 
   public static EventLine ofStream(
@@ -113,6 +120,7 @@ public record EventLine(
         null,
         null,
         null,
-        reason);
+        reason,
+        null);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.planner.api.Outlook;
+import waves.site.Problems;
 import waves.site.Units;
 
 /**
@@ -90,6 +91,36 @@ public record Status(
     drains = Objects.requireNonNullElse(drains, List.of());
     disks = Objects.requireNonNullElse(disks, DiskStatus.NONE);
     chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
+  }
+
+  /**
+   * In sentences, the drain that the verdict speaks of and then the evacuation. It is null if the
+   * verdict speaks of the evacuation.
+   */
+  public @Nullable String drainWords() {
+    String evacuation =
+        switch (verdict.outcome()) {
+          case OPEN -> state == State.SCHEDULED ? " An evacuation is scheduled." : "";
+          case DONE -> " The last evacuation is over, with %s.".formatted(vms.words());
+          case IN_DOUBT -> " The last evacuation is not confirmed, with %s.".formatted(vms.words());
+          case MISSED ->
+              " The last evacuation %s, with %s."
+                  .formatted(givenUp > 0 ? "was given up" : "ended late", vms.words());
+        };
+    return drains.stream()
+        .filter(drain -> drain.name().equals(verdict.drain()))
+        .map(drain ->
+            "drain %s has made %,d of %,d moves%s.%s"
+                .formatted(
+                    Problems.quote(drain.name()),
+                    drain.moved(),
+                    drain.moved() + drain.left() + drain.givenUp() + drain.lost(),
+                    drains.size() == 1
+                        ? ""
+                        : ", and is one of %,d open drains".formatted(drains.size()),
+                    evacuation))
+        .findAny()
+        .orElse(null);
   }
 
   /** Where the evacuation stands. */

@@ -2,7 +2,9 @@ package waves.scheduler.api;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import waves.report.Report.Tone;
 
 /**
@@ -10,16 +12,41 @@ import waves.report.Report.Tone;
  * and the metrics all show this, and none of them judges for itself.
  *
  * @param tone {@code GOOD} only if the hall is or will be empty on time, with no caveat
- * @param headline the outcome or the progress, in a few words
+ * @param headline what is happening now, in a few words: the worst trouble, or else the work
  * @param notKnown the outcome is {@code IN_DOUBT} only for what the cluster cannot see: no caveat
  *     is a fault that it has found
  * @param caveats what will be amiss even when every VM that is due has moved
+ * @param troubles what is wrong now, the worst first
+ * @param work the progress of the open work, or else the outcome of the evacuation, in a few words
+ * @param drain the drain that {@code work} speaks of, or null if it speaks of the evacuation. The
+ *     outcome is always the evacuation's
  */
 public record Verdict(
-    Outcome outcome, Tone tone, String headline, boolean notKnown, List<Caveat> caveats) {
+    Outcome outcome,
+    Tone tone,
+    String headline,
+    boolean notKnown,
+    List<Caveat> caveats,
+    List<Trouble> troubles,
+    String work,
+    @Nullable String drain) {
   /** Stands in for the verdict of a record that has none. */
   static final Verdict NONE =
-      new Verdict(Outcome.OPEN, Tone.WARNING, "No verdict", false, List.of());
+      new Verdict(
+          Outcome.OPEN,
+          Tone.WARNING,
+          "No verdict",
+          false,
+          List.of(),
+          List.of(),
+          "No verdict",
+          null);
+
+  /** An earlier scheduler names no troubles, and its headline is of the work. */
+  public Verdict {
+    troubles = Objects.requireNonNullElse(troubles, List.of());
+    work = Objects.requireNonNullElse(work, headline);
+  }
 
   /** How the evacuation has ended. */
   public enum Outcome {
@@ -98,6 +125,11 @@ public record Verdict(
    * @param details the first of the names or reasons behind it
    */
   public record Caveat(Kind kind, int count, String words, boolean doubt, List<String> details) {}
+
+  /** Each trouble in a few words, the worst first. */
+  public String troubleWords() {
+    return troubles.stream().map(Trouble::headline).collect(Collectors.joining("; "));
+  }
 
   /** Each caveat in a few words, to follow a headline. */
   public String caveatWords() {

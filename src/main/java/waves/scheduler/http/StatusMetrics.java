@@ -8,6 +8,7 @@ import waves.report.Report.Tone;
 import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Trouble;
 import waves.scheduler.api.Verdict;
 
 /** A status as Prometheus gauges. They exist only for one scrape, so a deposed leader has none. */
@@ -37,6 +38,15 @@ final class StatusMetrics {
       gauge("verdict", "1 for the evacuation's outcome", value, "outcome", outcome.name());
     }
     gauge("verdict.green", "1 while the page is green", verdict.tone() == Tone.GOOD ? 1 : 0);
+    for (Trouble.Kind kind : Schemas.sent(Trouble.Kind.values())) {
+      int count =
+          verdict.troubles().stream()
+              .filter(one -> one.kind() == kind)
+              .mapToInt(Trouble::count)
+              .sum();
+      gauge(
+          "troubles", "What is wrong now, as a count of VMs or hosts", count, "kind", kind.name());
+    }
     for (Verdict.Caveat caveat : verdict.caveats()) {
       gauge(
           "caveats",

@@ -1,5 +1,7 @@
 package waves.scheduler.view;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.report.Figures;
@@ -7,6 +9,7 @@ import waves.report.Report.Tone;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
+import waves.scheduler.api.Trouble;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.Verdict.Caveat;
 import waves.scheduler.api.Verdict.Kind;
@@ -17,12 +20,10 @@ import waves.scheduler.api.Verdict.Outcome;
  *
  * @param forecast there is both a forecast and a deadline to hold it against
  * @param givenUp how many VMs a cancel has left in the hall
- * @param stopped how many guests have run nowhere for longer than their limit
- * @param stopsUnheard some of those may run, since their hosts do not answer
+ * @param troubles what is wrong now, the worst first. The first gives the headline
  * @param held how many VMs wait for a person
- * @param draining a drain of hosts has work left
- * @param hallDrain the latest open drain of a whole hall. It gives the headline if no evacuation
- *     does
+ * @param drains the open ones, oldest first
+ * @param activeEpochMs when the evacuation was asked for, or last moved a VM
  */
 record Judge(
     State state,
@@ -30,24 +31,68 @@ record Judge(
     boolean late,
     boolean forecast,
     int givenUp,
-    int stopped,
-    boolean stopsUnheard,
+    List<Trouble> troubles,
     int held,
     List<Caveat> caveats,
-    boolean draining,
-    @Nullable DrainStatus hallDrain,
+    List<DrainStatus> drains,
+    long activeEpochMs,
     boolean preparing) {
   private record Headline(Tone tone, String words) {}
 
   Verdict verdict() {
     Outcome outcome = outcome();
-    Headline headline = headline(outcome);
-    boolean marred = !caveats.isEmpty() && headline.tone() != Tone.ALARM;
+    DrainStatus drain = leadingDrain(outcome);
+    Headline work = drain == null ? ofEvacuation(outcome) : ofDrain(drain);
+    boolean marred = !caveats.isEmpty() || outcome == Outcome.MISSED;
+    Tone tone =
+        troubles.stream()
+            .map(trouble -> trouble.kind().tone())
+            .reduce(
+                marred ? Comparators.max(work.tone(), Tone.WARNING) : work.tone(),
+                Comparators::max);
     boolean notKnown =
         outcome == Outcome.IN_DOUBT
             && caveats.stream().filter(Caveat::doubt).allMatch(one -> one.kind().isUnknown());
     return new Verdict(
-        outcome, marred ? Tone.WARNING : headline.tone(), headline.words(), notKnown, caveats);
+        outcome,
+        tone,
+        troubles.isEmpty() ? work.words() : troubles.getFirst().headline(),
+        notKnown,
+        caveats,
+        troubles,
+        work.words(),
+        drain == null ? null : drain.name());
+  }
+
+  /**
+   * The drain that matters more now than an evacuation which is over or has yet to begin. Work that
+   * needs a person comes first, then other open work, and then whatever was asked for last.
+   */
+  private @Nullable DrainStatus leadingDrain(Outcome outcome) {
+    boolean ahead = outcome == Outcome.OPEN && state != State.IDLE && vms.due() > 0;
+    if ((outcome == Outcome.OPEN && late)
+        || (ahead && state != State.SCHEDULED && state != State.DONE)) {
+      return null;
+    }
+    return drains.reversed().stream()
+        .filter(drain ->
+            isAtWork(drain)
+                || (drain.state() != DrainStatus.State.ENDED
+                    && !ahead
+                    && (state == State.IDLE || drain.askedEpochMs() > activeEpochMs)))
+        .max(
+            Comparator.comparing(Judge::isAtWork)
+                .thenComparing(DrainStatus::needsAttention)
+                .thenComparing(drain -> drain.hall() != null))
+        .orElse(null);
+  }
+
+  /** A program may still be rebooting a host of a drain that has nothing left to move. */
+  private static boolean isAtWork(DrainStatus drain) {
+    return switch (drain.state()) {
+      case RUNNING, PAUSED, BLOCKED -> true;
+      default -> drain.hosts().stream().anyMatch(host -> host.programRun() != null);
+    };
   }
 
   private Outcome outcome() {
@@ -61,12 +106,7 @@ record Judge(
     return caveats.stream().anyMatch(Caveat::doubt) ? Outcome.IN_DOUBT : Outcome.DONE;
   }
 
-  private Headline headline(Outcome outcome) {
-    if (stopped > 0) {
-      return new Headline(
-          Tone.ALARM,
-          Figures.count(stopped) + " not running" + (stopsUnheard ? ", as far as is known" : ""));
-    }
+  private Headline ofEvacuation(Outcome outcome) {
     return switch (outcome) {
       case DONE -> new Headline(Tone.GOOD, "Done");
       case IN_DOUBT -> new Headline(Tone.WARNING, "Not confirmed");
@@ -79,14 +119,9 @@ record Judge(
   }
 
   private Headline progress() {
-    if (state == State.IDLE && !late && hallDrain != null) {
-      return ofHall(hallDrain);
-    }
     return switch (state) {
       case NO_INVENTORY -> new Headline(Tone.PLAIN, "No inventory");
-      case IDLE ->
-          unlessLate(
-              Tone.PLAIN, draining ? "Draining" : preparing ? "Preparing" : "Idle", "Idle, late");
+      case IDLE -> unlessLate(Tone.PLAIN, preparing ? "Preparing" : "Idle", "Idle, late");
       case SCHEDULED -> unlessLate(Tone.PLAIN, "Scheduled", "Scheduled; deadline at risk");
       case PAUSED -> unlessLate(Tone.WARNING, "Paused", "Paused; deadline at risk");
       case BLOCKED -> new Headline(Tone.ALARM, "Blocked");
@@ -95,8 +130,16 @@ record Judge(
     };
   }
 
-  /** Weighs a drain of a hall as an evacuation is weighed. */
-  private Headline ofHall(DrainStatus drain) {
+  /** Green speaks of a hall, so a drain of less is never green. */
+  private Headline ofDrain(DrainStatus drain) {
+    Headline weighed = weigh(drain);
+    return weighed.tone() == Tone.GOOD && drain.hall() == null
+        ? new Headline(Tone.PLAIN, weighed.words())
+        : weighed;
+  }
+
+  /** Weighs a drain as an evacuation is weighed. */
+  private Headline weigh(DrainStatus drain) {
     String risk = drain.late() ? "; deadline at risk" : "";
     return switch (drain.state()) {
       case SCHEDULED ->
@@ -113,7 +156,7 @@ record Judge(
       return new Headline(Tone.ALARM, "Drained late");
     } else if (drain.reason() != null) {
       return new Headline(Tone.WARNING, "Drained in part");
-    } else if (draining) {
+    } else if (isAtWork(drain)) {
       return new Headline(Tone.PLAIN, "Draining");
     }
     return caveats.stream().anyMatch(Caveat::doubt)

@@ -112,7 +112,8 @@ public final class NightReport {
             count.moved(),
             drain.blocked(),
             VmRow.blockedBytes(vms),
-            status.leader());
+            status.leader(),
+            null);
     return new Report(
         heading,
         costs(vms),
@@ -290,16 +291,19 @@ public final class NightReport {
     Report.Drain last = line(drains.getLast());
     boolean ended = status.drains().isEmpty();
     Count count = count(drains);
+    String work =
+        verdict.work()
+            + verdict.caveatWords()
+            + "; "
+            + names
+            + (drains.size() == 1 ? ": " + last.state() : "");
+    boolean troubled = !verdict.troubles().isEmpty();
     return new Heading(
         Source.CLUSTER,
         status.fromHall().isEmpty() ? names : status.fromHall(),
         status.fromHall().isEmpty() ? targets(drains) : status.toHall(),
         ended ? Comparators.max(verdict.tone(), last.tone()) : verdict.tone(),
-        verdict.headline()
-            + verdict.caveatWords()
-            + "; "
-            + names
-            + (drains.size() == 1 ? ": " + last.state() : ""),
+        troubled ? verdict.troubleWords() : work,
         status.epochMs(),
         zeroEpochMs,
         drains.stream().anyMatch(one -> one.left() > 0) ? since(status.epochMs()) : null,
@@ -311,7 +315,8 @@ public final class NightReport {
         count.moved(),
         drains.stream().mapToInt(DrainStatus::blocked).sum(),
         VmRow.blockedBytes(vms),
-        status.leader());
+        status.leader(),
+        troubled ? work + "." : null);
   }
 
   private static List<Report.Figure> costs(List<VmRow> vms) {
@@ -353,12 +358,18 @@ public final class NightReport {
 
   private Heading heading(List<VmRow> vms) {
     Verdict verdict = status.verdict();
+    String work = verdict.work() + verdict.caveatWords();
+    boolean troubled = !verdict.troubles().isEmpty();
+    String detail =
+        status.drainWords() instanceof String drain
+            ? "%s: %s The figures below are the evacuation's.".formatted(work, drain)
+            : troubled ? work + "." : null;
     return new Heading(
         Source.CLUSTER,
         night.intoHall() ? status.toHall() : status.fromHall(),
         night.intoHall() ? status.fromHall() : status.toHall(),
         verdict.tone(),
-        verdict.headline() + verdict.caveatWords(),
+        troubled ? verdict.troubleWords() : work,
         status.epochMs(),
         zeroEpochMs,
         underWay ? since(status.epochMs()) : null,
@@ -372,7 +383,8 @@ public final class NightReport {
         status.vms().moved(),
         status.vms().blocked(),
         VmRow.blockedBytes(vms),
-        status.leader());
+        status.leader(),
+        detail);
   }
 
   /** All but the VMs that were outside the hall throughout. */

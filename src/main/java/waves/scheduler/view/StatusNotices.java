@@ -18,6 +18,7 @@ import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Trouble;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.site.Shell;
@@ -47,6 +48,7 @@ final class StatusNotices {
     List<VmStatus> vms = night.vms();
     Collection<VmStatus> all = atWork(night);
     var attention = new StatusNotices();
+    status.verdict().troubles().forEach(attention::trouble);
     attention.guests(status);
     status.warnings().forEach(text -> attention.warn("held up", "", text, null));
     attention.programs(status);
@@ -92,6 +94,15 @@ final class StatusNotices {
                     Stream.ofNullable(host.reason())
                         .map(why -> new Notice.Case(host.host(), why, null)))));
     return notices;
+  }
+
+  /** Stopped guests and stalls have notices of their own, one for each guest or cause. */
+  private void trouble(Trouble trouble) {
+    Trouble.Kind kind = trouble.kind();
+    if (kind != Trouble.Kind.STOPPED && kind != Trouble.Kind.STALLED) {
+      String label = kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+      notices.add(new Notice(kind.tone(), label, "", trouble.text(), trouble.fix()));
+    }
   }
 
   private void seeds(DiskStatus disks) {
@@ -238,13 +249,9 @@ final class StatusNotices {
   }
 
   private void hosts(Status.Hosts hosts) {
-    if (hosts.silentCount() > 0) {
-      String names = Notice.names(hosts.silent(), hosts.silentCount());
-      warn("silent", names, "No agent answers for these hosts.", null);
-    }
     for (Status.Guests guests : hosts.silentGuests()) {
       String text = "On %s, which does not answer, so not known to run.".formatted(guests.host());
-      warn("silent host", Notice.names(guests.names(), guests.vms()), text, null);
+      warn("may be down", Notice.names(guests.names(), guests.vms()), text, null);
     }
     for (Status.FailingHost host : hosts.failing()) {
       warn("failing", host.host(), Reason.sentence(host.reason()), host.fix());

@@ -111,6 +111,7 @@ public final class StatusReader {
             stocked ? ledger.fleet().programsFailed() : List.of(),
             stocked ? FailedChecks.inWords(ledger) : Map.of(),
             stocked ? ledger.fleet().unchecked() : List.of(),
+            List.copyOf(ledger.events().troubles()),
             stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
             links(),
             view.slowHosts(),

@@ -21,6 +21,7 @@ import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
+import waves.control.proto.EventRecord;
 import waves.control.proto.Journey;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
@@ -52,6 +53,7 @@ public final class StatusSnapshot {
    * @param site null before the first inventory
    * @param returnsUnswapped it is a return from several halls, whose VMs are meant to be in the
    *     hall
+   * @param troubles the events that announced those which have not ended
    */
   record Facts(
       String leader,
@@ -70,6 +72,7 @@ public final class StatusSnapshot {
       List<VmState> programsFailed,
       Map<String, String> failedChecks,
       List<String> unchecked,
+      List<EventRecord> troubles,
       PowerOff powerOff,
       List<Status.LinkStatus> links,
       Map<String, Double> slowHosts,
@@ -323,23 +326,12 @@ public final class StatusSnapshot {
             late,
             finish != null && settings.getDeadlineEpochMs() != 0,
             errand.givenUp(),
-            stopped.size(),
-            stopped.stream()
-                .anyMatch(vm ->
-                    rows.silent().contains(vm.host())
-                        || (rows.flights().get(vm.vm()) instanceof OpenAttempt flight
-                            && (flight.stalled() || flight.hindrance().orderUnanswered()))),
+            Troubles.of(facts, state, tally, hosts(), drains),
             waiting.stream().filter(some -> !some.routine()).mapToInt(Status.Waiting::vms).sum(),
             new Caveats(facts, index, hosts.get(), state, counts)
                 .list(errand, splits, drains, disks),
-            drains.stream()
-                .anyMatch(drain ->
-                    drain.state() != DrainStatus.State.DONE
-                        && drain.state() != DrainStatus.State.ENDED),
-            drains.reversed().stream()
-                .filter(drain -> drain.hall() != null && drain.state() != DrainStatus.State.ENDED)
-                .findFirst()
-                .orElse(null),
+            drains,
+            Math.max(settings.getAcknowledgedEpochMs(), tally.lastSwitchEpochMs),
             disks.preparingSinceEpochMs() != null);
     return new Status(
         state,

@@ -29,6 +29,7 @@ final class VmCounts {
   final List<VmStatus> blocked = new ArrayList<>();
   final List<VmStatus> coldMoves = new ArrayList<>();
   final List<VmStatus> gone = new ArrayList<>();
+  final List<VmState> lost = new ArrayList<>();
   final List<VmStatus> unknown = new ArrayList<>();
   double bytesMoved;
   double bytesLeft;
@@ -213,7 +214,9 @@ final class VmCounts {
         noteLeft(vm.host().hall(), Errand.switchedEpochMs(vm));
         if (!vm.deleted()) {
           goneVms++;
-          lostVms += vm.observed().getPresence() == Presence.LOST ? 1 : 0;
+          if (vm.observed().getPresence() == Presence.LOST && lostVms++ < MOST_LISTED) {
+            lost.add(vm);
+          }
           list(gone, vm);
         }
       }

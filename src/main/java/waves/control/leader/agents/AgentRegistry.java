@@ -57,6 +57,7 @@ public final class AgentRegistry {
 
   public final ImpedimentTracker impediments;
   public final Sightings sightings;
+  public final SecondCopies secondCopies;
   public final CrossedHalls crossed;
   public final DiskDependents dependents;
 
@@ -89,6 +90,7 @@ public final class AgentRegistry {
 
   private Set<String> changed = new HashSet<>();
   private Set<String> changedForRacks = new HashSet<>();
+  private Set<String> changedForTroubles = new HashSet<>();
   private long lastRequest;
   private double announceAtS = Session.LONG_AGO;
   private Set<String> watchedHalls = Set.of();
@@ -114,6 +116,7 @@ public final class AgentRegistry {
     this.toGrant = toGrant;
     dependents = new DiskDependents(ledger);
     sightings = new Sightings(ledger);
+    secondCopies = new SecondCopies(ledger, this);
     definers = new Definers(ledger.agents());
     crossed = new CrossedHalls(ledger);
     impediments = new ImpedimentTracker(ledger, this::reachable);
@@ -200,6 +203,7 @@ public final class AgentRegistry {
   public void changed(String host) {
     changed.add(host);
     changedForRacks.add(host);
+    changedForTroubles.add(host);
   }
 
   public Set<String> takeChanged() {
@@ -212,6 +216,13 @@ public final class AgentRegistry {
   public Set<String> takeChangedForRacks() {
     Set<String> taken = changedForRacks;
     changedForRacks = new HashSet<>();
+    return taken;
+  }
+
+  /** The same, for the announcing of silent hosts. */
+  public Set<String> takeChangedForTroubles() {
+    Set<String> taken = changedForTroubles;
+    changedForTroubles = new HashSet<>();
     return taken;
   }
 
@@ -540,6 +551,7 @@ public final class AgentRegistry {
     session.unchecked = false;
     impediments.listed(session.host, listing);
     sightings.listed(session.host, listing);
+    secondCopies.listed(session.host);
     if (session.isThroughWith(session.relist)) {
       session.relist = 0;
     }

@@ -24,13 +24,14 @@ import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Findings;
 import waves.control.proto.Outcome;
 import waves.planner.api.Dispatcher;
+import waves.planner.api.Outlook;
 import waves.planner.cost.Impediments;
 import waves.planner.work.Obstacle;
 import waves.site.Host;
 
 /**
- * Logs the events that only a leader can know: which VMs are blocked, and which racks are safe. The
- * ledger has what was announced, so a new leader adds only the differences.
+ * Logs the events that only a leader can know: which VMs are blocked, which racks are safe, and
+ * what is in trouble. The ledger has what was announced, so a new leader adds only the differences.
  */
 public final class Announcer {
   private static final double EVERY_S = 1;
@@ -55,6 +56,7 @@ public final class Announcer {
   private final Outbox outbox;
   private final AgentRegistry registry;
   private final RackCheck check;
+  private final TroubleWatch troubles;
   private final double electedAtS;
   private final Set<HallRack> racksToJudge = new TreeSet<>();
   private final Map<String, Double> unblockedSinceS = new HashMap<>();
@@ -76,6 +78,7 @@ public final class Announcer {
     this.ledger = ledger;
     this.outbox = outbox;
     this.registry = registry;
+    troubles = new TroubleWatch(ledger, registry, nowS);
     electedAtS = nowS;
     dueAtS = nowS;
     probeAtS = nowS;
@@ -87,8 +90,10 @@ public final class Announcer {
     }
     Findings.Builder findings = Findings.newBuilder();
     findRacks(findings, nowS);
-    findBlocks(findings, blocked(dispatcher, nowS), nowS);
+    Outlook outlook = dispatcher.outlook(nowS);
+    findBlocks(findings, blocked(outlook), nowS);
     dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
+    findings.addAllEvents(troubles.news(outlook, nowS));
     // The ledger learns the time only from an entry, and an idle cluster writes none.
     if (findings.getEventsCount() > 0
         || ledger.fleet().hasSpentWait(epochMs)
@@ -193,9 +198,9 @@ public final class Announcer {
   }
 
   /** As status has it: a guest's own trouble outranks the plan's, unless the guest is on trial. */
-  private Map<String, Obstacle> blocked(Dispatcher dispatcher, double nowS) {
+  private Map<String, Obstacle> blocked(Outlook outlook) {
     Map<String, Obstacle> blocked =
-        new TreeMap<>(ledger.fleet().withWaitingMates(dispatcher.outlook(nowS).blocked()));
+        new TreeMap<>(ledger.fleet().withWaitingMates(outlook.blocked()));
     blocked.putAll(ledger.fleet().blockedByMates());
     Impediments impediments = registry.impediments.current();
     for (String vm : impediments.guests().keySet()) {

@@ -3,6 +3,7 @@ package waves.control.ledger.history;
 import static java.util.Comparator.reverseOrder;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,9 +20,9 @@ import waves.control.proto.EventState;
 import waves.control.proto.TableName;
 
 /**
- * The latest events, numbered from 1 with a gap only before each era, and the blocks and safe racks
- * that they have announced. It is part of the ledger, so an index means the same on every replica
- * and after any snapshot.
+ * The latest events, numbered from 1 with a gap only before each era, and the blocks, safe racks
+ * and troubles that they have announced. It is part of the ledger, so an index means the same on
+ * every replica and after any snapshot.
  */
 public final class EventHistory {
   /** A night has four events for each VM, and a few more for its aborts. */
@@ -36,6 +37,7 @@ public final class EventHistory {
   private final Cell<Long> count;
   private final RowTable<String, EventRecord> blocks;
   private final RowTable<String, EventRecord> safeRacks;
+  private final RowTable<String, EventRecord> troubles;
 
   /** As in {@link EventState}, the latest era first. */
   private final RowTable<Long, Long> offsets;
@@ -46,6 +48,7 @@ public final class EventHistory {
     count = tables.loggedCell(TableName.EVENT_COUNT, 0L, RowCodec.LONG);
     blocks = tables.logged(TableName.BLOCKED_VMS, new TreeMap<>(), RowCodec.STRING, codec);
     safeRacks = tables.logged(TableName.SAFE_RACKS, new TreeMap<>(), RowCodec.STRING, codec);
+    troubles = tables.logged(TableName.TROUBLES, new TreeMap<>(), RowCodec.STRING, codec);
     offsets =
         tables.logged(
             TableName.EVENT_OFFSETS, new TreeMap<>(reverseOrder()), RowCodec.LONG, RowCodec.LONG);
@@ -125,7 +128,22 @@ public final class EventHistory {
     return rack.hall() + "\n" + rack.rack();
   }
 
-  /** The events that announced those. */
+  /** The events that announced the troubles which have not ended. */
+  public Collection<EventRecord> troubles() {
+    return troubles.values();
+  }
+
+  /** Whether a trouble of this event's kind and subject has been announced, and has not ended. */
+  public boolean hasTrouble(EventRecord event) {
+    return troubles.has(troubleKey(event));
+  }
+
+  /** Identifies a trouble by its kind and its subject, which is its VM or else its host. */
+  public static String troubleKey(EventRecord event) {
+    return event.getTrouble() + "\n" + (event.getVm().isEmpty() ? event.getHost() : event.getVm());
+  }
+
+  /** The events that announced the blocks and the safe racks. */
   public List<EventRecord> standing() {
     List<EventRecord> all = new ArrayList<>(blocks.values());
     all.addAll(safeRacks.values());
@@ -147,6 +165,8 @@ public final class EventHistory {
       case UNBLOCKED -> blocks.remove(event.getVm());
       case RACK_SAFE -> safeRacks.put(key(HallRack.of(event)), event);
       case RACK_UNSAFE -> safeRacks.remove(key(HallRack.of(event)));
+      case TROUBLE -> troubles.put(troubleKey(event), event);
+      case TROUBLE_OVER -> troubles.remove(troubleKey(event));
       default -> {}
     }
   }
@@ -157,6 +177,7 @@ public final class EventHistory {
         .putAllOffsets(offsets.asMap())
         .addAllLatest(events.values())
         .addAllStanding(standing())
+        .addAllStanding(troubles())
         .build();
   }
 

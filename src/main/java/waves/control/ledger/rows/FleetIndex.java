@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.ObservedVm.Check;
+import waves.control.proto.ObservedVm.Presence;
 import waves.site.Subnets;
 import waves.site.Vm;
 
@@ -51,6 +52,7 @@ public final class FleetIndex {
   public final Set<String> unchecked = new TreeSet<>();
   public final Set<String> unproved = new TreeSet<>();
   public final Set<String> missing = new TreeSet<>();
+  public final Set<String> lost = new TreeSet<>();
   public final Set<String> unwell = new TreeSet<>();
   public final Set<String> withDisks = new TreeSet<>();
   public final Set<String> owingPrograms = new TreeSet<>();
@@ -168,6 +170,7 @@ public final class FleetIndex {
       list(awaited.get(vm.observed().getAwaitedUntilEpochMs()), name, in);
     }
     list(missing, name, in && vm.missing());
+    list(lost, name, in && vm.observed().getPresence() == Presence.LOST);
     if (vm.observed().getCheck() != Check.NO_CHECK || vm.observed().hasFailedCheck()) {
       for (String network : Subnets.of(vm.listed())) {
         list(checkedOn.get(network), name, in && vm.present());
