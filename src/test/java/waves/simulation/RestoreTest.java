@@ -1,5 +1,9 @@
 package waves.simulation;
 
+import waves.control.ledger.inventory.Inventories;
+import waves.site.Site;
+import waves.site.Power;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +122,37 @@ class RestoreTest {
     assertThat(row().reason()).contains("If it ran on %s, its newest disks".formatted(destination));
     drill.ask(Command.newBuilder().setResolveVm(VM));
     assertThat(drill.pass(10).ledger().attempts().all()).isEmpty();
+  }
+
+  @Test
+  void filesCannotDropAHostOfAShutOffVmInDoubtWhoseBarsWouldThenStay() {
+    World world =
+        Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0)).withPower(Power.SHUT_OFF));
+    drill = restorable(world);
+    List<Runnable> cures = new ArrayList<>();
+    drill.evacuate().at(Fault.Step.STOPPED, _ -> {
+      destination = drill.ledger().attempts().ofVm(VM).getFirst().getDestination();
+      backup = drill.simulation.log.size();
+      cures.add(drill.simulation.injector.cutPower(SOURCE));
+      cures.add(drill.simulation.injector.cutPower(destination));
+      restore();
+    });
+    drill.until(() -> !cures.isEmpty()).pass(10);
+    drill.ask(Command.newBuilder().setResolveHostOff(SOURCE));
+    drill.ask(Command.newBuilder().setResolveHostOff(destination));
+    Site site = world.site();
+    Site fewer = site.withHosts(site.hosts().stream().filter(host -> !host.name().equals(destination)).toList());
+    Command.Builder drop = Command.newBuilder().setSurvey(Inventories.encode(fewer));
+
+    assertThat(drill.pass(5).ask(drop).getMessage()).contains("waves resolve " + VM);
+    assertThat(resolve().getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(drill.pass(1).ask(drop).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    cures.forEach(Runnable::run);
+
+    drill.pass(60);
+    assertThat(hypervisor(row().host()).shutOff()).containsExactly(VM);
+    assertThat(stateOn(destination)).isEqualTo(GuestState.ABSENT);
+    assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
   }
 
   @Test

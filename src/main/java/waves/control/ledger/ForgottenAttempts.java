@@ -17,9 +17,8 @@ import waves.control.proto.Reconcile;
  * it.
  */
 record ForgottenAttempts(Ledger ledger) {
-  /** A doubted attempt has no outcome that a host could act on, so its bars stay. */
   void keep(Attempt attempt) {
-    if (!attempt.getShutOff() || attempt.getDoubted()) {
+    if (!attempt.getShutOff()) {
       return;
     }
     for (String host : List.of(attempt.getSource(), attempt.getDestination())) {

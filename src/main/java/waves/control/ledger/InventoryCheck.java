@@ -32,6 +32,7 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
               .toList());
     }
     for (Attempt attempt : underWay) {
+      requireNoBarsInDoubt(attempt);
       requireKept(attempt.getSource());
       requireKept(attempt.getDestination());
     }
@@ -70,6 +71,16 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
       throw new Refusal(
           "%s has yet to finish a move of %s; wait for it, start its agent, or, if it is off, say so with `waves resolve`"
               .formatted(host, last.getVm()));
+    }
+  }
+
+  private void requireNoBarsInDoubt(Attempt attempt) throws Refusal {
+    for (String host : List.of(attempt.getSource(), attempt.getDestination())) {
+      if (attempt.getShutOff() && attempt.getDoubted() && change.next().findHost(host) == null) {
+        throw new Refusal(
+            "these files drop %s, but the move of the shut-off VM %s is in doubt there, and without that host its definitions would stay barred; first see `%s`, and run `%s`"
+                .formatted(host, attempt.getVm(), Shell.command("waves why", attempt.getVm()), Shell.command("waves resolve", attempt.getVm())));
+      }
     }
   }
 

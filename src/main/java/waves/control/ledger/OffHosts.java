@@ -18,8 +18,10 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
     return ledger.attempts().all().stream().filter(attempt -> !isDormant(ledger, attempt)).toList();
   }
 
+  /** The bars of a shut-off VM outlast its hosts' power, and only a ruling says which to lift. */
   private static boolean isDormant(Ledger ledger, Attempt attempt) {
     return !Attempts.isLive(attempt)
+        && !(attempt.getShutOff() && attempt.getDoubted())
         && Stream.of(attempt.getSource(), attempt.getDestination())
             .allMatch(host -> !Attempts.awaits(attempt, host) || ledger.agent(host).getOff());
   }
