@@ -107,6 +107,11 @@ public final class GuestHistory {
   /** From each of these times on, whether it was shut off. */
   private final NavigableMap<Double, Boolean> shutOffAt = new TreeMap<>();
 
+  /** An owner's start of a guest that was shut off. */
+  record Start(String host, double atS) {}
+
+  private final List<Start> starts = new ArrayList<>();
+
   /** In the order of cause. */
   final List<Run> runs = new ArrayList<>();
 
@@ -189,11 +194,15 @@ public final class GuestHistory {
   }
 
   /** When its owner had started it by then, after it was shut off. */
-  Stream<Double> startsBy(double atS) {
-    return shutOffAt.headMap(atS, true).keySet().stream()
-        .filter(turnS ->
-            shutOffAt.lowerEntry(turnS) instanceof Map.Entry<Double, Boolean> before
-                && before.getValue());
+  Stream<Start> startsBy(double atS) {
+    return starts.stream().filter(start -> start.atS() <= atS);
+  }
+
+  private void noteRunning(String host, double atS) {
+    if (isShutOff()) {
+      starts.add(new Start(host, atS));
+    }
+    shutOffAt.put(atS, false);
   }
 
   /** Whether its tenant shut it down or deleted it, for good. */
@@ -334,7 +343,7 @@ public final class GuestHistory {
       case Event.Running running -> {
         life += running.run() <= 0 && died() ? 1 : 0;
         if (!running.paused() && !shutOffAt.isEmpty()) {
-          shutOffAt.put(event.atS(), false);
+          noteRunning(running.host(), event.atS());
         }
         runs.add(new Run(running, life));
         copies.put(running.host(), runs.getLast());
@@ -344,7 +353,7 @@ public final class GuestHistory {
         if (copies.get(resumed.host()) instanceof Run run && run.end == null) {
           run.paused = false;
         }
-        shutOffAt.put(event.atS(), false);
+        noteRunning(resumed.host(), event.atS());
       }
       case Event.ShutOff off -> {
         if (copies.get(off.host()) instanceof Run run && run.end == null) {

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import waves.audit.GuestHistory.Pause;
 import waves.audit.evidence.Event;
 import waves.site.Host;
@@ -94,13 +95,19 @@ final class PlacementCheck {
                 kept.stay().host));
   }
 
-  /** A shut-off VM takes no memory, until the cluster must have heard of its start on the host. */
+  /**
+   * A shut-off VM takes no memory, until the cluster must have heard of its start. That is once it
+   * must have heard from either the host of that start or this one.
+   */
   private static boolean mustTakeMemory(
       Night night, GuestHistory guest, String host, double fromS, double toS) {
     return !guest.wasShutOff(fromS, toS)
         && guest
             .startsBy(fromS)
-            .allMatch(atS -> night.faults.heardByS(host, atS, Night.REACTION_S) <= fromS);
+            .allMatch(start ->
+                Stream.of(start.host(), host)
+                    .anyMatch(
+                        one -> night.faults.heardByS(one, start.atS(), Night.REACTION_S) <= fromS));
   }
 
   /** Whether the two hosts are too near for this VM and another of its spread group. */

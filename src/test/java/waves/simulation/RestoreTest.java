@@ -1,12 +1,9 @@
 package waves.simulation;
 
-import waves.control.ledger.inventory.Inventories;
-import waves.site.Site;
-import waves.site.Power;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Eras;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.EventRecord;
@@ -28,6 +26,8 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Reply;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusReader;
+import waves.site.Power;
+import waves.site.Site;
 import waves.site.VmDisks;
 import waves.world.Fault;
 import waves.world.World;
@@ -130,18 +130,24 @@ class RestoreTest {
         Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0)).withPower(Power.SHUT_OFF));
     drill = restorable(world);
     List<Runnable> cures = new ArrayList<>();
-    drill.evacuate().at(Fault.Step.STOPPED, _ -> {
-      destination = drill.ledger().attempts().ofVm(VM).getFirst().getDestination();
-      backup = drill.simulation.log.size();
-      cures.add(drill.simulation.injector.cutPower(SOURCE));
-      cures.add(drill.simulation.injector.cutPower(destination));
-      restore();
-    });
+    drill
+        .evacuate()
+        .at(
+            Fault.Step.STOPPED,
+            _ -> {
+              destination = drill.ledger().attempts().ofVm(VM).getFirst().getDestination();
+              backup = drill.simulation.log.size();
+              cures.add(drill.simulation.injector.cutPower(SOURCE));
+              cures.add(drill.simulation.injector.cutPower(destination));
+              restore();
+            });
     drill.until(() -> !cures.isEmpty()).pass(10);
     drill.ask(Command.newBuilder().setResolveHostOff(SOURCE));
     drill.ask(Command.newBuilder().setResolveHostOff(destination));
     Site site = world.site();
-    Site fewer = site.withHosts(site.hosts().stream().filter(host -> !host.name().equals(destination)).toList());
+    Site fewer =
+        site.withHosts(
+            site.hosts().stream().filter(host -> !host.name().equals(destination)).toList());
     Command.Builder drop = Command.newBuilder().setSurvey(Inventories.encode(fewer));
 
     assertThat(drill.pass(5).ask(drop).getMessage()).contains("waves resolve " + VM);

@@ -79,7 +79,11 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
       if (attempt.getShutOff() && attempt.getDoubted() && change.next().findHost(host) == null) {
         throw new Refusal(
             "these files drop %s, but the move of the shut-off VM %s is in doubt there, and without that host its definitions would stay barred; first see `%s`, and run `%s`"
-                .formatted(host, attempt.getVm(), Shell.command("waves why", attempt.getVm()), Shell.command("waves resolve", attempt.getVm())));
+                .formatted(
+                    host,
+                    attempt.getVm(),
+                    Shell.command("waves why", attempt.getVm()),
+                    Shell.command("waves resolve", attempt.getVm())));
       }
     }
   }
