@@ -15,7 +15,7 @@ from pathlib import Path
 
 from ceph_cluster import POOL
 from ceph_guests import CephHosts
-from device_guests import DeviceHosts
+from device_guests import DeviceHosts, IscsiHosts
 from disk_guests import BLOCK, BLOCKS_A_DISK, FORMATS, MEMORY_MIB, Guest, Hosts, Relay, block_of, run, until
 from two_hosts import Cluster
 
@@ -254,7 +254,7 @@ class CephSoak(Soak):
 
 class DeviceSoak(Soak):
     """Each host has volumes, and each new one is full of its last user's data."""
-    hosts: DeviceHosts
+    hosts: DeviceHosts | IscsiHosts
 
     @staticmethod
     def acts(driver: str) -> list[tuple[str, str]]:
@@ -287,6 +287,16 @@ class DeviceSoak(Soak):
 
     def is_clear(self) -> bool:
         return set(self.hosts.volumes("a") + self.hosts.volumes("b")) == set().union(*self.last_used.values())
+
+
+class IscsiSoak(DeviceSoak):
+    """Each hall has an iSCSI target, and a crossing empties both the hall and its target."""
+
+    def make_hosts(self, stack: contextlib.ExitStack, driver: str) -> Hosts:
+        return IscsiHosts(stack, self.folder)
+
+    subject = CephSoak.subject
+    notes = CephSoak.notes
 
 
 def blocks_of(disks: list[bytes]) -> dict[int, bytes]:

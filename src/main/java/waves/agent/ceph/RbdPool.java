@@ -1,8 +1,13 @@
 package waves.agent.ceph;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -45,7 +50,13 @@ public record RbdPool(PoolSettings settings, Keys keys) {
    * @param modified when it was written. Clients renew this at most once a minute
    * @param parent the snapshot that it is a clone of, as {@code POOL/IMAGE@SNAPSHOT}, or empty
    */
-  public record Info(String id, long sizeBytes, int snapshots, Instant modified, String parent) {}
+  public record Info(
+      String id,
+      long sizeBytes,
+      int snapshots,
+      Instant modified,
+      String parent,
+      boolean hasObjectMap) {}
 
   /** {@code freeBytes} allows for replication, the cluster's full ratio and the pool's quota. */
   public record Space(long sizeBytes, long freeBytes) {}
@@ -77,7 +88,11 @@ public record RbdPool(PoolSettings settings, Keys keys) {
                         parent.path("pool").asText() + (namespace.isEmpty() ? "" : "/" + namespace),
                         parent.path("image").asText(),
                         parent.path("snapshot").asText())
-                : ""));
+                : "",
+            header
+                .path("features")
+                .valueStream()
+                .anyMatch(each -> each.asText().equals("object-map"))));
   }
 
   /**
@@ -90,13 +105,39 @@ public record RbdPool(PoolSettings settings, Keys keys) {
         .orElse(List.of());
   }
 
-  /** The size of the objects that hold the image's data, with those that it reads from a parent. */
+  /** The offsets in the objects that hold the image's data, or that it reads from a parent. */
+  public RangeSet<Long> data(String image) throws IOException {
+    RangeSet<Long> data = TreeRangeSet.create();
+    byte[] listed = run(LONG_LIMIT, "diff --whole-object --format=json", spec(image));
+    try (MappingIterator<JsonNode> extents =
+        Json.MAPPER.readerFor(JsonNode.class).readValues(listed)) {
+      while (extents.hasNextValue()) {
+        JsonNode extent = extents.nextValue();
+        long offset = extent.required("offset").asLong();
+        if (extent.required("exists").asBoolean()) {
+          data.add(Range.closedOpen(offset, offset + extent.required("length").asLong()));
+        }
+      }
+    }
+    return data;
+  }
+
   public long dataBytes(String image) throws IOException {
-    return ask(LONG_LIMIT, "diff --whole-object", spec(image))
-        .valueStream()
-        .filter(extent -> extent.path("exists").asBoolean())
-        .mapToLong(extent -> extent.path("length").asLong())
+    return data(image).asRanges().stream()
+        .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
         .sum();
+  }
+
+  /**
+   * When the map of an image's objects was last changed, as text. Every client locks that map
+   * before its first write and unlocks it after its last, and either renews this time.
+   */
+  public String objectMapStamp(Info image) throws IOException {
+    String[] names = (settings.pool() + "/").split("/", -1);
+    List<String> words =
+        List.of(
+            "--pool=" + names[0], "--namespace", names[1], "stat2", "rbd_object_map." + image.id());
+    return new String(login().run("rados", words, LIMIT), StandardCharsets.UTF_8).strip();
   }
 
   public Space space() throws IOException {

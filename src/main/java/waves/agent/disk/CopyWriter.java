@@ -3,6 +3,7 @@ package waves.agent.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import waves.agent.disk.Nbd.Extent;
 
 /**
@@ -19,7 +20,7 @@ interface CopyWriter {
   /** Only the copy of a whole file has a length that its source sets. */
   void setLength(long bytes) throws IOException;
 
-  void read(Extent range, Nbd.Reader reader) throws IOException;
+  void read(List<Extent> extents, Nbd.Reader reader) throws IOException;
 
   /** Returns once every write so far would be covered by a flush. */
   void awaitWrites() throws IOException;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import waves.agent.hypervisor.Guest;
+import waves.agent.storage.DeviceSettings;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
 import waves.control.proto.DeleteDisks;
@@ -68,6 +69,7 @@ final class Deletions {
     }
     Set<String> names = new HashSet<>();
     for (Disk disk : disks) {
+      new IscsiLuns().pathOf(disk).map(Deletions::lastName).ifPresent(names::add);
       String path =
           disk.hasPath() && disk.name().startsWith("/") && Files.exists(RealPath.parse(disk.name()))
               ? RealPath.of(disk.name()).path().toString()
@@ -77,7 +79,10 @@ final class Deletions {
     return names;
   }
 
+  /** That of a LUN has its target too, since every target has the same numbers. */
   private static String lastName(String image) {
-    return image.substring(image.lastIndexOf('/') + 1);
+    return image.startsWith(DeviceSettings.ISCSI)
+        ? new IscsiLuns().nameOf(image)
+        : image.substring(image.lastIndexOf('/') + 1);
   }
 }

@@ -10,14 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.List;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.storage.BlockDevices;
 import waves.agent.storage.DeviceSettings;
+import waves.agent.storage.Disk;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.OfferedDisk;
 
@@ -29,9 +29,9 @@ import waves.control.proto.OfferedDisk;
  * <p>A guest's device is known by its path, a copy as {@code volume:STORE:NAME}, and a device that
  * is set aside as {@code device:PATH/NAME}. The last two have a note of that name.
  */
-final class DeviceImages implements ImageStore {
+final class DeviceImages implements ServedImages {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceImages.class);
-  private static final BlockDevices DEVICES = new BlockDevices(Path.of("/"));
+  private static final Duration FACTS_KEPT = Duration.ofSeconds(10);
   private static final String ASIDE = "device:";
   private static final String NOTE = ".volume";
   private static final FileTime UNKNOWN = FileTime.fromMillis(0);
@@ -61,6 +61,11 @@ final class DeviceImages implements ImageStore {
   private final @Nullable VolumeProgram program;
   private final Path notes;
   private final Notes maker;
+  private final Devices devices;
+  private final Remembered<String, Optional<Devices.Facts>> facts;
+
+  /** Whether this is the view that {@link #forListing} returns. */
+  private final boolean remembers;
 
   DeviceImages(String store, DeviceSettings settings, Path notes, Notes maker) {
     prefix = settings.prefix();
@@ -68,6 +73,26 @@ final class DeviceImages implements ImageStore {
     program = settings.program() instanceof Path given ? new VolumeProgram(given, prefix) : null;
     this.notes = notes;
     this.maker = maker;
+    devices = prefix.startsWith(DeviceSettings.ISCSI) ? new IscsiLuns() : new KernelDevices();
+    facts = new Remembered<>(devices::find);
+    remembers = false;
+  }
+
+  private DeviceImages(DeviceImages same) {
+    prefix = same.prefix;
+    ofCopies = same.ofCopies;
+    program = same.program;
+    notes = same.notes;
+    maker = same.maker;
+    devices = same.devices;
+    facts = same.facts;
+    remembers = true;
+  }
+
+  /** The kernel answers at once, but a question to a target starts a program. */
+  @Override
+  public ImageStore forListing() {
+    return devices instanceof IscsiLuns ? new DeviceImages(this) : this;
   }
 
   Path notes() {
@@ -89,8 +114,11 @@ final class DeviceImages implements ImageStore {
 
   @Override
   public Optional<String> imageOf(JsonNode leaf) {
-    return Optional.of(leaf.path("file").asText())
-        .filter(path -> leaf.path("drv").asText().equals("host_device") && path.startsWith(prefix));
+    return devices.pathOf(leaf).filter(path -> path.startsWith(prefix));
+  }
+
+  Optional<String> imageOf(Disk disk) {
+    return devices.pathOf(disk).filter(path -> path.startsWith(prefix));
   }
 
   @Override
@@ -102,7 +130,9 @@ final class DeviceImages implements ImageStore {
 
   @Override
   public String nameOf(String image) {
-    return image.substring(isSeed(image) ? ofCopies.length() : image.lastIndexOf('/') + 1);
+    return image.startsWith(prefix)
+        ? devices.nameOf(image)
+        : image.substring(isSeed(image) ? ofCopies.length() : image.lastIndexOf('/') + 1);
   }
 
   @Override
@@ -117,8 +147,23 @@ final class DeviceImages implements ImageStore {
 
   /** Nothing tells which of a device's blocks hold data. Those that are zero still send nothing. */
   @Override
-  public Optional<Survey> survey(String image) {
-    return Optional.of(new Survey(Long.MAX_VALUE, ""));
+  public Survey survey(String image, User user) throws IOException {
+    return new Survey(Long.MAX_VALUE, obstacleNow(image, user));
+  }
+
+  @Override
+  public String obstacleNow(String image, User user) throws IOException {
+    return user == User.NOBODY ? devices.obstacleWhileIdle(image) : "";
+  }
+
+  @Override
+  public String writeStamp(String image) throws IOException {
+    return devices.writeStamp(deviceOf(image));
+  }
+
+  @Override
+  public ServedBlocks read(String image) throws IOException {
+    return new ServedBlocks(devices.serverArguments(deviceOf(image), false), image, () -> {});
   }
 
   @Override
@@ -131,15 +176,14 @@ final class DeviceImages implements ImageStore {
         : Optional.empty();
   }
 
-  private static Optional<Status> statusOf(String path) throws IOException {
-    try {
-      Path device = Path.of(path).toRealPath();
-      long identity =
-          Hashing.farmHashFingerprint64().hashString(DEVICES.identity(device), UTF_8).asLong();
-      return Optional.of(new Status(identity, UNKNOWN, UNKNOWN, DEVICES.sizeBytes(device)));
-    } catch (NoSuchFileException none) {
-      return Optional.empty();
-    }
+  private Optional<Status> statusOf(String path) throws IOException {
+    return (remembers ? Workers.await(facts.get(path, FACTS_KEPT)) : devices.find(path))
+        .map(found ->
+            new Status(
+                Hashing.farmHashFingerprint64().hashString(found.identity(), UTF_8).asLong(),
+                UNKNOWN,
+                UNKNOWN,
+                found.sizeBytes()));
   }
 
   /** The path of the device that an image's name stands for. It throws if that is gone. */
@@ -150,17 +194,17 @@ final class DeviceImages implements ImageStore {
 
   @Override
   public String realName(String image) throws IOException {
-    return Path.of(deviceOf(image)).toRealPath().toString();
+    return devices.realName(deviceOf(image));
   }
 
   @Override
   public boolean isOpen(String image) throws IOException {
-    return exists(image) && ImageLocks.isOpen(Path.of(deviceOf(image)));
+    return exists(image) && devices.isOpen(deviceOf(image));
   }
 
   @Override
   public boolean staysOpen(String image) throws IOException {
-    return exists(image) && ImageLocks.staysOpen(Path.of(deviceOf(image)));
+    return exists(image) && devices.staysOpen(deviceOf(image));
   }
 
   @Override
@@ -197,6 +241,7 @@ final class DeviceImages implements ImageStore {
     var note = new Note("waves-" + name.replaceAll("[^\\w-]", "_"), copy.sizeBytes(), "", 0, false);
     note(copy.file(), note);
     String path = program().create(note.name, note.sizeBytes);
+    facts.forgetAll();
     Status made = statusOf(path).orElseThrow(() -> new NoSuchFileException(path));
     note(copy.file(), new Note(note.name, note.sizeBytes, path, made.identity(), false));
     if (made.lengthBytes() != copy.sizeBytes()) {
@@ -232,10 +277,10 @@ final class DeviceImages implements ImageStore {
   @Override
   public ImageServer open(Seed.Image copy, String label) throws IOException {
     String device = deviceOf(copy.file());
-    if (!Files.isWritable(Path.of(device))) {
+    if (devices.isClosedToAgent(device)) {
       program().grant(device);
     }
-    return new ImageServer(List.of("--cache=none", "--format=raw", device), label);
+    return new ImageServer(devices.serverArguments(device, true), label).gatheringWrites();
   }
 
   @Override
@@ -277,7 +322,7 @@ final class DeviceImages implements ImageStore {
 
   @Override
   public DiskAddress addressOf(Seed.Image copy, String place) throws IOException {
-    return DiskAddress.ofDevice(requireNote(copy.file()).path);
+    return devices.addressOf(requireNote(copy.file()).path);
   }
 
   @Override

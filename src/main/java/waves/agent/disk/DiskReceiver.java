@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -70,13 +69,12 @@ final class DiskReceiver implements Inflow {
   private final BlockingQueue<Flush> flushes = new LinkedBlockingQueue<>();
   private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
   private final CopyState.Builder state = CopyState.newBuilder();
-  private final BitSet differing = new BitSet();
+  private final HashBatch hashes = new HashBatch();
   private final AtomicLong cachedBytes = new AtomicLong();
 
   /** Its holder may use the copies' writers. */
   private final Lock writing = new ReentrantLock();
 
-  private int hashes;
   private long unlookedBytes = LOOK_EVERY_BYTES;
   private volatile @Nullable WritableByteChannel memory;
   private volatile boolean open = true;
@@ -313,10 +311,8 @@ final class DiskReceiver implements Inflow {
       case ZEROS -> zero(body.getLong(), body.getLong());
       case HASH -> compare(body.getLong(), body.getLong(), body);
       case BATCH -> {
-        ByteString bits = ByteString.copyFrom(differing.toByteArray());
+        ByteString bits = hashes.end();
         tell(next -> next.setBatches(next.getBatches() + 1).setDiffering(bits));
-        differing.clear();
-        hashes = 0;
       }
       case ROUND, IDLE -> awaitWrites();
       case CHECKPOINT -> {
@@ -376,10 +372,7 @@ final class DiskReceiver implements Inflow {
 
   private void compare(long position, long length, ByteBuffer hash) throws IOException {
     Copy copy = copyAt(position, length);
-    copy.server.read(
-        new Extent(position - copy.base, length),
-        (_, piece) -> differing.set(hashes, !hash.equals(ByteBuffer.wrap(DiskRecord.hash(piece)))));
-    hashes++;
+    hashes.add(copy.server, new Extent(position - copy.base, length), hash);
   }
 
   private void awaitWrites() throws IOException {

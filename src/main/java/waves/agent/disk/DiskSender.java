@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static waves.agent.disk.DiskRecord.number;
 
 import com.google.common.base.Stopwatch;
@@ -29,6 +30,7 @@ import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
 import waves.control.proto.CopyState;
+import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.OfferedFile;
 import waves.control.proto.Transfer;
@@ -45,6 +47,14 @@ import waves.control.proto.TransferReport.Stage;
 final class DiskSender implements Outflow {
   private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
   private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
+
+  /**
+   * Each round changes QEMU's exports, which freezes the guest if its storage begins to stall in
+   * just that moment. So the seed of a guest with a network disk waits this long for a round,
+   * unless that has {@link #STEP_BYTES} to send.
+   */
+  private static final Duration RARE_ROUND_EVERY = Duration.ofSeconds(10);
+
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(30);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
 
@@ -73,12 +83,18 @@ final class DiskSender implements Outflow {
       Manifest manifest,
       List<OfferedDisk> offered,
       @Nullable Qemu qemu,
+      Folders folders,
+      IdleDisks idle,
       SeedIndexer index,
       Pulse pulse,
       Runnable afterLastRound) {}
 
-  /** The QEMU of a guest that writes some of the disks. */
-  record Qemu(QemuCommands qmp, Path socket, Closeable release) {}
+  /**
+   * The QEMU of a guest that writes some of the disks.
+   *
+   * @param mayStall the guest has a network disk, whether or not that one is copied
+   */
+  record Qemu(QemuCommands qmp, Path socket, boolean mayStall, Closeable release) {}
 
   final long transfer;
   private final boolean moves;
@@ -95,6 +111,7 @@ final class DiskSender implements Outflow {
   private volatile @Nullable Manifest manifest;
   private volatile boolean hurried;
   private volatile boolean carrying;
+  private volatile boolean mayStall;
   private volatile boolean memoryEnded;
 
   /** {@code onChainsWanted} runs if the destination asks for another offer. See {@link Chains}. */
@@ -123,6 +140,7 @@ final class DiskSender implements Outflow {
 
   private void send(Opened disks) throws IOException {
     manifest = disks.manifest;
+    mayStall = disks.qemu != null && disks.qemu.mayStall;
     offered.complete(disks.offered);
     await(() -> state != null);
     try (Closeable _ = () -> release(disks)) {
@@ -138,6 +156,7 @@ final class DiskSender implements Outflow {
   /** No disk is unplugged under a move, whose guest may be in its pause now. */
   private void release(Opened disks) throws IOException {
     if (disks.qemu != null && carrying) {
+      awaitGuestsRequests(disks.qemu.qmp);
       Exports.close(disks.qemu.qmp, disks.qemu.socket);
     } else if (disks.qemu != null) {
       awaitGuestsRequests(disks.qemu.qmp);
@@ -147,10 +166,10 @@ final class DiskSender implements Outflow {
 
   /**
    * It comes before each change of exports in a seed. An attempt ends in a stop, which waits for
-   * them all.
+   * them all, so there it is worth its time only if the guest has a network disk.
    */
   private void awaitGuestsRequests(QemuCommands qmp) throws IOException {
-    if (!moves) {
+    if (!moves || (mayStall && !memoryEnded)) {
       DiskQueues.awaitFlow(qmp);
     }
   }
@@ -177,6 +196,8 @@ final class DiskSender implements Outflow {
   /** What the thread knows, once it has heard what the destination holds. */
   private final class Passes {
     private final Manifest all;
+    private final Folders folders;
+    private final IdleDisks idle;
     private final @Nullable Exports exports;
     private final WriteTracker bitmaps;
     private final ReadOnlySender readOnly;
@@ -192,8 +213,13 @@ final class DiskSender implements Outflow {
     private long position;
     private long batches;
 
+    /** Zeros that have been read, and that the next piece may go on with. */
+    private @Nullable Extent zeros;
+
     Passes(Opened disks, CopyState held) throws IOException {
       all = disks.manifest;
+      folders = disks.folders;
+      idle = disks.idle;
       fingerprint = all.fingerprint();
       index = disks.index;
       pulse = disks.pulse;
@@ -209,10 +235,11 @@ final class DiskSender implements Outflow {
         awaitGuestsRequests(qemu.qmp);
         exports = Exports.open(qemu.qmp, qemu.socket);
         from = from.filter(Bitmaps.checkpoints(qemu.qmp, all.drives(), transfer)::containsKey);
-        bitmaps =
+        Bitmaps exact =
             from.isPresent()
                 ? Bitmaps.resume(qemu.qmp, all.drives(), from.get())
                 : Bitmaps.begin(exports, all.drives());
+        bitmaps = mayStall ? new CountedWrites(exact, qemu.qmp, all.drives()) : exact;
       } else {
         exports = null;
         bitmaps = WriteTracker.NONE;
@@ -229,7 +256,7 @@ final class DiskSender implements Outflow {
       round = flushed.round();
       position = flushed.position();
       meter.lacks(readOnly.lackingBytes());
-      meter.resumed(flushed.leftBytes(), bitmaps.dirtyBytes(), stage());
+      meter.resumed(flushed.leftBytes(), bitmaps.estimateDirtyBytes(), stage());
     }
 
     void run() throws IOException {
@@ -237,6 +264,7 @@ final class DiskSender implements Outflow {
       readOnly.sendAll(DiskSender.this::pace, () -> rest(IDLE_EVERY));
       meter.reached(stage());
       Stopwatch sinceRound = Stopwatch.createUnstarted();
+      Stopwatch sinceSending = Stopwatch.createUnstarted();
       while (!hurried) {
         checkpoint();
         Duration wait = roundEvery.minus(sinceRound.elapsed());
@@ -244,14 +272,25 @@ final class DiskSender implements Outflow {
           rest(Comparators.min(wait, IDLE_EVERY));
         } else {
           sinceRound.reset().start();
-          if (look() > 0 && !hurried) {
+          long dirtyBytes = look(false);
+          boolean waits =
+              mayStall
+                  && !moves
+                  && dirtyBytes < STEP_BYTES
+                  && sinceSending.isRunning()
+                  && sinceSending.elapsed().compareTo(RARE_ROUND_EVERY) < 0;
+          if (dirtyBytes > 0 && !waits && !hurried) {
+            sinceSending.reset().start();
             nextRound();
           }
         }
       }
+      if (exports != null) {
+        awaitGuestsRequests(exports.qmp());
+      }
       resting.complete(true);
       await(() -> memoryEnded);
-      var _ = look(); // Only now can nobody resize or replace a disk any more.
+      var _ = look(true); // Only now can nobody resize or replace a disk any more.
       beginRound();
       sendPass();
       pulse.close(); // If the guest lands, any later write is somebody else's.
@@ -264,9 +303,10 @@ final class DiskSender implements Outflow {
       }
     }
 
-    private long look() throws IOException {
-      all.requireUnchanged();
-      long dirtyBytes = bitmaps.dirtyBytes();
+    /** Only the last look must notice every change. */
+    private long look(boolean isLast) throws IOException {
+      all.requireUnchanged(idle, isLast);
+      long dirtyBytes = isLast ? bitmaps.dirtyBytes() : bitmaps.estimateDirtyBytes();
       meter.looked(dirtyBytes);
       return dirtyBytes;
     }
@@ -303,6 +343,8 @@ final class DiskSender implements Outflow {
           sendFile(i, file, part.drive(), base);
         } else if (position < end && part.drive() instanceof Drive drive) {
           sendFlattened(i, drive, requireNonNull(exports), base);
+        } else if (position < end && part.isIdle() && round == Checkpoint.ALL) {
+          sendIdle(part.disk(), base);
         }
         base = end;
         position = Math.max(position, end);
@@ -315,7 +357,11 @@ final class DiskSender implements Outflow {
       long end = base + drive.sizeBytes();
       awaitGuestsRequests(server.qmp());
       try (Exports.Served disk =
-          server.serve(i, drive, round, () -> awaitGuestsRequests(server.qmp()))) {
+          round == Checkpoint.ALL
+                  && !drive.mayCopyOnRead()
+                  && storeOf(drive.disk()) instanceof ServedImages
+              ? server.serveWhole(i, drive, () -> mapOf(drive.disk()))
+              : server.serve(i, drive, round, () -> awaitGuestsRequests(server.qmp()))) {
         if (!carrying) {
           index.begin(drive.disk().getName(), disk.data()::read, end - base);
         }
@@ -330,6 +376,29 @@ final class DiskSender implements Outflow {
         }
       } finally {
         index.end();
+      }
+    }
+
+    private ImageStore storeOf(GuestDisk disk) throws IOException {
+      return folders.images(disk.getStore(), disk.getPath());
+    }
+
+    /** Its storage may take long to answer, and the stream can be closed meanwhile. */
+    private @Nullable DataMap mapOf(GuestDisk disk) throws IOException {
+      var store = (ServedImages) storeOf(disk);
+      var data = Workers.begin(() -> store.dataOf(disk.getPath(), disk.getSizeBytes()));
+      var _ = data.whenComplete((_, _) -> news.release());
+      await(data::isDone);
+      return Workers.await(data).map(DataMap::new).orElse(null);
+    }
+
+    private void sendIdle(GuestDisk disk, long base) throws IOException {
+      long sizeBytes = disk.getSizeBytes();
+      try (Original original =
+          idle.open(disk, requireNonNullElse(mapOf(disk), DataMap.whole(sizeBytes)))) {
+        while (position < base + sizeBytes) {
+          send(original, base, original.status(position - base, sizeBytes));
+        }
       }
     }
 
@@ -349,7 +418,7 @@ final class DiskSender implements Outflow {
                 round,
                 () -> {
                   rest(MOVE_ROUND_EVERY);
-                  meter.looked(bitmaps.dirtyBytes());
+                  meter.looked(bitmaps.estimateDirtyBytes());
                   awaitGuestsRequests(server.qmp());
                 });
       }
@@ -371,11 +440,15 @@ final class DiskSender implements Outflow {
           at = base + extent.end();
         }
         disk.read(
-            checks ? differing(disk, base, step) : step,
+            checks
+                ? Differences.narrow(
+                    differing(disk, base, step), parts -> differing(disk, base, parts))
+                : step,
             (offset, piece) -> {
               index.add(offset, piece);
               put(base + offset, piece);
             });
+        putZeros();
         long dataBytes = step.stream().mapToLong(Extent::length).sum();
         meter.passed(dataBytes);
         advance(base, at, dataBytes);
@@ -403,9 +476,25 @@ final class DiskSender implements Outflow {
       int length = piece.remaining();
       pace(length);
       boolean isZero = piece.equals(ZEROS.slice(0, length));
-      stream.put(
-          isZero ? DiskRecord.ZEROS : DiskRecord.DATA, number(at), isZero ? number(length) : piece);
-      meter.sent(isZero ? 0 : length);
+      if (isZero && zeros != null && zeros.end() == at) {
+        zeros = new Extent(zeros.offset(), zeros.length() + length);
+        return;
+      }
+      putZeros();
+      if (isZero) {
+        zeros = new Extent(at, length);
+      } else {
+        stream.put(DiskRecord.DATA, number(at), piece);
+        meter.sent(length);
+      }
+    }
+
+    /** The destination asks its storage about each such record, so adjacent zeros share one. */
+    private void putZeros() throws IOException {
+      if (zeros != null) {
+        stream.put(DiskRecord.ZEROS, number(zeros.offset()), number(zeros.length()));
+        zeros = null;
+      }
     }
 
     private List<Extent> differing(Original disk, long base, List<Extent> step) throws IOException {
@@ -449,7 +538,7 @@ final class DiskSender implements Outflow {
               || meter.unflushedBytes() > MOST_UNFLUSHED_BYTES / 4
               || sinceCheckpoint.elapsed().compareTo(SEED_ROUND_EVERY) > 0)) {
         if (!isOver) {
-          var _ = look();
+          var _ = look(false);
         }
         bitmaps.add(here);
         announced = here;

@@ -44,7 +44,7 @@ record Drive(
    *
    * @param bypassesCache whether QEMU writes it with {@code O_DIRECT}
    */
-  record FileNode(String name, long dataBytes, boolean bypassesCache) {}
+  record FileNode(String name, long dataBytes, boolean bypassesCache, boolean ignoresFlushes) {}
 
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
@@ -82,7 +82,8 @@ record Drive(
                 .setStore(store)
                 .setPath(path)
                 .setObstacle(obstacle(qmp, device, image, format));
-        if (images.survey(disk.getPath()).orElse(null) instanceof ImageStore.Survey found) {
+        if (images instanceof ServedImages served) {
+          ServedImages.Survey found = served.survey(path, ServedImages.User.ITS_GUEST);
           disk.setDataBytes(Math.min(sizeBytes, inSteps(Math.min(sizeBytes, found.dataBytes()))));
           if (!found.obstacle().isEmpty()) {
             disk.setObstacle(found.obstacle());
@@ -110,7 +111,8 @@ record Drive(
                 new FileNode(
                     file,
                     inSteps(leaf.at("/image/actual-size").asLong()),
-                    leaf.at("/cache/direct").asBoolean()),
+                    leaf.at("/cache/direct").asBoolean(),
+                    leaf.at("/cache/no-flush").asBoolean()),
                 flattening));
       }
     }
@@ -240,7 +242,7 @@ record Drive(
     return inSteps(bytes);
   }
 
-  private static long inSteps(long bytes) {
+  static long inSteps(long bytes) {
     long step = Math.max(1, Long.highestOneBit(bytes) / STEPS);
     return Math.ceilDiv(bytes, step) * step;
   }

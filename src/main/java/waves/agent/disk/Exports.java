@@ -11,6 +11,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
   private static final String MARK = "waves-disk-server";
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int FIRST_PASS_CONNECTIONS = 16;
 
   /** An earlier QEMU opens an image again to serve it after a final copy, which takes longer. */
   private static final int READS_INACTIVE_FROM = 10;
@@ -93,18 +95,29 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    * A disk that is being served.
    *
    * @param marks tells which blocks to send, and may be the same connection
-   * @param overlay set if to read {@code data} might fill its image
+   * @param overlay set if to read the disk itself might fill its image
+   * @param map set if it tells the blocks in place of {@code marks}
    */
-  record Served(Nbd data, Nbd marks, @Nullable OverlayReader overlay) implements Original {
+  record Served(
+      List<Nbd> readers, Nbd marks, @Nullable OverlayReader overlay, @Nullable DataMap map)
+      implements Original {
+    Served(Nbd data, Nbd marks, @Nullable OverlayReader overlay) {
+      this(List.of(data), marks, overlay, null);
+    }
+
+    Nbd data() {
+      return readers.getFirst();
+    }
+
     @Override
     public Nbd.Status status(long from, long to) throws IOException {
-      return marks.status(from, to);
+      return map == null ? marks.status(from, to) : map.status(from, to);
     }
 
     @Override
     public void read(List<Nbd.Extent> extents, Nbd.Reader reader) throws IOException {
       if (overlay == null) {
-        data.read(extents, reader);
+        Nbd.read(readers, extents, reader);
       } else {
         overlay.read(extents, reader);
       }
@@ -112,7 +125,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
 
     @Override
     public void close() {
-      data.disconnect();
+      readers.forEach(Nbd::disconnect);
       marks.disconnect();
       if (overlay != null) {
         overlay.close();
@@ -146,6 +159,34 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
       return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks, null);
     } catch (IOException e) {
       marks.close();
+      throw e;
+    }
+  }
+
+  /** Finds the data of a disk in its storage. It is null if only QEMU can tell. */
+  interface Mapper {
+    @Nullable DataMap map() throws IOException;
+  }
+
+  /**
+   * As {@link #serve}, for the first pass over a disk that is no file. Such storage is fast only
+   * with many reads under way, and each connection may have only two. QEMU maps an RBD image under
+   * its global lock, so the storage itself is asked for that, once the guest's cache is flushed.
+   */
+  Served serveWhole(int index, Drive drive, Mapper mapper) throws IOException {
+    List<Nbd> readers = new ArrayList<>();
+    try {
+      readers.add(connect(PREFIX + index, drive.node(), drive, Checkpoint.ALL));
+      while (readers.size() < FIRST_PASS_CONNECTIONS) {
+        readers.add(new Nbd(socket, PREFIX + index, Nbd.ALLOCATION, drive.disk().getPath()));
+      }
+      boolean isMappable = drive.disk().getFormat().equals("raw") && !drive.file().ignoresFlushes();
+      if (isMappable) {
+        readers.getFirst().flush();
+      }
+      return new Served(readers, readers.getFirst(), null, isMappable ? mapper.map() : null);
+    } catch (IOException e) {
+      readers.forEach(Nbd::close);
       throw e;
     }
   }

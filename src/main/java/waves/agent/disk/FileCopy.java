@@ -66,8 +66,8 @@ final class FileCopy implements CopyWriter {
   }
 
   @Override
-  public synchronized void read(Extent range, Nbd.Reader reader) throws IOException {
-    watch(working, () -> file.read(List.of(range), reader));
+  public synchronized void read(List<Extent> extents, Nbd.Reader reader) throws IOException {
+    watch(working, () -> file.read(extents, reader));
   }
 
   @Override

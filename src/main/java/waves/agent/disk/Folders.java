@@ -92,14 +92,18 @@ public record Folders(
   public Optional<String> imageOf(Disk disk) {
     return disk.hasPath()
         ? storeOf(disk.name()).map(_ -> disk.name())
-        : pools.values().stream().flatMap(pool -> pool.imageOf(disk).stream()).findFirst();
+        : Stream.concat(
+                pools.values().stream().map(pool -> pool.imageOf(disk)),
+                devices.values().stream().map(own -> own.imageOf(disk)))
+            .flatMap(Optional::stream)
+            .findFirst();
   }
 
   /** How references read a disk that is in one of the pools. */
   public Optional<References.Disk> inPool(Disk disk) {
     for (RbdImages pool : pools.values()) {
       if (pool.imageOf(disk).orElse(null) instanceof String image) {
-        return Optional.of(() -> pool.read(pool.nameOf(image)));
+        return Optional.of(() -> pool.read(image));
       }
     }
     return Optional.empty();

@@ -38,6 +38,7 @@ import waves.site.Json;
  */
 final class ImageServer implements CopyWriter {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int GATHERED_BYTES = 1 << 20;
 
   /** For all but flushes. */
   private final Nbd writer;
@@ -49,6 +50,11 @@ final class ImageServer implements CopyWriter {
   final List<Nbd> connections = new ArrayList<>();
 
   private final Process process;
+
+  /** Adjacent pieces that will be written as one. It is empty unless {@link #gatheringWrites}. */
+  private ByteBuffer gathered = ByteBuffer.allocate(0);
+
+  private long gatheredFrom;
 
   /** {@code image} is the arguments that tell {@code qemu-nbd} what to open. */
   ImageServer(List<String> image, String label) throws IOException {
@@ -92,7 +98,14 @@ final class ImageServer implements CopyWriter {
         connections.add(new Nbd(socket, "", Nbd.ALLOCATION, label));
       }
       flusher = connections.getLast();
+      connections.forEach(Nbd::readFarAhead);
     }
+  }
+
+  /** For storage that takes about as long for a small write as for a large one. */
+  ImageServer gatheringWrites() {
+    gathered = ByteBuffer.allocate(GATHERED_BYTES);
+    return this;
   }
 
   /**
@@ -204,12 +217,29 @@ final class ImageServer implements CopyWriter {
 
   @Override
   public void write(long offset, ByteBuffer piece) throws IOException {
-    writer.write(offset, piece);
+    if (offset != gatheredFrom + gathered.position() || piece.remaining() > gathered.remaining()) {
+      writeGathered();
+      gatheredFrom = offset;
+    }
+    if (piece.remaining() > gathered.remaining()) {
+      writer.write(offset, piece);
+    } else {
+      gathered.put(piece);
+    }
+  }
+
+  private void writeGathered() throws IOException {
+    if (gathered.position() > 0) {
+      ByteBuffer whole = gathered.slice(0, gathered.position());
+      gathered.clear();
+      writer.write(gatheredFrom, whole);
+    }
   }
 
   /** Zeros cost a qcow2 image tables, so they are written only over data. */
   @Override
   public void zero(Extent range, Workers.Task beforeWrite) throws IOException {
+    writeGathered();
     for (long at = range.offset(); at < range.end(); ) {
       Nbd.Status stretch = writer.status(at, range.end());
       for (Extent data : stretch.marked()) {
@@ -226,12 +256,14 @@ final class ImageServer implements CopyWriter {
   }
 
   @Override
-  public void read(Extent range, Nbd.Reader reader) throws IOException {
-    writer.read(List.of(range), reader);
+  public void read(List<Extent> extents, Nbd.Reader reader) throws IOException {
+    writeGathered();
+    writer.read(extents, reader);
   }
 
   @Override
   public void awaitWrites() throws IOException {
+    writeGathered();
     writer.awaitWrites();
   }
 
@@ -266,6 +298,7 @@ final class ImageServer implements CopyWriter {
 
   @Override
   public void finish() throws IOException {
+    writeGathered();
     writer.flush();
     flusher.disconnect();
     writer.disconnect();

@@ -32,14 +32,6 @@ interface ImageStore {
     }
   }
 
-  /**
-   * What only the storage knows of an image that a guest has open.
-   *
-   * @param dataBytes at most this much of it holds data
-   * @param obstacle why it cannot be copied, or empty
-   */
-  record Survey(long dataBytes, String obstacle) {}
-
   /** How much the times in a {@link Status} tell of writes that the agent has not watched. */
   enum Times {
     /** Every write changes them, and they are quick to read. */
@@ -80,11 +72,6 @@ interface ImageStore {
   /** The name under which a guest could have the image open. */
   default String realName(String image) throws IOException {
     return image;
-  }
-
-  /** Empty if QEMU's description tells all. It does not wait for the storage, so it may be old. */
-  default Optional<Survey> survey(String image) throws IOException {
-    return Optional.empty();
   }
 
   /** Empty only if there is surely no such image. */

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.agent.disk.ServedImages.User;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.storage.RealPath;
 import waves.control.proto.DiskCopy;
@@ -31,20 +32,25 @@ import waves.control.proto.Transfer;
  * themselves, but ride with a disk of their store, and a change of CD costs no seed.
  *
  * @param stamps of each file when it was looked at, by its path
+ * @param idleStamps the same for its {@link IdleDisks}
  */
-record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
+record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, String> idleStamps) {
   /** The name of the empty disk that the read-only files ride with if the guest has no other. */
   static final String STAND_IN = "read-only files";
 
   /**
-   * One disk of a listing. It is a flattened disk if it has only a drive, and the stand-in if it
-   * has neither a drive nor a file.
+   * One disk of a listing. It is a flattened disk if it has only a drive, and the stand-in or one
+   * of the {@link IdleDisks} if it has neither a drive nor a file.
    *
    * @param drive set if a QEMU writes it, and so can track those writes
    * @param file set if it is copied byte for byte
    */
   record Part(
       GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file, List<Belonging> readOnly) {
+    boolean isIdle() {
+      return drive == null && !disk.getAsFile();
+    }
+
     /** How many of a stream's positions it takes up. */
     long spanBytes() {
       return file == null ? disk.getSizeBytes() : FileCopy.SPAN_BYTES;
@@ -54,15 +60,22 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
     OfferedDisk offer(Folders folders, FileDigests digests) throws IOException {
       ImageStore images = folders.images(disk.getStore(), disk.getPath());
       OfferedDisk.Builder offer = OfferedDisk.newBuilder().setDisk(disk);
+      // Another writer would change the image unseen, so the storage is asked afresh.
+      if (images instanceof ServedImages served
+          && served.obstacleNow(disk.getPath(), isIdle() ? User.NOBODY : User.ITS_GUEST)
+              instanceof String obstacle
+          && !obstacle.isEmpty()) {
+        throw cannotCopy(disk.getName(), obstacle);
+      }
       images.describe(offer);
       if (disk.getAsFile()) {
         offer.getDiskBuilder().setFormat(FileCopy.FORMAT).setSizeBytes(spanBytes());
       }
       if (file != null) {
         offer.setFile(file.offer()).setPathInFolder(nameInFolder(file, folders));
-      } else if (drive != null) {
+      } else if (!disk.getAsFile()) {
         offer.setPathInFolder(images.nameOf(Path.of(disk.getPath()).normalize().toString()));
-        Optional.ofNullable(drive.qcow2()).ifPresent(offer::setQcow2);
+        Optional.ofNullable(drive).map(Drive::qcow2).ifPresent(offer::setQcow2);
       }
       for (Belonging each : readOnly) {
         Path path = RealPath.parse(each.path());
@@ -92,6 +105,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
    */
   static Manifest of(
       List<Drive> drives,
+      List<GuestDisk> idle,
       Finder finder,
       boolean keepsChains,
       boolean renamable,
@@ -113,6 +127,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
       Drive copied = file == null ? drive : drive.asFile(file.obstacle());
       parts.add(new Part(copied.disk(), copied, file, List.of()));
     }
+    idle.forEach(disk -> parts.add(new Part(disk, null, null, List.of())));
     for (Belonging file : files) {
       if (own.containsKey(file.path())) {
         GuestDisk disk =
@@ -146,7 +161,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
               renamable && (disk.getAsFile() || folders.storeOf(disk.getPath()).isPresent()));
       loaded.add(new Part(disk.build(), part.drive, part.file, its));
     }
-    return new Manifest(loaded, Map.of());
+    return new Manifest(loaded, Map.of(), Map.of());
   }
 
   private static GuestDisk.Builder fileDisk(String name, String store) {
@@ -176,15 +191,27 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
         if (qmp != null) {
           Bitmaps.removeFromSnapshotted(qmp);
         }
-        throw new IOException(
-            "its disk %s cannot be copied: %s".formatted(copy.getName(), obstacle));
+        throw cannotCopy(copy.getName(), obstacle);
       }
       if (!part.disk.getStore().equals(copy.getFromStore())) {
         throw new IOException("its disk %s is now on other storage".formatted(copy.getName()));
       }
       chosen.add(part);
     }
-    return new Manifest(chosen, stampsOf(chosen));
+    return new Manifest(chosen, stampsOf(chosen), Map.of());
+  }
+
+  static IOException cannotCopy(String disk, String obstacle) {
+    return new IOException("its disk %s cannot be copied: %s".formatted(disk, obstacle));
+  }
+
+  List<String> idleImages() {
+    return parts.stream().filter(Part::isIdle).map(part -> part.disk.getPath()).toList();
+  }
+
+  /** See {@link IdleDisks#stampsOf}. */
+  Manifest withIdleStamps(IdleDisks idle, boolean fresh) throws IOException {
+    return new Manifest(parts, stamps, idle.stampsOf(idleImages(), fresh));
   }
 
   private static Map<String, FileStamp> stampsOf(List<Part> parts) throws IOException {
@@ -201,7 +228,13 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
   }
 
   /** Throws if a file has been replaced, or has been written where no QEMU tracks that. */
-  void requireUnchanged() throws IOException {
+  void requireUnchanged(IdleDisks idle, boolean fresh) throws IOException {
+    for (String image :
+        Maps.difference(idleStamps, idle.stampsOf(idleImages(), fresh))
+            .entriesDiffering()
+            .keySet()) {
+      throw new IOException("its disk %s was written during its copy".formatted(image));
+    }
     for (String path : Maps.difference(stamps, stampsOf(parts)).entriesDiffering().keySet()) {
       throw new IOException("its file %s was changed during its copy".formatted(path));
     }
@@ -216,6 +249,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
                 .filter(part -> names.contains(part.disk.getName()))
                 .filter(part -> part.disk.getObstacle().isEmpty())
                 .toList(),
+            Map.of(),
             Map.of());
     List<String> paths = chosen.files().stream().map(Belonging::path).toList();
     return chosen.parts.size() == names.size()
@@ -248,19 +282,19 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps) {
    * is 0 if there are none. See {@link Checkpoint#files}.
    */
   long fingerprint() {
-    return ownFiles().isEmpty()
+    return ownFiles().isEmpty() && idleStamps.isEmpty()
         ? 0
         : hash(
             parts.stream()
                 .map(part ->
                     part.file == null
-                        ? part.spanBytes()
+                        ? part.isIdle() ? List.of(part.spanBytes(), idleStamps) : part.spanBytes()
                         : List.of(part.file.path(), part.file.backing(), stampOf(part.file))));
   }
 
   /** As {@link #fingerprint}, but of the read-only files too. */
   long fingerprintOfAll() {
-    return stamps.isEmpty()
+    return stamps.isEmpty() && idleStamps.isEmpty()
         ? 0
         : hash(
             Stream.concat(Stream.of(fingerprint()), readOnlyFiles().stream().map(this::stampOf)));

@@ -3,6 +3,7 @@ package waves.agent.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.BufferedInputStream;
@@ -24,9 +25,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.net.SecureSocket;
 
@@ -37,7 +41,7 @@ import waves.net.SecureSocket;
  * this never asks for more than the socket's buffer holds, and a frozen agent stalls nothing.
  */
 final class Nbd implements Closeable {
-  /** The most that one request reads or writes. */
+  /** The most that one request reads, and that one record of a stream carries. */
   static final int PIECE_BYTES = 64 << 10;
 
   static final String ALLOCATION = "base:allocation";
@@ -46,7 +50,7 @@ final class Nbd implements Closeable {
   static final String OWN_BLOCKS = "qemu:allocation-depth";
 
   private static final int MOST_ASKED_BYTES = 2 * PIECE_BYTES;
-  private static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = 4096;
   private static final int MOST_READS = 12;
   private static final int MOST_WRITES = 64;
 
@@ -108,7 +112,7 @@ final class Nbd implements Closeable {
   }
 
   private final SocketChannel socket;
-  private final int mostAskedBytes;
+  private int mostAskedBytes;
   private final String label;
   private final boolean ofAllocation;
   private final DataInputStream in;
@@ -218,28 +222,84 @@ final class Nbd implements Closeable {
     return new Status(marked, at);
   }
 
-  /** Reads extents in pieces, which may be answered out of order. */
+  /**
+   * Lets more reads be under way than the socket's buffer holds. That is for a server that runs no
+   * guest, and so stalls nothing if it cannot send a reply.
+   */
+  void readFarAhead() {
+    mostAskedBytes = MOST_READS * PIECE_BYTES;
+  }
+
+  /** Reads extents in pieces, and gives them to the reader in order. */
   void read(List<Extent> extents, Reader reader) throws IOException {
-    awaitWrites(0);
-    Map<Long, ByteBuffer> asked = new HashMap<>();
-    int askedBytes = 0;
-    int pieceBytes = Math.min(PIECE_BYTES, mostAskedBytes);
+    read(List.of(this), extents, reader);
+  }
+
+  /** The same through several connections to one export, which keeps more reads under way. */
+  static void read(List<Nbd> connections, List<Extent> extents, Reader reader) throws IOException {
+    List<Reads> all = new ArrayList<>();
+    for (Nbd connection : connections) {
+      connection.awaitWrites(0);
+      all.add(connection.new Reads());
+    }
+    Deque<Reads> turns = new ArrayDeque<>();
+    Iterator<Reads> inTurn = Iterators.cycle(all);
+    int pieceBytes = Math.min(PIECE_BYTES, connections.getFirst().mostAskedBytes);
     for (Extent extent : extents) {
       for (long offset = extent.offset; offset < extent.end(); offset += pieceBytes) {
         int length = (int) Math.min(pieceBytes, extent.end() - offset);
-        while (askedBytes + length > mostAskedBytes || asked.size() == MOST_READS) {
-          askedBytes -= awaitRead(asked, reader);
+        Reads next = inTurn.next();
+        while (!next.hasRoomFor(length)) {
+          turns.remove().passOldestTo(reader);
         }
-        byte[] bytes = spare.isEmpty() ? new byte[PIECE_BYTES] : spare.pop();
-        // A hole's chunk brings no bytes.
-        Arrays.fill(bytes, 0, length, (byte) 0);
-        asked.put(offset, ByteBuffer.wrap(bytes, 0, length));
-        askedBytes += length;
-        ask(READ | ONE_CHUNK, offset, length);
+        next.begin(offset, length);
+        turns.add(next);
       }
     }
-    while (!asked.isEmpty()) {
-      askedBytes -= awaitRead(asked, reader);
+    while (!turns.isEmpty()) {
+      turns.remove().passOldestTo(reader);
+    }
+  }
+
+  /** One call's reads that are under way on this connection. The server answers in any order. */
+  private final class Reads {
+    private final SequencedMap<Long, ByteBuffer> asked = new LinkedHashMap<>();
+    private final Set<Long> answered = new HashSet<>();
+    private int askedBytes;
+
+    boolean hasRoomFor(int length) {
+      return askedBytes + length <= mostAskedBytes && asked.size() < MOST_READS;
+    }
+
+    void begin(long offset, int length) throws IOException {
+      byte[] bytes = spare.isEmpty() ? new byte[PIECE_BYTES] : spare.pop();
+      // A hole's chunk brings no bytes.
+      Arrays.fill(bytes, 0, length, (byte) 0);
+      asked.put(offset, ByteBuffer.wrap(bytes, 0, length));
+      askedBytes += length;
+      ask(READ | ONE_CHUNK, offset, length);
+      out.flush();
+      askedAtNanos = null;
+    }
+
+    void passOldestTo(Reader reader) throws IOException {
+      long offset = asked.firstEntry().getKey();
+      while (!answered.remove(offset)) {
+        answered.add(awaitReply(this::fill));
+      }
+      ByteBuffer piece = requireNonNull(asked.remove(offset));
+      askedBytes -= piece.remaining();
+      reader.take(offset, piece);
+      spare.push(piece.array());
+    }
+
+    private int fill(long cookie, int type, int length) throws IOException {
+      if (type != CHUNK_DATA) {
+        return 0;
+      }
+      byte[] piece = requireNonNull(asked.get(cookie)).array();
+      in.readFully(piece, (int) (in.readLong() - cookie), length - Long.BYTES);
+      return length;
     }
   }
 
@@ -251,27 +311,13 @@ final class Nbd implements Closeable {
         (at, piece) -> range.position((int) (at - offset)).put(piece));
   }
 
-  private int awaitRead(Map<Long, ByteBuffer> asked, Reader reader) throws IOException {
-    long offset =
-        awaitReply((cookie, type, length) -> {
-          if (type != CHUNK_DATA) {
-            return 0;
-          }
-          byte[] piece = requireNonNull(asked.get(cookie)).array();
-          in.readFully(piece, (int) (in.readLong() - cookie), length - Long.BYTES);
-          return length;
-        });
-    ByteBuffer piece = requireNonNull(asked.remove(offset));
-    int length = piece.remaining();
-    reader.take(offset, piece);
-    spare.push(piece.array());
-    return length;
-  }
-
   /** It does not wait for the answer, so a later call may throw its error. */
   void write(long offset, ByteBuffer piece) throws IOException {
     ask(WRITE, offset, piece.remaining());
-    out.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+    // Java copies each write to native memory of that size, which it then keeps.
+    for (int at = piece.position(); at < piece.limit(); at += PIECE_BYTES) {
+      out.write(piece.array(), piece.arrayOffset() + at, Math.min(PIECE_BYTES, piece.limit() - at));
+    }
     wrote();
   }
 

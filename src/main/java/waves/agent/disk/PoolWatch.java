@@ -4,11 +4,13 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import waves.agent.ceph.RbdPool;
-import waves.agent.disk.ImageStore.Survey;
+import waves.agent.disk.ServedImages.Survey;
+import waves.agent.disk.ServedImages.User;
 
 /**
  * What listings say of an RBD pool. Each question to Ceph starts a program, and may wait for a
@@ -28,6 +30,11 @@ final class PoolWatch {
    */
   private static final Duration PATIENCE = Duration.ofMillis(300);
 
+  /**
+   * A client notes a write in the header only if the last note is a minute old by its own clock.
+   */
+  private static final Duration UNNOTED_WRITES = Duration.ofMinutes(2);
+
   private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
   /**
@@ -35,11 +42,13 @@ final class PoolWatch {
    */
   final Multiset<String> readers = ConcurrentHashMultiset.create();
 
+  private record Use(String image, User user) {}
+
   private final RbdPool pool;
   private final Remembered<String, RbdPool.Space> space;
   private final Remembered<String, Map<String, String>> trash;
   private final Remembered<String, Long> dataBytes;
-  private final Remembered<String, String> obstacles;
+  private final Remembered<Use, String> obstacles;
   private final Remembered<String, Optional<RbdPool.Info>> headers;
   private final Remembered<String, List<String>> watchers;
 
@@ -77,37 +86,48 @@ final class PoolWatch {
     return Workers.await(watchers.get(image, RECENT));
   }
 
-  /** Of an image that one guest of this host has open. An obstacle is soon looked at again. */
-  Survey survey(String image) {
+  /** An obstacle is soon looked at again. */
+  Survey survey(String image, User user) {
+    var use = new Use(image, user);
     var bytes = dataBytes.get(image, SURVEY_KEPT);
-    String obstacle = obstacles.getOr(image, SURVEY_KEPT, PATIENCE, "");
+    String obstacle = obstacles.getOr(use, SURVEY_KEPT, PATIENCE, "");
     if (!obstacle.isEmpty() || bytes.isCompletedExceptionally()) {
-      var _ = obstacles.get(image, RECENT);
+      var _ = obstacles.get(use, RECENT);
       var _ = dataBytes.get(image, bytes.isCompletedExceptionally() ? RECENT : SURVEY_KEPT);
     }
     return new Survey(dataBytes.getOr(image, SURVEY_KEPT, PATIENCE, Long.MAX_VALUE), obstacle);
   }
 
-  String obstacleNow(String image) throws IOException {
-    return obstacles.renew(image);
+  String obstacleNow(String image, User user) throws IOException {
+    return obstacles.renew(new Use(image, user));
   }
 
-  private String obstacle(String image) throws IOException {
+  private String obstacle(Use use) throws IOException {
+    String image = use.image;
     if (image.matches("volume-" + UUID)) {
       return "it is a Cinder volume, whose address Cinder keeps. Move it with `openstack volume"
           + " migrate`";
     } else if (image.matches(UUID + "_disk.*")) {
       return "it is a Nova instance's RBD disk, and those move only between hosts that share their"
           + " pool";
-    } else if (pool.info(image).filter(header -> header.snapshots() > 0).isPresent()) {
+    }
+    Optional<RbdPool.Info> found = pool.info(image);
+    if (found.filter(header -> header.snapshots() > 0).isPresent()) {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
+    } else if (use.user == User.NOBODY && found.filter(PoolWatch::mayMissWrites).isPresent()) {
+      return "it has no object map, so a write could go unnoticed until 2 minutes after its last"
+                 + " one. It can move after that";
     }
     int own = readers.count(image);
     List<String> clients = pool.watchers(image);
-    return clients.size() > 1 + Math.max(own, readers.count(image))
+    return clients.size() > (use.user == User.NOBODY ? 0 : 1) + Math.max(own, readers.count(image))
         ? "another client has it open too, and may write it. `rbd status` lists "
             + String.join(" and ", clients)
         : "";
+  }
+
+  private static boolean mayMissWrites(RbdPool.Info header) {
+    return !header.hasObjectMap() && header.modified().plus(UNNOTED_WRITES).isAfter(Instant.now());
   }
 
   void imagesChanged() {

@@ -98,6 +98,13 @@ public final class QemuDiskMoves implements DiskMoves {
       return List.of();
     }
 
+    /**
+     * Those of them that it would read just as they are, and that it shares with no other guest.
+     */
+    default Set<Disk> plainDisks(String vm) throws IOException {
+      return Set.of();
+    }
+
     /** The images that any guest would open at its next boot. */
     default List<Disk> definedDisks() throws IOException {
       return List.of();
@@ -170,6 +177,7 @@ public final class QemuDiskMoves implements DiskMoves {
       CacheBuilder.newBuilder().expireAfterWrite(BACKLOG_KEPT).<Rest, Backlog>build().asMap();
   private final Deletions deletions;
   private final Placement placement;
+  private final IdleDisks idleDisks;
   private final Chains chains = new Chains();
   private final FileDigests digests = new FileDigests();
   private final Set<String> lookedAt = ConcurrentHashMap.newKeySet();
@@ -181,6 +189,7 @@ public final class QemuDiskMoves implements DiskMoves {
     this.qemus = qemus;
     shelf = new Shelf(folders);
     placement = new Placement(folders);
+    idleDisks = new IdleDisks(folders);
     deletions = new Deletions(folders, qemus);
   }
 
@@ -233,38 +242,7 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
-    if (folders.stores().isEmpty()) {
-      return List.of();
-    }
-    List<GuestDisk> disks = new ArrayList<>(manifest(vm).disks());
-    if (!(folders.pools().isEmpty() && folders.devices().isEmpty()) && qemus.isShutOff(vm)) {
-      disks.addAll(unreadableWhileShutOff(vm));
-    }
-    return disks;
-  }
-
-  /**
-   * Only QEMU reads these for the agent. They are listed so that their guest does not leave them.
-   */
-  private List<GuestDisk> unreadableWhileShutOff(String vm) throws IOException {
-    List<GuestDisk> disks = new ArrayList<>();
-    for (Disk disk : qemus.storedDisks(vm)) {
-      if (!disk.readOnly()
-          && folders.imageOf(disk).orElse(null) instanceof String image
-          && folders.storeOf(image).orElse(null) instanceof String store
-          && !(folders.images(store, image) instanceof FileImages)) {
-        disks.add(
-            GuestDisk.newBuilder()
-                .setName(image)
-                .setPath(image)
-                .setStore(store)
-                .setObstacle(
-                    "a disk on a block device or in Ceph moves only while its guest runs. Start the"
-                        + " guest, which may then be paused")
-                .build());
-      }
-    }
-    return disks;
+    return folders.stores().isEmpty() ? List.of() : manifest(vm).disks();
   }
 
   /** The files that could go with a guest byte for byte. */
@@ -286,11 +264,18 @@ public final class QemuDiskMoves implements DiskMoves {
         Workers.begin(() ->
             Manifest.of(
                 drives,
+                idleDisksOf(vm),
                 unflattenable -> qemus.belongings(vm, unflattenable),
                 keepsChains,
                 qemus.mayRename(vm),
                 folders,
                 digests)));
+  }
+
+  private List<GuestDisk> idleDisksOf(String vm) throws IOException {
+    return !(folders.pools().isEmpty() && folders.devices().isEmpty()) && qemus.isShutOff(vm)
+        ? idleDisks.among(qemus.storedDisks(vm), qemus.plainDisks(vm))
+        : List.of();
   }
 
   /** What a transfer copies. {@code qmp} is null for a guest that is shut off. */
@@ -418,7 +403,8 @@ public final class QemuDiskMoves implements DiskMoves {
       qemus.images(vm).requireStorageAnswers(qmp);
       release(vm, qmp); // An earlier agent may have died in mid-stream.
     }
-    Manifest manifest = manifest(transfer, qmp);
+    Manifest manifest = manifest(transfer, qmp).withIdleStamps(idleDisks, true);
+    requireNoOtherWriter(vm, manifest.idleImages());
     List<OfferedDisk> offered = new ArrayList<>();
     for (Manifest.Part part : manifest.parts()) {
       String store = part.disk().getStore();
@@ -445,10 +431,26 @@ public final class QemuDiskMoves implements DiskMoves {
         offered,
         qmp == null || manifest.drives().isEmpty()
             ? null
-            : new DiskSender.Qemu(qmp, qemus.diskSocket(vm), () -> release(vm, qmp)),
+            : new DiskSender.Qemu(
+                qmp, qemus.diskSocket(vm), qemus.images(vm).mayStall(), () -> release(vm, qmp)),
+        folders,
+        idleDisks,
         indexer,
         pulse,
         () -> noteLastWrites(transfer, attempt));
+  }
+
+  /** Two guests that take turns on one disk would stop seeing each other's writes. */
+  private void requireNoOtherWriter(String vm, List<String> images) throws IOException {
+    for (String image : images) {
+      if (new OtherGuests(qemus.disksOfOthers(vm)).writing(image, folders).orElse(null)
+          instanceof String other) {
+        throw Manifest.cannotCopy(
+            image,
+            "%s writes it too. Take it from one of the two with `virsh detach-disk --config`"
+                .formatted(other));
+      }
+    }
   }
 
   /** If this fails, the images are only kept more carefully, so the move goes on. */
@@ -515,7 +517,7 @@ public final class QemuDiskMoves implements DiskMoves {
    */
   private Backlog measureBacklog(Transfer transfer) throws IOException {
     QemuCommands qmp = monitorUnlessShutOff(transfer.getVm());
-    Manifest manifest = manifest(transfer, qmp);
+    Manifest manifest = manifest(transfer, qmp).withIdleStamps(idleDisks, false);
     Backlog tracked =
         qmp == null || manifest.drives().isEmpty() ? null : tracked(transfer, manifest, qmp);
     if (tracked != null && (manifest.stamps().isEmpty() || tracked.stage() == Stage.UNSTARTED)) {
@@ -868,7 +870,8 @@ public final class QemuDiskMoves implements DiskMoves {
           }
           endSending(transfer);
           chains.forget(transfer);
-          if (qemus.monitor(vm).orElse(null) instanceof QemuCommands qmp
+          if (qemus.monitor(vm).map(qemus.images(vm)::probing).orElse(null)
+                  instanceof QemuCommands qmp
               && !senders.containsKey(vm)) {
             release(vm, qmp);
             Bitmaps.removeAllOf(qmp, transfer.getId());
@@ -924,7 +927,12 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   private QemuCommands monitor(String vm) throws IOException {
-    return qemus.monitor(vm).orElseThrow(() -> new IOException(vm + " does not run at its source"));
+    return qemus
+        .images(vm)
+        .probing(
+            qemus
+                .monitor(vm)
+                .orElseThrow(() -> new IOException(vm + " does not run at its source")));
   }
 
   private void runLocked(String vm, Workers.Task task) throws IOException {

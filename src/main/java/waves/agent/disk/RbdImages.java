@@ -3,6 +3,7 @@ package waves.agent.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.RangeSet;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import org.slf4j.LoggerFactory;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
-import waves.agent.hypervisor.References;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
 import waves.control.proto.DiskFolder;
@@ -32,7 +32,7 @@ import waves.control.proto.OfferedDisk;
  * after that. Unlike a file, a copy has only one name at a time. So a note says which name it was
  * published under, and its hidden name leads there for as long as that note stands.
  */
-final class RbdImages implements ImageStore {
+final class RbdImages implements ServedImages {
   private static final Logger LOG = LoggerFactory.getLogger(RbdImages.class);
   private static final String IN_TRASH = "@trash-";
   private static final String NOTE = ".rbd";
@@ -188,8 +188,32 @@ final class RbdImages implements ImageStore {
   }
 
   @Override
-  public Optional<Survey> survey(String image) throws IOException {
-    return Optional.of(watch.survey(nameOf(image)));
+  public Survey survey(String image, User user) throws IOException {
+    return watch.survey(nameOf(image), user);
+  }
+
+  @Override
+  public String obstacleNow(String image, User user) throws IOException {
+    return watch.obstacleNow(nameOf(image), user);
+  }
+
+  @Override
+  public Optional<RangeSet<Long>> dataOf(String image, long sizeBytes) throws IOException {
+    return status(image).lengthBytes() == sizeBytes
+        ? Optional.of(pool.data(nameOf(image)))
+        : Optional.empty();
+  }
+
+  @Override
+  public String writeStamp(String image) throws IOException {
+    RbdPool.Info header =
+        pool.info(nameOf(image)).orElseThrow(() -> new NoSuchFileException(image));
+    return "%s %d %s %s"
+        .formatted(
+            header.id(),
+            header.sizeBytes(),
+            header.modified(),
+            header.hasObjectMap() ? pool.objectMapStamp(header) : "");
   }
 
   @Override
@@ -209,17 +233,9 @@ final class RbdImages implements ImageStore {
     return () -> usableBytes(watch.recentSpace()) >= 0;
   }
 
-  /**
-   * Another writer would change the image unseen by the bitmaps, so this asks the cluster afresh.
-   */
   @Override
   public void describe(OfferedDisk.Builder disk) throws IOException {
     String name = nameOf(disk.getDisk().getPath());
-    String obstacle = watch.obstacleNow(name);
-    if (!obstacle.isEmpty()) {
-      throw new IOException(
-          "its disk %s cannot be copied: %s".formatted(disk.getDisk().getName(), obstacle));
-    }
     String parent = pool.info(name).map(RbdPool.Info::parent).orElse("");
     String ownPool = pool.settings().pool() + "/";
     boolean isBeside = parent.startsWith(ownPool) && parent.indexOf('/', ownPool.length()) < 0;
@@ -306,17 +322,16 @@ final class RbdImages implements ImageStore {
     }
     pool.breakLocks(name);
     try (var options = new RbdOptions(pool, name)) {
-      return new ImageServer(options.forServer(), label);
+      return new ImageServer(options.forServer(), label).gatheringWrites();
     }
   }
 
-  /** For references, by an image's name within the pool. */
-  References.Blocks read(String name) throws IOException {
-    long sizeBytes = status(prefix + name).lengthBytes();
+  @Override
+  public ServedBlocks read(String image) throws IOException {
+    String name = nameOf(image);
     watch.readers.add(name);
     try (var options = new RbdOptions(pool, name)) {
-      return new ServedBlocks(
-          options.forServer(), sizeBytes, prefix + name, () -> watch.readers.remove(name));
+      return new ServedBlocks(options.forServer(), image, () -> watch.readers.remove(name));
     } catch (IOException e) {
       watch.readers.remove(name);
       throw e;

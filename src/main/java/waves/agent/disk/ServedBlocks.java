@@ -11,12 +11,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import waves.agent.hypervisor.References.Blocks;
 
 /**
- * Reads a disk for references through a read-only {@code qemu-nbd}, which takes no lock. It is for
- * disks that are no files: the agent's own readers of files are several times as fast.
+ * Reads a disk through a read-only {@code qemu-nbd}, which takes no lock. It is for disks that are
+ * no files: the agent's own readers of files are several times as fast.
  */
 final class ServedBlocks implements Blocks {
   /** Each has one read under way, and a network disk is fast only with many. */
   private static final int CONNECTIONS = 16;
+
+  /** A stream has a dozen reads under way on each. */
+  private static final int STREAM_CONNECTIONS = 3;
 
   private final ImageServer server;
   private final long sizeBytes;
@@ -30,13 +33,12 @@ final class ServedBlocks implements Blocks {
    * @param image the arguments that tell {@code qemu-nbd} what to open
    * @param afterwards is closed once the server has ended
    */
-  ServedBlocks(List<String> image, long sizeBytes, String label, Closeable afterwards)
-      throws IOException {
+  ServedBlocks(List<String> image, String label, Closeable afterwards) throws IOException {
     List<String> arguments = new ArrayList<>(List.of("--read-only"));
     arguments.addAll(image);
     server = new ImageServer(arguments, label, CONNECTIONS);
     idle.addAll(server.connections);
-    this.sizeBytes = sizeBytes;
+    sizeBytes = server.connections.getFirst().sizeBytes();
     this.afterwards = afterwards;
   }
 
@@ -56,6 +58,11 @@ final class ServedBlocks implements Blocks {
     }
     into.position(into.position() + length).put(new byte[into.remaining()]);
     return length;
+  }
+
+  /** For the stream of a shut-off guest's disk, while no other thread reads. */
+  void read(List<Nbd.Extent> extents, Nbd.Reader reader) throws IOException {
+    Nbd.read(server.connections.subList(0, STREAM_CONNECTIONS), extents, reader);
   }
 
   @Override

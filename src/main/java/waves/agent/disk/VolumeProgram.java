@@ -1,15 +1,11 @@
 package waves.agent.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import waves.agent.qemu.OwnSession;
 import waves.control.proto.DiskFolder;
 
 /**
@@ -17,7 +13,7 @@ import waves.control.proto.DiskFolder;
  * repeated. {@code docs/block-devices.md} describes them.
  */
 final class VolumeProgram {
-  private static final Duration LIMIT = Duration.ofMinutes(2);
+
   private static final Duration SPACE_KEPT = Duration.ofSeconds(10);
 
   private final Path program;
@@ -63,48 +59,10 @@ final class VolumeProgram {
         .setFreeBytes(Long.parseLong(figures[1]));
   }
 
-  /** Its output goes to files, since a child that it leaves behind could hold a pipe open. */
   @CanIgnoreReturnValue
   private String run(String command, String... arguments) throws IOException {
-    List<String> words = new ArrayList<>(OwnSession.PREFIX);
-    words.addAll(
-        List.of(
-            "timeout",
-            "--signal=KILL",
-            Long.toString(LIMIT.toSeconds()),
-            program.toString(),
-            command,
-            prefix));
+    List<String> words = new ArrayList<>(List.of(program.toString(), command, prefix));
     words.addAll(List.of(arguments));
-    Path output = Files.createTempFile("waves-volumes", "");
-    Path errors = Files.createTempFile("waves-volumes", "");
-    try {
-      Process process =
-          new ProcessBuilder(words)
-              .redirectOutput(output.toFile())
-              .redirectError(errors.toFile())
-              .start();
-      process.getOutputStream().close();
-      int status = process.onExit().join().exitValue();
-      if (status != 0) {
-        throw new IOException(
-            "`%s %s %s %s` ended with status %d: %s"
-                .formatted(
-                    program,
-                    command,
-                    prefix,
-                    String.join(" ", arguments),
-                    status,
-                    textOf(errors).replaceAll("\\s+", " ")));
-      }
-      return textOf(output);
-    } finally {
-      Files.delete(output);
-      Files.delete(errors);
-    }
-  }
-
-  private static String textOf(Path file) throws IOException {
-    return new String(Files.readAllBytes(file), UTF_8).strip();
+    return TimedProgram.run(words);
   }
 }

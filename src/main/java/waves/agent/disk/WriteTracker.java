@@ -28,6 +28,11 @@ interface WriteTracker {
   /** What the next round has so far. It throws if some writes may have been missed. */
   long dirtyBytes() throws IOException;
 
+  /** The same for while the guest runs, when it may be rough and need not notice missed writes. */
+  default long estimateDirtyBytes() throws IOException {
+    return dirtyBytes();
+  }
+
   /** Ends the recording of a round, begins the next, and returns the one that has ended. */
   long rotate() throws IOException;
 

@@ -272,6 +272,11 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public Set<Disk> plainDisks(String vm) throws IOException {
+    return PlainDisks.of(attachment.daemon, vm);
+  }
+
+  @Override
   public Opened opened(String vm) throws IOException {
     return of(vm).opened();
   }

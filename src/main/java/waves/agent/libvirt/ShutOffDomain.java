@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.w3c.dom.Element;
 import waves.agent.disk.Belonging;
@@ -117,18 +118,27 @@ record ShutOffDomain(
     }
   }
 
-  /** {@code belongings} are the images and files that the attempt copies. */
-  ShutOffDescription describe(List<Belonging> belongings) throws IOException {
+  /**
+   * @param belongings the files that the attempt copies byte for byte
+   * @param isCopied tells the images in Ceph or on block devices that it copies too
+   */
+  ShutOffDescription describe(List<Belonging> belongings, Predicate<String> isCopied)
+      throws IOException {
+    List<Relocation.Chain> chains =
+        Relocation.Chain.all(domain(), host.libvirt(), host.diskFolders());
+    Set<Disk> leftBehind = Relocation.onlyIn(chains, chain -> isCopied.test(chain.path()));
     List<Path> places = places();
     List<Integer> carried = carried(places);
     Set<Need> needs =
         new LinkedHashSet<>(
             new Needs(host, domain(), belongings)
-                .knownToTheSource(Set.of(), SharedFiles.of(host, domain(), _ -> false), ""));
+                .knownToTheSource(leftBehind, SharedFiles.of(host, domain(), _ -> false), ""));
     for (Disk image : images()) {
       Disk file = DomainDisks.asFarAsKnown(image, host.libvirt());
-      if (belongings.stream()
-          .noneMatch(own -> own.isNamed(image.words()) || Relocation.isFile(file, own.path()))) {
+      if (!leftBehind.contains(image)
+          && belongings.stream()
+              .noneMatch(
+                  own -> own.isNamed(image.words()) || Relocation.isFile(file, own.path()))) {
         needs.add(SameVolume.of(image, host));
       }
     }
@@ -146,7 +156,7 @@ record ShutOffDomain(
             Cpu.of(host.libvirt(), domain()),
             definition,
             List.copyOf(needs),
-            List.of(),
+            chains,
             null);
     return new ShutOffDescription(
         guest,

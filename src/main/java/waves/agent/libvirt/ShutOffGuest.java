@@ -116,7 +116,7 @@ final class ShutOffGuest implements MovingGuest {
     if (obstacle.isPresent()) {
       throw new IOException(vm + " cannot move: " + obstacle.get());
     }
-    return guest.describe(diskMoves.leavingFiles(vm));
+    return guest.describe(diskMoves.leavingFiles(vm), path -> diskMoves.isBeingFlattened(vm, path));
   }
 
   @Override

@@ -47,7 +47,8 @@ public record HostUri(
   private static final Pattern FOLDER = Pattern.compile("&(?:disks=|store=([^:]+):)(/.*)");
 
   private static final Pattern DEVICES =
-      Pattern.compile("&devices=(?:([^:/]+):)?(/[^,]+)(?:,program=(/.+))?");
+      Pattern.compile(
+          "&devices=(?:([^:/]+):)?(/[^,]+|(?<=:)iscsi:[^,/]+:\\d+/[^,]*)(?:,program=(/.+))?");
   private static final Pattern POOL = Pattern.compile("&store=([^:/]+):(rbd:.*)");
 
   public HostUri(Path path, Path option, String only) {
@@ -139,7 +140,9 @@ public record HostUri(
     Matcher parts = DEVICES.matcher(given);
     if (!parts.matches()) {
       throw new BadInput(
-          given + " should be &devices=[STORE:]PREFIX[,program=PROGRAM], with absolute paths");
+          given
+              + " should be &devices=[STORE:]PREFIX[,program=PROGRAM], with absolute paths. The"
+              + " prefix of LUNs that QEMU opens itself is iscsi:HOST:PORT/, and needs a store");
     }
     String prefix = parts.group(2);
     Path program = parts.group(3) == null ? null : Path.of(parts.group(3));

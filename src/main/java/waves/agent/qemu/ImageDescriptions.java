@@ -58,6 +58,31 @@ public final class ImageDescriptions {
     return new StorageProbe(qmp, files);
   }
 
+  /**
+   * For streams of disks: a monitor that has a running guest's network disks described only just
+   * after the agent has read them itself, and otherwise refuses.
+   */
+  public QemuCommands probing(QemuCommands qmp) {
+    return new Forwarding(qmp) {
+      @Override
+      public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+        if (StorageProbe.describesImages(command)
+            && mayStall()
+            && qmp.call("query-status").path("running").asBoolean()) {
+          requireStorageAnswers(qmp);
+        }
+        return learn(command, qmp.call(command, arguments));
+      }
+    };
+  }
+
+  private JsonNode learn(String command, JsonNode result) {
+    if (command.equals(StorageProbe.NODES)) {
+      nodes = result.valueStream().toList();
+    }
+    return result;
+  }
+
   /** A monitor whose descriptions have the right images, but may have old sizes and snapshots. */
   public QemuCommands layout(QemuCommands qmp) {
     return new Remembering(qmp, false);
@@ -99,12 +124,11 @@ public final class ImageDescriptions {
     return nodes.stream().anyMatch(node -> node.path("drv").asText().matches(ASKS_ITS_SERVER));
   }
 
-  private final class Remembering implements QemuCommands {
-    private final QemuCommands qmp;
+  private final class Remembering extends Forwarding {
     private final boolean needsSizes;
 
     Remembering(QemuCommands qmp, boolean needsSizes) {
-      this.qmp = qmp;
+      super(qmp);
       this.needsSizes = needsSizes;
     }
 
@@ -123,10 +147,15 @@ public final class ImageDescriptions {
       requireStorageAnswers(qmp);
       JsonNode result = current(qmp).call(command, arguments);
       answers.put(question, new Answer(graph, result, Stopwatch.createStarted()));
-      if (command.equals(StorageProbe.NODES)) {
-        nodes = result.valueStream().toList();
-      }
-      return result;
+      return learn(command, result);
+    }
+  }
+
+  private abstract static class Forwarding implements QemuCommands {
+    final QemuCommands qmp;
+
+    Forwarding(QemuCommands qmp) {
+      this.qmp = qmp;
     }
 
     @Override

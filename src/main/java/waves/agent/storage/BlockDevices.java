@@ -2,7 +2,10 @@ package waves.agent.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +32,11 @@ public record BlockDevices(Path root) {
   private static final int FILE_TYPE = 0xf000;
   private static final int BLOCK_DEVICE = 0x6000;
   private static final int SECTOR_BYTES = 512;
+
+  /** The places of these counts in a device's {@code stat}. */
+  private static final int WRITTEN_SECTORS = 6;
+
+  private static final int DISCARDED_SECTORS = 13;
 
   /** Local virtual disks have ids of other kinds, which are the same on every host. */
   private static final Pattern WORLDWIDE = Pattern.compile("(naa|eui|uuid)\\..+");
@@ -65,6 +73,38 @@ public record BlockDevices(Path root) {
     Path entry = requireEntry(device);
     String own = read(entry, "dm/uuid") + read(entry, "md/uuid") + read(entry, "loop/backing_file");
     return own.isEmpty() ? wwidOf(entry) + " " + read(entry, "size") : own;
+  }
+
+  /**
+   * Stays equal only for as long as this host writes nothing to a device. It has the kernel's
+   * counts of written and discarded sectors, and whatever would start those again from zero.
+   */
+  public String writeStamp(Path device) throws IOException {
+    Path entry = requireEntry(device);
+    String before = read(entry, "stat");
+    try (var channel = FileChannel.open(device)) {
+      channel.force(false); // A write that is still in the page cache has not been counted.
+    }
+    new ProcessBuilder(
+            "dd", "if=" + device, "of=/dev/null", "iflag=direct", "bs=4K", "count=1", "status=none")
+        .start()
+        .onExit()
+        .join();
+    String after = read(entry, "stat");
+    if (after.equals(before)) {
+      throw new IOException(
+          "the kernel counted no read of %s, so a write would go unnoticed too. Write 1 to %s/queue/iostats, or start the guest"
+              .formatted(device, entry));
+    }
+    List<String> counts = Splitter.on(' ').omitEmptyStrings().splitToList(after);
+    return String.join(
+        " ",
+        read(root, "proc/sys/kernel/random/boot_id"),
+        String.valueOf(Files.getAttribute(entry, "unix:ino")),
+        read(entry, "diskseq"),
+        read(entry, "size"),
+        counts.get(WRITTEN_SECTORS),
+        Iterables.get(counts, DISCARDED_SECTORS, ""));
   }
 
   private Path requireEntry(Path device) throws IOException {

@@ -27,9 +27,11 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.agent.ceph.RbdImage;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.References;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.reference.QemuPages;
@@ -60,6 +62,12 @@ final class DiskPair implements Closeable {
 
   /** What shut-off guests of either host name. */
   final List<Disk> defined = new ArrayList<>();
+
+  /** While it has any, the guest is shut off at its source, with these disks. */
+  final List<Disk> whileShutOff = new ArrayList<>();
+
+  /** Those that the source's agent probes before QEMU describes them. */
+  final List<RbdImage> rbdImages = new ArrayList<>();
 
   /** The guest's belongings, and those that it has only if its chains are kept. */
   final List<Belonging> belongings = new ArrayList<>();
@@ -122,6 +130,7 @@ final class DiskPair implements Closeable {
     var folders =
         moreStores.apply(
             new Folders(Map.of("", storage.resolve(host), "other", home.resolve("other")), host));
+    var images = new ImageDescriptions(_ -> List.of(), () -> rbdImages);
     return new QemuDiskMoves(
         folders,
         Set.of(),
@@ -129,6 +138,26 @@ final class DiskPair implements Closeable {
           @Override
           public Optional<QemuCommands> monitor(String vm) {
             return Optional.ofNullable(host.equals("a") ? monitor : null);
+          }
+
+          @Override
+          public ImageDescriptions images(String vm) {
+            return images;
+          }
+
+          @Override
+          public boolean isShutOff(String vm) {
+            return !whileShutOff.isEmpty();
+          }
+
+          @Override
+          public List<Disk> storedDisks(String vm) {
+            return whileShutOff;
+          }
+
+          @Override
+          public Set<Disk> plainDisks(String vm) {
+            return Set.copyOf(whileShutOff);
           }
 
           @Override
@@ -216,6 +245,15 @@ final class DiskPair implements Closeable {
     }
   }
 
+  /** Makes the transfer one of this disk alone. */
+  void copyOnly(String disk, String fromStore, String toStore) {
+    transfer =
+        transfer.toBuilder()
+            .clearDisks()
+            .addDisks(DiskCopy.newBuilder().setName(disk).setFromStore(fromStore).setStore(toStore))
+            .build();
+  }
+
   /** Returns once the copies are seeded. */
   void seed() throws IOException {
     stream(DiskMoves.NO_ATTEMPT, () -> {});
@@ -226,7 +264,10 @@ final class DiskPair implements Closeable {
     stream(attempt, () -> {});
   }
 
-  /** For an attempt, {@code inPause} runs just before the last round. */
+  /**
+   * For an attempt, {@code inPause} runs just before the last round. For a seed, it runs once the
+   * copies are seeded, while the stream is still open.
+   */
   void stream(long attempt, Workers.Task inPause) throws IOException {
     var sender = (DiskSender) source.send(transfer, attempt);
     try (Closeable _ = sender::end) {
@@ -247,6 +288,8 @@ final class DiskPair implements Closeable {
         sentBytes = sender.backlog().sentBytes();
         if (moves) {
           receiver.awaitWhole();
+        } else {
+          inPause.run();
         }
       } finally {
         receiver.closedAt.exceptionally(_ -> List.of()).join();

@@ -25,11 +25,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.ceph.PoolSettings;
+import waves.agent.ceph.RbdImage;
 import waves.agent.ceph.RbdPool;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.References;
 import waves.control.proto.DeleteDisks;
-import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.SetAside;
 import waves.lab.qemu.CephCluster;
@@ -83,11 +84,7 @@ final class RbdMovesIT {
                 to.keys(),
                 home.resolve("lasting"));
     pair.restartAgents();
-    pair.transfer =
-        pair.transfer.toBuilder()
-            .clearDisks()
-            .addDisks(DiskCopy.newBuilder().setName("rbd").setFromStore("from").setStore("to"))
-            .build();
+    pair.copyOnly("rbd", "from", "to");
     byte[] data = new byte[4 * MIB];
     new Random(1).nextBytes(data);
     System.arraycopy(data, 0, expected, 8 * MIB, data.length);
@@ -122,7 +119,7 @@ final class RbdMovesIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"the same, 64", "altered, 128", "missing, 4096"})
+  @CsvSource({"the same, 4", "altered, 8", "missing, 4096"})
   void aCloneSendsWhatDiffersFromTheDestinationsParent(String parent, long sentKib)
       throws IOException {
     makeParent(from, expected);
@@ -143,6 +140,112 @@ final class RbdMovesIT {
     pair.copy(1);
     land(1);
     assertWhole();
+  }
+
+  @Test
+  void aCloneWithScatteredWritesSendsLittleMoreThanThose() throws IOException {
+    makeParent(from, expected);
+    makeParent(to, expected);
+    from.clone(from.settings().pool() + "/base@ready", "web", DISK_BYTES);
+    boot();
+    int pages = 60;
+    for (int page = 0; page < pages; page++) {
+      write(8 * MIB + page * 17 * 4096);
+    }
+
+    pair.seed();
+
+    assertThat(pair.streamedBytes).isBetween(pages * 4096L, Math.round(1.2 * pages * 4096));
+    pair.copy(1);
+    assertWhole();
+  }
+
+  /** The cluster's map of the image lacks a write that is still in the guest's QEMU. */
+  @Test
+  void aWriteThatTheGuestHasNotFlushedIsInTheFirstPass() throws IOException {
+    importImage(from, "web", expected);
+    boot(
+        ",conf="
+            + Files.writeString(
+                home.resolve("cached.conf"),
+                Files.readString(ceph.config)
+                    + """
+                    rbd_cache_policy = writeback
+                    rbd_cache_writethrough_until_flush = false
+                    rbd_cache_max_dirty_age = 600
+                    """));
+    assertThat(pair.qmp().human("qemu-io -d rbd \"write -q -P 7 0 4096\"")).isBlank();
+    Arrays.fill(expected, 0, 4096, (byte) 7);
+
+    pair.copy(1);
+
+    assertWhole();
+  }
+
+  @Test
+  void aClusterThatStallsUnderAStreamDoesNotFreezeTheGuest() throws IOException {
+    bootOnImage();
+    pair.rbdImages.add(new RbdImage(from.login(), from.settings().pool() + "/web"));
+    pair.qmp().call("cont");
+
+    pair.stream(
+        DiskMoves.NO_ATTEMPT,
+        () -> {
+          ceph.signalOsd("STOP");
+          try (Closeable _ = () -> ceph.signalOsd("CONT")) {
+            await()
+                .during(Duration.ofSeconds(3))
+                .atMost(Duration.ofSeconds(30))
+                .until(() -> pair.qmp().call("query-status").path("running").asBoolean());
+          }
+        });
+  }
+
+  @Test
+  void aShutOffGuestsImageMovesWithWhatWasWrittenSinceItsSeed() throws IOException {
+    shutOffOnImage();
+    pair.seed();
+    assertThat(pair.sentBytes).isEqualTo(4 * MIB);
+    pair.seed();
+    assertThat(pair.sentBytes).isZero();
+
+    // This comes within a minute of the last write, so the image's header does not show it.
+    zeroWhileShutOff(9 * MIB);
+
+    assertThatIOException().isThrownBy(() -> pair.copy(1)).withMessageContaining("must be checked");
+    pair.destination.settleDisks(pair.attempt(1), Ending.TURNED_BACK, false);
+    pair.seed();
+    pair.copy(2);
+    pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
+    assertWhole();
+    assertThat(from.trash()).containsValue("web");
+  }
+
+  @Test
+  void aShutOffGuestsImageThatIsOpenOrWrittenAtTheLastMomentDoesNotMove() throws IOException {
+    shutOffOnImage();
+    pair.seed();
+
+    assertThatIOException()
+        .isThrownBy(() -> pair.stream(1, () -> zeroWhileShutOff(9 * MIB)))
+        .withMessageContaining("was written during its copy");
+    try (Closeable _ = serve(from, "web")::close) {
+      assertThatIOException().isThrownBy(pair::seed).withMessageContaining("another client");
+    }
+  }
+
+  private void shutOffOnImage() throws IOException {
+    importImage(from, "web", expected);
+    pair.kill();
+    pair.whileShutOff.add(from.settings().diskOf("web"));
+    pair.copyOnly(pair.source.movableDisks(VM).getFirst().getName(), "from", "to");
+  }
+
+  private void zeroWhileShutOff(int at) throws IOException {
+    ImageServer writer = serve(from, "web");
+    writer.write(at, ByteBuffer.allocate(4096));
+    writer.finish();
+    Arrays.fill(expected, at, at + 4096, (byte) 0);
   }
 
   @Test
@@ -282,10 +385,14 @@ final class RbdMovesIT {
   }
 
   private void boot() throws IOException {
+    boot(",conf=" + ceph.config);
+  }
+
+  private void boot(String options) throws IOException {
     pair.kill();
     pair.boot(
-        "-blockdev rbd,node-name=rbd,pool=vms,namespace=from%d,image=web,conf=%s,server.0.host=%s,server.0.port=6789"
-            .formatted(tests, ceph.config, ceph.monitorAddress),
+        "-blockdev rbd,node-name=rbd,pool=vms,namespace=from%d,image=web%s,server.0.host=%s,server.0.port=6789"
+            .formatted(tests, options, ceph.monitorAddress),
         "-device scsi-hd,id=rbd,drive=rbd");
   }
 

@@ -121,7 +121,7 @@ public final class CephCluster implements Closeable {
   }
 
   /** After {@code STOP}, the cluster serves no data until {@code CONT}. */
-  void signalOsd(String signal) throws IOException {
+  public void signalOsd(String signal) throws IOException {
     Programs.run(List.of("bash", "-c", "kill -%s %d".formatted(signal, daemons.getLast().pid())));
   }
 

@@ -1,0 +1,113 @@
+package waves.agent.disk;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import waves.agent.disk.ServedImages.User;
+import waves.agent.storage.Disk;
+import waves.control.proto.GuestDisk;
+
+/**
+ * The disks of shut-off guests that are in Ceph or on block devices. No QEMU tracks their writes,
+ * so their copies hold only while their {@linkplain ServedImages#writeStamp stamps} stay the same.
+ * A move compares those once more after its guest has been barred from starting.
+ */
+final class IdleDisks {
+  /** A stamp takes programs to read, and an idle seed is asked about several times a second. */
+  private static final Duration STAMP_KEPT = Duration.ofSeconds(10);
+
+  private final Folders folders;
+  private final Remembered<String, String> stamps =
+      new Remembered<>(image -> storeOf(image).writeStamp(image));
+
+  IdleDisks(Folders folders) {
+    this.folders = folders;
+  }
+
+  /**
+   * Those of a guest's images that are such disks. One that cannot be copied is listed too, so that
+   * its guest does not leave it behind.
+   *
+   * @param plain the images whose bytes are exactly what the guest reads, and its alone
+   */
+  List<GuestDisk> among(List<Disk> images, Set<Disk> plain) throws IOException {
+    Map<String, GuestDisk> disks = new LinkedHashMap<>();
+    for (Disk disk : images) {
+      if (!disk.readOnly()
+          && folders.imageOf(disk).orElse(null) instanceof String image
+          && folders.storeOf(image).orElse(null) instanceof String store
+          && folders.images(store, image) instanceof ServedImages served) {
+        GuestDisk.Builder found =
+            GuestDisk.newBuilder().setName(image).setPath(image).setStore(store).setFormat("raw");
+        if (plain.contains(disk)) {
+          measure(found, served);
+        } else {
+          found.setObstacle(
+              "while its guest is shut off, a disk on a block device or in Ceph moves only if it is"
+                  + " a whole raw image that is neither encrypted nor shareable, and the guest has"
+                  + " no snapshots. Start the guest, which may then be paused");
+        }
+        disks.put(image, found.build());
+      }
+    }
+    return List.copyOf(disks.values());
+  }
+
+  private static void measure(GuestDisk.Builder disk, ServedImages store) throws IOException {
+    String image = disk.getPath();
+    if (!(store.forListing().find(image).orElse(null) instanceof ImageStore.Status status)) {
+      disk.setObstacle("it does not exist. Activate or attach it, or take it from the guest");
+      return;
+    }
+    ServedImages.Survey survey = store.survey(image, User.NOBODY);
+    long sizeBytes = status.lengthBytes();
+    disk.setSizeBytes(sizeBytes)
+        .setDataBytes(Math.min(sizeBytes, Drive.inSteps(Math.min(sizeBytes, survey.dataBytes()))))
+        .setObstacle(survey.obstacle());
+    if (!disk.getStore().isEmpty()) {
+      disk.setPathInFolder(store.nameOf(image));
+    }
+  }
+
+  private ServedImages storeOf(String image) throws IOException {
+    return (ServedImages) folders.images(folders.storeOf(image).orElseThrow(), image);
+  }
+
+  /** By image. Unless they are {@code fresh}, they may be some seconds old. */
+  Map<String, String> stampsOf(Iterable<String> images, boolean fresh) throws IOException {
+    Map<String, String> found = new TreeMap<>();
+    for (String image : images) {
+      found.put(image, fresh ? stamps.renew(image) : Workers.await(stamps.get(image, STAMP_KEPT)));
+    }
+    return found;
+  }
+
+  /** Opens a disk for its one pass. */
+  Original open(GuestDisk disk, DataMap map) throws IOException {
+    ServedBlocks blocks = storeOf(disk.getPath()).read(disk.getPath());
+    if (blocks.sizeBytes() != disk.getSizeBytes()) {
+      blocks.close();
+      throw new IOException("its disk %s was resized during its copy".formatted(disk.getName()));
+    }
+    return new Original() {
+      @Override
+      public Nbd.Status status(long from, long to) {
+        return map.status(from, to);
+      }
+
+      @Override
+      public void read(List<Nbd.Extent> extents, Nbd.Reader reader) throws IOException {
+        blocks.read(extents, reader);
+      }
+
+      @Override
+      public void close() throws IOException {
+        blocks.close();
+      }
+    };
+  }
+}
