@@ -1,5 +1,11 @@
 package waves.scheduler;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import waves.net.Role;
+import waves.net.Identity;
+import waves.scheduler.api.Ack;
+import java.net.http.HttpResponse;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -139,7 +145,13 @@ public final class ApiBench {
       client.status();
     }
 
-    time("GET /v1/status, 8 clients", 8, 200, client::status);
+    BlockingQueue<ApiClient> viewers = new LinkedBlockingQueue<>();
+    for (int i = 0; i < 8; i++) {
+      viewers.add(cluster.client(new Identity(Role.VIEWER, "viewer-" + i)));
+    }
+    ThreadLocal<ApiClient> own = ThreadLocal.withInitial(viewers::remove);
+    time("GET /v1/status, 8 clients", 8, 200, () -> own.get().status());
+    Thread.sleep(5_000); // The warm-up has spent the first client's burst.
     time("GET /v1/status", 1, 300, client::status);
     time("GET /v1/vm", 1, 300, () -> client.vm(vm));
     var cordon = Cordon.newBuilder().setHost(site.hosts().getLast().name());
@@ -285,14 +297,23 @@ public final class ApiBench {
     return new ProcessBuilder(line).redirectOutput(Redirect.DISCARD);
   }
 
+  /** Keeps a client within the API's rates, so that the figures are not of waits for a turn. */
+  private static long restMs(Object answer) {
+    if (answer instanceof HttpResponse<?> response && response.body() instanceof byte[] body) {
+      return 20 + (body.length >> 15);
+    }
+    return answer instanceof Ack ? 100 : 20;
+  }
+
   private static void time(String what, int clients, int each, Callable<?> call) throws Exception {
     Callable<double[]> client =
         () -> {
           double[] ms = new double[each];
           for (int i = 0; i < each; i++) {
             long began = System.nanoTime();
-            call.call();
+            Object answer = call.call();
             ms[i] = (System.nanoTime() - began) / 1e6;
+            Thread.sleep(restMs(answer));
           }
           return ms;
         };

@@ -64,6 +64,7 @@ public final class Transport implements AutoCloseable {
   private final Consumer<Revocations> onRevoked;
   private final HttpClient http;
   private volatile int lastLeader;
+  private boolean repeatsPastLimit = true;
 
   private record Target(String id, Address api) {}
 
@@ -87,6 +88,14 @@ public final class Transport implements AutoCloseable {
             .connectTimeout(CONNECT_TIMEOUT)
             .sslContext(tls)
             .build();
+  }
+
+  /** A transport for a follower, which hands a 429 on so that its own client slows down. */
+  public static Transport forwarding(
+      ClusterFile cluster, Credentials credentials, Duration patience) {
+    var transport = new Transport(cluster, credentials, patience);
+    transport.repeatsPastLimit = false;
+    return transport;
   }
 
   static SSLContext towardsSchedulers(Credentials credentials) {
@@ -235,9 +244,9 @@ public final class Transport implements AutoCloseable {
         .build();
   }
 
-  private static boolean isFinal(HttpResponse<?> response) {
+  private boolean isFinal(HttpResponse<?> response) {
     int status = response.statusCode();
-    return status != 307 && status != 429 && status != 503;
+    return status != 307 && status != 503 && !(status == 429 && repeatsPastLimit);
   }
 
   /** The redirect's address is taken for a leader that is unknown, or silent where it was known. */

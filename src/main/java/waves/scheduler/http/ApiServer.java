@@ -1,5 +1,6 @@
 package waves.scheduler.http;
 
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.Javalin;
@@ -47,6 +48,8 @@ import waves.site.Json;
  */
 public final class ApiServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 2048;
+  private static final int SPARE_THREADS = 8;
+  private static final String RETRY_AFTER = "Retry-After";
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FORWARD_PATIENCE = Duration.ofSeconds(10);
 
@@ -54,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int MOST_ANSWERS_KIB = (int) (Runtime.getRuntime().maxMemory() >> 13);
 
   private final Quota answersKib = new Quota(MOST_ANSWERS_KIB, "KiB of answers");
+  private final Turns turns = new Turns();
   private final Credentials credentials;
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
@@ -75,7 +79,7 @@ public final class ApiServer implements AutoCloseable {
     this.meters = meters;
     gate = new Gate(credentials, backend);
     page = new WebPage(cluster, () -> backend.log().members());
-    forwarder = new Transport(cluster, credentials, FORWARD_PATIENCE);
+    forwarder = Transport.forwarding(cluster, credentials, FORWARD_PATIENCE);
     try {
       javalin = JavalinInternals.start(config -> configure(config, listen));
     } catch (JavalinException e) {
@@ -93,7 +97,12 @@ public final class ApiServer implements AutoCloseable {
   private void configure(JavalinConfig config, Address listen) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
-    config.concurrency.useVirtualThreads = true;
+    // Virtual threads are not preempted. A few long answers on them would take every carrier, and
+    // keep the agents' connections from passing on a stopped guest's report.
+    var threads = new QueuedThreadPool(MAX_CONNECTIONS + SPARE_THREADS, SPARE_THREADS);
+    threads.setName("api");
+    threads.setDaemon(true);
+    config.jetty.threadPool = threads;
     config.http.prefer405over404 = true;
     config.http.compressionStrategy = new CompressionStrategy(null, new Gzip(1));
     config.jetty.addConnector((server, http) -> connector(server, http, listen));
@@ -169,8 +178,17 @@ public final class ApiServer implements AutoCloseable {
   private void serve(Route route, Timer timer, Context context) throws IOException {
     context.header(Header.CACHE_CONTROL, "no-store").header("X-Content-Type-Options", "nosniff");
     gate.admit(context, route.access());
+    try {
+      turns.await(context, route.access());
+      answer(route, timer, context);
+    } finally {
+      turns.ended(context);
+    }
+  }
+
+  private void answer(Route route, Timer timer, Context context) throws IOException {
     Timer.Sample began = Timer.start();
-    try (Quota.Share _ = route.quota().take(1)) {
+    try (Quota.Share _ = route.quota().takeFor(Gate.client(context))) {
       try {
         Object result = route.handler().handle(context);
         // An operator who revokes their own certificate is still told that it is done.
@@ -197,6 +215,7 @@ public final class ApiServer implements AutoCloseable {
    */
   private void send(Route route, Context context, byte[] body) throws IOException {
     boolean read = route.access().reads();
+    turns.charge(context, route.access(), body.length);
     String revoked =
         route.access() == Route.Access.ANYONE ? "" : backend.revocations().schedulersAsText();
     if (!revoked.isEmpty()) {
@@ -221,6 +240,7 @@ public final class ApiServer implements AutoCloseable {
       } catch (IllegalArgumentException e) {
         throw new BadInput("The query is not URL-encoded.", e);
       }
+      answer.headers().firstValue(RETRY_AFTER).ifPresent(wait -> context.header(RETRY_AFTER, wait));
       send(route, context.status(answer.statusCode()).contentType(ContentType.JSON), answer.body());
       return;
     }
@@ -241,7 +261,7 @@ public final class ApiServer implements AutoCloseable {
   private static void refuse(
       Context context, HttpStatus status, @Nullable String reason, @Nullable String leader) {
     if (status == HttpStatus.TOO_MANY_REQUESTS || status == HttpStatus.SERVICE_UNAVAILABLE) {
-      context.header("Retry-After", "1");
+      context.header(RETRY_AFTER, "1");
     } else if (status == HttpStatus.UNAUTHORIZED) {
       context.header(Header.WWW_AUTHENTICATE, "Bearer");
     }

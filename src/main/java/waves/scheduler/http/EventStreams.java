@@ -1,5 +1,6 @@
 package waves.scheduler.http;
 
+import static waves.scheduler.http.JavalinInternals.connection;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;
@@ -9,7 +10,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.server.ConnectionMetaData;
 import waves.control.ledger.EventRecords;
 import waves.control.proto.EventRecord;
@@ -94,10 +94,6 @@ final class EventStreams {
       connection(context).getConnection().getEndPoint().close(ended);
     }
     return new Route.Streamed();
-  }
-
-  private static ConnectionMetaData connection(Context context) {
-    return ServletContextRequest.getServletContextRequest(context.req()).getConnectionMetaData();
   }
 
   /** Heartbeats never fill a buffer, so a reader that was cut off would keep its place for long. */

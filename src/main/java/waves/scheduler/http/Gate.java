@@ -24,7 +24,7 @@ final class Gate {
   private static final String CALLER = "waves.caller";
   private static final String BEARER = "Bearer ";
 
-  /** Names the caller for whom a follower asks. It can only get a request refused. */
+  /** Names the caller for whom a follower asks. It gives no right to anything. */
   private static final String ON_BEHALF = "Waves-On-Behalf";
 
   /** Someone, and when the certificate that they showed was issued. */
@@ -47,6 +47,31 @@ final class Gate {
     return Objects.requireNonNull(context.attribute(CALLER));
   }
 
+  /**
+   * Names whoever shares one rate and one share of each quota: a certificate, or the tokens that it
+   * has signed, at one address.
+   */
+  static String client(Context context) {
+    if (isForwarded(context)) {
+      return Objects.requireNonNull(context.header(ON_BEHALF));
+    }
+    Caller caller = context.attribute(CALLER);
+    String who = caller == null ? "anyone" : caller.identity().toString();
+    boolean byToken = caller != null && !isCertified(context);
+    return (byToken ? "a token of " : "") + who + " at " + context.req().getRemoteAddr();
+  }
+
+  /** Whether a follower asks for somebody else. */
+  static boolean isForwarded(Context context) {
+    return context.attribute(CALLER) instanceof Caller caller
+        && caller.identity().role() == Role.SCHEDULER
+        && context.header(ON_BEHALF) != null;
+  }
+
+  private static boolean isCertified(Context context) {
+    return context.attribute(CERTIFICATES) instanceof X509Certificate[] chain && chain.length > 0;
+  }
+
   /** A read from the leader, which then judges this request's caller by its own revocations. */
   static UnaryOperator<HttpRequest.Builder> readOnBehalf(Context context) {
     Caller caller = caller(context);
@@ -59,7 +84,7 @@ final class Gate {
       return;
     }
     X509Certificate[] verified = context.attribute(CERTIFICATES);
-    boolean certified = verified != null && verified.length > 0;
+    boolean certified = isCertified(context);
     Identity caller;
     try {
       X509Certificate certificate = verified != null && certified ? verified[0] : bearer(context);
@@ -108,8 +133,7 @@ final class Gate {
   }
 
   private static Refusal unauthorized(Context context, Exception cause) {
-    X509Certificate[] verified = context.attribute(CERTIFICATES);
-    String what = verified != null && verified.length > 0 ? "Refused: " : "The token is refused: ";
+    String what = isCertified(context) ? "Refused: " : "The token is refused: ";
     return new Refusal(HttpStatus.UNAUTHORIZED, what + cause.getMessage() + ".");
   }
 

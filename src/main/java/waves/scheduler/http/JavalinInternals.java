@@ -1,5 +1,8 @@
 package waves.scheduler.http;
 
+import io.javalin.http.Context;
+import org.eclipse.jetty.server.ConnectionMetaData;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import java.lang.reflect.Field;
@@ -19,6 +22,10 @@ final class JavalinInternals {
     Javalin javalin = Javalin.create(configure);
     servletSettings(javalin).getValue();
     return javalin.start();
+  }
+
+  static ConnectionMetaData connection(Context context) {
+    return ServletContextRequest.getServletContextRequest(context.req()).getConnectionMetaData();
   }
 
   static Lazy<?> servletSettings(Javalin javalin) {

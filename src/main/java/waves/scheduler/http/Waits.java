@@ -32,8 +32,20 @@ final class Waits {
               + limit.toSeconds()
               + " s. It may yet take effect: repeat it unchanged.");
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is stopping.");
+      throw stopping();
     }
+  }
+
+  static void sleep(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      throw stopping();
+    }
+  }
+
+  private static Refusal stopping() {
+    Thread.currentThread().interrupt();
+    return new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is stopping.");
   }
 }

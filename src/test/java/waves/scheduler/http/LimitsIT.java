@@ -1,5 +1,9 @@
 package waves.scheduler.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static waves.scheduler.LocalCluster.VIEWER;
+import java.io.UncheckedIOException;
+import waves.net.Identity;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -89,6 +93,43 @@ class LimitsIT {
   }
 
   @Test
+  void aClientThatHoldsEveryPlaceDoesNotShutAnotherOut() throws IOException {
+    freed.complete(true);
+    client.survey(Generator.hall(40_000, 1).site());
+    for (int reader = 1; reader <= 4; reader++) {
+      first(send(1, "GET /v1/vms HTTP/1.1\r\nHost: s\r\n\r\n"));
+    }
+
+    assertThat(first(send(VIEWER, 1, "GET /v1/vms HTTP/1.1\r\nHost: s\r\n\r\n")))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aClientThatFloodsIsRefusedWhileOthersAreServed() throws Exception {
+    freed.complete(true);
+    String read = "GET /v1/replica HTTP/1.1\r\nHost: s\r\n\r\n";
+    var refused = new CompletableFuture<String>();
+    for (int i = 0; i < 64; i++) {
+      Socket socket = connect(OPERATOR);
+      socket.getOutputStream().write(read.repeat(100).getBytes(US_ASCII));
+      var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      Thread.startVirtualThread(() -> {
+        try {
+          in.lines().filter(line -> line.contains("Too many")).forEach(refused::complete);
+        } catch (UncheckedIOException closed) {
+          refused.cancel(false);
+        }
+      });
+    }
+
+    assertThat(refused.get(60, SECONDS)).contains("operator:", "50 reads a second");
+    assertThat(first(send(VIEWER, 1, read))).startsWith("HTTP/1.1 200");
+    assertThat(first(send(OPERATOR, 1, read)))
+        .as("the flood's own user, on a new connection")
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void aReadCountsUntilItsReaderHasTakenTheAnswer() throws IOException {
     freed.complete(true);
     // Far more than the sockets' buffers hold.
@@ -164,13 +205,22 @@ class LimitsIT {
 
   /** The heads of the answers to one request on each of several connections. */
   private List<CompletableFuture<String>> send(int count, String request) throws IOException {
+    return send(OPERATOR, count, request);
+  }
+
+  private Socket connect(Identity user) throws IOException {
     Address api = cluster.file.scheduler("s0").api();
-    var tls = cluster.credentials(OPERATOR).context(_ -> true).getSocketFactory();
+    var tls = cluster.credentials(user).context(_ -> true).getSocketFactory();
+    var tcp = new Socket(api.host(), api.port());
+    sockets.add(tcp);
+    return tls.createSocket(tcp, api.host(), api.port(), true);
+  }
+
+  private List<CompletableFuture<String>> send(Identity user, int count, String request)
+      throws IOException {
     List<CompletableFuture<String>> heads = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      var tcp = new Socket(api.host(), api.port());
-      sockets.add(tcp);
-      Socket socket = tls.createSocket(tcp, api.host(), api.port(), true);
+      Socket socket = connect(user);
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
       heads.add(
