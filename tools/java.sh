@@ -118,7 +118,8 @@ run_waves() {
     use_cache scheduler
     ;;
   survey | evacuate | move | status | why | pause | resume | cancel | budget | cordon | exclude | \
-    schedule | staging | limits | resolve | racks | history | report | replicas | token | revoke)
+    schedule | staging | limits | resolve | racks | history | report | replicas | token | revoke | \
+    hosts | vms | definition)
     [[ $# -gt 1 ]] || asks_only=false
     # Much of their code runs once for each VM, so it is compiled after fewer calls than usual.
     options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:CompileThresholdScaling=0.25)

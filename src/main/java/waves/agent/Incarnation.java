@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.GuestDefinitions;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.References;
@@ -130,6 +131,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     core.start(clock.nowS());
     watches.add(GuestWatch.start(machinery));
     indexer.ifPresent(own -> watches.add(own.sweep(machinery.hypervisor())));
+    machinery
+        .hypervisor()
+        .capability(GuestDefinitions.class)
+        .ifPresent(own -> watches.add(new DefinitionWatch(own, clock::epochMs).start(schedulers)));
     guests.watchDisks();
     while (!superseded && clock.nowS() < endAtS()) {
       loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));

@@ -42,6 +42,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private final Credentials credentials;
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
+  private final Map<Connection<ToScheduler>, ToScheduler> published = new ConcurrentHashMap<>();
 
   /** By scheduler, and then by who said so. The next incarnation takes it over. */
   private final Table<String, String, Address> announced = TreeBasedTable.create();
@@ -84,6 +85,17 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   @Override
   public void broadcast(ToScheduler message) {
     open.values().forEach(connection -> connection.send(message));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void publish(ToScheduler message) {
+    published.keySet().retainAll(open.values());
+    for (Connection<ToScheduler> connection : open.values()) {
+      if (published.put(connection, message) != message) {
+        connection.send(message);
+      }
+    }
   }
 
   @Override

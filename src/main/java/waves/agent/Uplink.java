@@ -23,6 +23,9 @@ interface Uplink extends AutoCloseable {
 
   void broadcast(ToScheduler message);
 
+  /** Sends the message over each connection that has not yet carried this very object. */
+  default void publish(ToScheduler message) {}
+
   /** Writes to another agent, by way of every scheduler, about an attempt or a transfer. */
   default void post(String host, long subject, Letter.Builder letter) {
     broadcast(ToScheduler.newBuilder().setLetter(letter.setHost(host).setAttempt(subject)).build());

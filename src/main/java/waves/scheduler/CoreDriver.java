@@ -44,12 +44,14 @@ import waves.net.Revocations;
 import waves.planner.links.LinkReading;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.FleetFilter;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
 import waves.scheduler.api.SampledFlows;
+import waves.scheduler.api.VmDefinition;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Backend;
 import waves.scheduler.http.EventSource;
@@ -59,6 +61,7 @@ import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
 import waves.scheduler.view.DryRun;
+import waves.scheduler.view.FleetLists;
 import waves.scheduler.view.FlowReport;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
@@ -81,6 +84,10 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final Renewals renewals;
   private final AgentLines agents;
   private final HostDescriptions descriptions = new HostDescriptions();
+  private final ExecutorService storing =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("definitions").priority(Thread.MIN_PRIORITY).daemon().factory());
+  private final DefinitionStore definitions;
   private final PathCheck paths;
   private final FitCheck cpus;
   private final LogFeed feed;
@@ -127,6 +134,9 @@ final class CoreDriver implements Backend, AutoCloseable {
     paths = new PathCheck(agents::send, loop::post);
     cpus = new FitCheck(agents::send, loop::post, clock::nowS);
     statusCache = new StatusCache(id);
+    definitions =
+        new DefinitionStore(
+            config.replica().dataFolder().resolve(id + "-definitions"), storing, clock::epochMs);
     feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
     int halfOfTheCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     handshakes =
@@ -225,6 +235,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Optional<Function<FleetFilter, FleetLists>>> fleet() {
+    return read(view -> reader(view).fleet());
+  }
+
+  @Override
   public CompletableFuture<Optional<List<PastEvacuation>>> past() {
     return read(view -> view.ledger().archive().records());
   }
@@ -306,6 +321,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
+  public List<VmDefinition> definitions(String vm) throws IOException {
+    return definitions.find(vm);
+  }
+
+  @Override
   public Replica replica() {
     ReplicaHealth health = log.health();
 
@@ -353,6 +373,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     log.close();
     loop.close();
     planning.shutdownNow();
+    storing.shutdownNow();
   }
 
   private Optional<StatusSnapshot> drySnapshot(DryRun dryRun) {
@@ -516,6 +537,8 @@ final class CoreDriver implements Backend, AutoCloseable {
         cpus.answered(host, message.getCpuAnswer());
       } else if (message.hasDescription()) {
         descriptions.heard(host, message.getDescription());
+      } else if (message.hasDefinitions()) {
+        definitions.heard(host, message.getDefinitions());
       } else if (message.hasLetter()) {
         Letter letter = message.getLetter();
         agents.send(

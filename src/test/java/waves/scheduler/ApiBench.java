@@ -1,16 +1,11 @@
 package waves.scheduler;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import waves.net.Role;
-import waves.net.Identity;
-import waves.scheduler.api.Ack;
-import java.net.http.HttpResponse;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,14 +16,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
 import waves.net.ClusterFile;
+import waves.net.Identity;
+import waves.net.Role;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Transport;
 import waves.scheduler.raft.ReplicaHealth;
@@ -300,7 +300,7 @@ public final class ApiBench {
   /** Keeps a client within the API's rates, so that the figures are not of waits for a turn. */
   private static long restMs(Object answer) {
     if (answer instanceof HttpResponse<?> response && response.body() instanceof byte[] body) {
-      return 20 + (body.length >> 15);
+      return 20L + (body.length >> 15);
     }
     return answer instanceof Ack ? 100 : 20;
   }

@@ -11,6 +11,7 @@ import javax.net.ssl.SSLContext;
 import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestDefinition;
 import waves.control.proto.GuestState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
@@ -22,6 +23,7 @@ import waves.control.proto.ToScheduler;
 import waves.net.Connection;
 import waves.net.Identity;
 import waves.net.Need;
+import waves.net.PackedDefinitions;
 import waves.net.Redialer;
 import waves.planner.model.Writes;
 import waves.site.Vm;
@@ -89,6 +91,13 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
         .setBytes(60 * bytesPerS)
         .setSamples(10_000);
     open.forEach(connection -> connection.send(ToScheduler.newBuilder().setFlows(summary).build()));
+  }
+
+  /** Reports these definitions, and no others, to every scheduler that it has reached. */
+  public void define(GuestDefinition... definitions) throws IOException {
+    var report =
+        ToScheduler.newBuilder().setDefinitions(PackedDefinitions.pack(List.of(definitions)));
+    open.forEach(connection -> connection.send(report.build()));
   }
 
   private static long mac(String vm) {

@@ -35,6 +35,7 @@ import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestDefinitions;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
@@ -59,6 +60,7 @@ import waves.agent.storage.Tokens;
 import waves.control.proto.Booking;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.GuestDefinition;
 import waves.control.proto.OfferState;
 import waves.control.proto.SetAside;
 import waves.site.Dedicated;
@@ -70,6 +72,7 @@ import waves.site.Json;
 final class LibvirtHost extends DrivenHost
     implements Bookings,
         HostParts,
+        GuestDefinitions,
         Compatibility,
         Storage,
         Handshake,
@@ -304,6 +307,16 @@ final class LibvirtHost extends DrivenHost
   @Override
   public waves.control.proto.Guest usedBy(String vm) throws IOException {
     return of(vm).usedParts();
+  }
+
+  @Override
+  public Set<String> defined() throws IOException {
+    return new DomainDefinitions(attachment.daemon).names();
+  }
+
+  @Override
+  public Optional<GuestDefinition> definitionOf(String vm) throws IOException {
+    return new DomainDefinitions(attachment.daemon).of(vm);
   }
 
   @Override

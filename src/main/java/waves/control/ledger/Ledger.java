@@ -336,7 +336,7 @@ public final class Ledger {
   }
 
   /** The host, with the room that it has for the VMs that the ledger counts there. */
-  Host usable(Host listed) {
+  public Host usable(Host listed) {
     Host host = fleet.cloud().over(listed, fleet.site().limits());
     return host.withMemory(
         Math.max(0, host.memoryBytes() - excessBytes().getOrDefault(host.name(), 0L)));

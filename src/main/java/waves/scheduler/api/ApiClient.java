@@ -8,10 +8,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +135,48 @@ public final class ApiClient implements AutoCloseable {
 
   public List<HostStatus> hosts() throws IOException {
     return List.of(get("/v1/hosts", HostStatus[].class));
+  }
+
+  public List<FleetHost> fleetHosts(FleetFilter filter) throws IOException {
+    return List.of(get("/v1/fleet/hosts" + query(filter), FleetHost[].class));
+  }
+
+  public List<FleetVm> fleetVms(FleetFilter filter) throws IOException {
+    return List.of(get("/v1/fleet/vms" + query(filter), FleetVm[].class));
+  }
+
+  private static String query(FleetFilter filter) {
+    return Json.MAPPER.valueToTree(filter).properties().stream()
+        .map(part -> part.getKey() + "=" + URLEncoder.encode(part.getValue().asText(), UTF_8))
+        .collect(Collectors.joining("&", "?", ""));
+  }
+
+  /**
+   * Every definition of the VM that any scheduler of the cluster file has. This needs no leader.
+   *
+   * @param unanswered is told of each scheduler that gave no answer, if another did
+   */
+  public List<VmDefinition> definitions(String vm, Consumer<String> unanswered) throws IOException {
+    String path = "/v1/definitions?name=" + URLEncoder.encode(vm, UTF_8);
+    List<VmDefinition> found = new ArrayList<>();
+    List<String> troubles = new ArrayList<>();
+    for (ClusterFile.Scheduler one : cluster.schedulers()) {
+      try {
+        var answer = transport.to(one.id(), one.api(), path, GET, REPLICA_TIMEOUT);
+        found.addAll(List.of(read(answer, VmDefinition[].class)));
+      } catch (Refused e) {
+        throw e;
+      } catch (IOException | BadInput e) {
+        troubles.add(
+            "Scheduler %s, which may have a later definition, did not give it: %s"
+                .formatted(one.id(), e.getMessage()));
+      }
+    }
+    if (troubles.size() == cluster.schedulers().size()) {
+      throw new IOException(String.join("\n", troubles) + "\nSee: waves replicas");
+    }
+    troubles.forEach(unanswered);
+    return found;
   }
 
   /** Those of the hall that is being emptied. There are none before the first inventory. */

@@ -1,6 +1,5 @@
 package waves.scheduler.http;
 
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.Javalin;
@@ -30,6 +29,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 import waves.net.ClusterFile;

@@ -1,9 +1,11 @@
 package waves.scheduler.http;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.control.Veto;
 import waves.control.ledger.inventory.Intake;
@@ -15,14 +17,17 @@ import waves.net.AgentAuthority;
 import waves.net.Revocations;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.FleetFilter;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.Replica;
 import waves.scheduler.api.SampledFlows;
+import waves.scheduler.api.VmDefinition;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.raft.ReplicatedLog;
+import waves.scheduler.view.FleetLists;
 import waves.scheduler.view.StatusSnapshot;
 
 /**
@@ -54,6 +59,9 @@ public interface Backend {
   /** It also waits for the other hosts to list what their guests have open. */
   CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacksAndDisks();
 
+  /** The hosts and the VMs, to be narrowed and listed on the caller's thread. */
+  CompletableFuture<Optional<Function<FleetFilter, FleetLists>>> fleet();
+
   /** The evacuations that are over, oldest first. */
   CompletableFuture<Optional<List<PastEvacuation>>> past();
 
@@ -78,6 +86,9 @@ public interface Backend {
 
   /** Asks the destinations about the processors that the guests need. */
   CompletableFuture<Optional<Cpus>> cpus();
+
+  /** A VM's definitions that agents have reported to this scheduler, which need not lead. */
+  List<VmDefinition> definitions(String vm) throws IOException;
 
   Replica replica();
 

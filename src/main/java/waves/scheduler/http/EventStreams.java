@@ -1,6 +1,7 @@
 package waves.scheduler.http;
 
 import static waves.scheduler.http.JavalinInternals.connection;
+
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;

@@ -95,11 +95,12 @@ final class Gate {
       throw unauthorized(context, e);
     }
     refuseIfRevoked(context);
-    if (access == Route.Access.STEER && !(certified && caller.role() == Role.OPERATOR)) {
+    if (access.needsOperator() && !(certified && caller.role() == Role.OPERATOR)) {
       throw new Refusal(
           HttpStatus.FORBIDDEN,
           (certified ? caller : "A token")
-              + " may only read. This needs an operator's certificate.");
+              + (access.reads() ? " may not read what can hold secrets." : " may only read.")
+              + " This needs an operator's certificate.");
     }
     if (access != Route.Access.DIAGNOSE && !backend.log().knowsRevocations()) {
       throw new Refusal(

@@ -1,13 +1,13 @@
 package waves.scheduler.http;
 
-import io.javalin.http.Context;
-import org.eclipse.jetty.server.ConnectionMetaData;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
 import java.lang.reflect.Field;
 import java.util.function.Consumer;
 import kotlin.Lazy;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.server.ConnectionMetaData;
 
 /** What reaches past Javalin's API. */
 final class JavalinInternals {

@@ -3,9 +3,11 @@ package waves.scheduler.http;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import waves.control.proto.PastEvacuation;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
+import waves.scheduler.api.FleetFilter;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
@@ -13,6 +15,7 @@ import waves.scheduler.api.Paths;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.raft.ReplicaHealth;
+import waves.scheduler.view.FleetLists;
 import waves.scheduler.view.StatusSnapshot;
 
 /** What only a leader can tell. Elsewhere each call ends with {@link Refusal.NotLeader}. */
@@ -39,6 +42,10 @@ final class Leading {
 
   StatusSnapshot snapshotOfRacks() {
     return led(backend.snapshotOfRacks());
+  }
+
+  Function<FleetFilter, FleetLists> fleet() {
+    return led(backend.fleet());
   }
 
   List<PastEvacuation> past() {

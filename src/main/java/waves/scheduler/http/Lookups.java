@@ -1,13 +1,14 @@
 package waves.scheduler.http;
 
 import io.javalin.http.Context;
-import java.util.Arrays;
 import java.util.List;
 import waves.control.proto.PastEvacuation;
 import waves.report.Report;
+import waves.scheduler.api.FleetFilter;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.FleetLists;
 import waves.scheduler.view.PastNights;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.BadInput;
@@ -20,12 +21,30 @@ final class Lookups {
     this.leader = leader;
   }
 
-  VmStatus vm(Context context) {
+  static String name(Context context) {
     String name = context.queryParam("name");
     if (name == null) {
-      throw new BadInput("Name the VM: /v1/vm?name=...");
+      throw new BadInput("Name the VM: " + context.path() + "?name=...");
     }
-    return leader.vm(name);
+    return name;
+  }
+
+  VmStatus vm(Context context) {
+    return leader.vm(name(context));
+  }
+
+  FleetLists fleet(Context context) {
+    return leader
+        .fleet()
+        .apply(
+            new FleetFilter(
+                context.queryParam("hall"),
+                context.queryParam("rack"),
+                context.queryParam("host"),
+                context.queryParam("label"),
+                context.queryParam("state"),
+                context.queryParam("app"),
+                context.queryParam("group")));
   }
 
   List<VmStatus> vms(Context context) {
@@ -38,12 +57,8 @@ final class Lookups {
     } else if (wanted == null) {
       return leader.snapshot().vms();
     }
-    for (VmStatus.State state : VmStatus.State.values()) {
-      if (state.name().equalsIgnoreCase(wanted)) {
-        return leader.snapshot().vms(state);
-      }
-    }
-    throw new BadInput("The states are " + Arrays.toString(VmStatus.State.values()) + ".");
+    VmStatus.State state = FleetLists.stateNamed(VmStatus.State.class, wanted);
+    return leader.snapshot().vms(state);
   }
 
   List<RackStatus> racks(Context context) {

@@ -42,7 +42,7 @@ final class OpenApi {
     if (route.access() != Route.Access.ANYONE) {
       security.addObject().putArray("certificate");
     }
-    if (route.access().reads()) {
+    if (route.access().reads() && !route.access().needsOperator()) {
       security.addObject().putArray("token");
     }
     for (Route.Parameter parameter : route.parameters()) {

@@ -30,10 +30,16 @@ record Route(
     /** As READ, but also while the scheduler cannot know who has been revoked of late. */
     DIAGNOSE,
     READ,
+    /** A read that needs an operator's certificate, since its answer may hold secrets. */
+    CONFIDENTIAL,
     STEER;
 
     boolean reads() {
-      return this == READ || this == DIAGNOSE;
+      return this == READ || this == DIAGNOSE || this == CONFIDENTIAL;
+    }
+
+    boolean needsOperator() {
+      return this == STEER || this == CONFIDENTIAL;
     }
   }
 

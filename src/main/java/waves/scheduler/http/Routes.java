@@ -6,6 +6,7 @@ import static io.javalin.http.HandlerType.POST;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
 import waves.report.Report;
@@ -15,6 +16,8 @@ import waves.scheduler.api.Cpus;
 import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.EventLine;
+import waves.scheduler.api.FleetHost;
+import waves.scheduler.api.FleetVm;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.JoinToken;
@@ -27,6 +30,7 @@ import waves.scheduler.api.Replica;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Transport;
+import waves.scheduler.api.VmDefinition;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.Route.Access;
 import waves.scheduler.http.Route.Parameter;
@@ -97,6 +101,31 @@ final class Routes {
             reads,
             HostStatus[].class,
             _ -> leader.snapshotOfRacks().hosts()),
+        read(
+            "/v1/fleet/hosts",
+            "The hosts that match every filter given, with their state, load and free room.",
+            listings,
+            FleetHost[].class,
+            context -> lookups.fleet(context).hosts(),
+            filters(FleetHost.Service.class)),
+        read(
+            "/v1/fleet/vms",
+            "The VMs that match every filter given, in brief. `label` is one of their host's.",
+            listings,
+            FleetVm[].class,
+            context -> lookups.fleet(context).vms(),
+            filters(VmStatus.State.class, "app", "group")),
+        new Route(
+            GET,
+            "/v1/definitions",
+            "A VM's last definition on each host that has reported one to this scheduler. Ask every"
+                + " scheduler, and take the latest from the VM's own host. Only for operators.",
+            Access.CONFIDENTIAL,
+            listings,
+            List.of(name),
+            null,
+            VmDefinition[].class,
+            context -> backend.definitions(Lookups.name(context))),
         read(
             "/v1/found",
             "The hosts and guests as the agents report them, whatever the files say.",
@@ -239,6 +268,14 @@ final class Routes {
             "/readyz",
             "Whether it is a full member of a cluster that has a leader.",
             _ -> monitoring.ready()));
+  }
+
+  private static Parameter[] filters(Class<?> states, String... more) {
+    return Stream.concat(
+            Stream.concat(Stream.of("hall", "rack", "host", "label"), Stream.of(more))
+                .map(name -> new Parameter(name, String.class, false)),
+            Stream.of(new Parameter("state", states, false)))
+        .toArray(Parameter[]::new);
   }
 
   private static Route read(

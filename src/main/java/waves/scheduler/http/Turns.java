@@ -1,6 +1,7 @@
 package waves.scheduler.http;
 
 import static waves.scheduler.http.JavalinInternals.connection;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.javalin.http.Context;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +44,13 @@ import waves.planner.cost.Impediments.Impediment;
 import waves.planner.links.LinkState;
 import waves.planner.model.Compression;
 import waves.planner.model.Writes;
+import waves.scheduler.api.FleetFilter;
 import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Measurements.CountedLink;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 
@@ -88,39 +91,48 @@ public final class StatusReader {
 
   /** {@code closed} if the ledger is that of an evacuation which another has followed. */
   StatusSnapshot snapshot(boolean closed) {
+    return new StatusSnapshot(facts(closed), index);
+  }
+
+  /** The rest of the work, for another thread. */
+  public Function<FleetFilter, FleetLists> fleet() {
+    StatusSnapshot.Facts facts = facts(false);
+    List<Host> usable = facts.hosts().stream().map(one -> ledger.usable(one.host())).toList();
+    return filter -> new FleetLists(facts, Maps.uniqueIndex(usable, Host::name), filter);
+  }
+
+  private StatusSnapshot.Facts facts(boolean closed) {
     boolean stocked = ledger.hasInventory();
     String hall = ledger.fleet().site().evacuation().from();
     VmTable vms = ledger.fleet().copyOfAll();
-    return new StatusSnapshot(
-        new StatusSnapshot.Facts(
-            leader,
-            stocked ? ledger.fleet().site() : null,
-            FinishedTimes.shown(ledger.settings()),
-            ledger.emptying(),
-            ledger.fleet().isReturning(),
-            ledger.fleet().returnsUnswapped(),
-            vms,
-            rows(flights(_ -> true), () -> index.involved(vms, hall)),
-            leaderFacts.hosts(),
-            leaderFacts.evidence(),
-            leaderFacts.stores(),
-            leaderFacts.unlisted(),
-            Maps.toMap(
-                Iterables.transform(ledger.outsiders(), AgentState::getHost),
-                host -> new Definitions(ledger).staying(host, null)),
-            stocked ? ledger.fleet().programsFailed() : List.of(),
-            stocked ? FailedChecks.inWords(ledger) : Map.of(),
-            stocked ? ledger.fleet().unchecked() : List.of(),
-            List.copyOf(ledger.events().troubles()),
-            stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
-            links(),
-            view.slowHosts(),
-            ledger.assumesMtu(),
-            outlook,
-            new ArrayList<>(ledger.history().actions()),
-            new ArrayList<>(ledger.history().usage()),
-            new ArrayList<>(ledger.history().drainUsage().points())),
-        index);
+    return new StatusSnapshot.Facts(
+        leader,
+        stocked ? ledger.fleet().site() : null,
+        FinishedTimes.shown(ledger.settings()),
+        ledger.emptying(),
+        ledger.fleet().isReturning(),
+        ledger.fleet().returnsUnswapped(),
+        vms,
+        rows(flights(_ -> true), () -> index.involved(vms, hall)),
+        leaderFacts.hosts(),
+        leaderFacts.evidence(),
+        leaderFacts.stores(),
+        leaderFacts.unlisted(),
+        Maps.toMap(
+            Iterables.transform(ledger.outsiders(), AgentState::getHost),
+            host -> new Definitions(ledger).staying(host, null)),
+        stocked ? ledger.fleet().programsFailed() : List.of(),
+        stocked ? FailedChecks.inWords(ledger) : Map.of(),
+        stocked ? ledger.fleet().unchecked() : List.of(),
+        List.copyOf(ledger.events().troubles()),
+        stocked ? PowerOff.of(ledger, closed) : PowerOff.NONE,
+        links(),
+        view.slowHosts(),
+        ledger.assumesMtu(),
+        outlook,
+        new ArrayList<>(ledger.history().actions()),
+        new ArrayList<>(ledger.history().usage()),
+        new ArrayList<>(ledger.history().drainUsage().points()));
   }
 
   /** Throws {@link NoSuchElementException} for a VM that the ledger lacks. */

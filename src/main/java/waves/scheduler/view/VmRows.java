@@ -475,7 +475,8 @@ record VmRows(
       case GONE ->
           new Reason(
               controls.off().contains(host)
-                  ? "It no longer runs: its host, %s, was declared off.".formatted(host)
+                  ? "It no longer runs: its host, %s, was declared off. To start it elsewhere, take its XML from `%s`."
+                      .formatted(host, Shell.command("waves definition", vm.name()))
                   : vm.shutOff()
                       ? "It was shut off, and has since been deleted or is to stay on %s. `waves racks` names those that stay."
                           .formatted(host)

@@ -150,6 +150,18 @@ class ApiIT {
   }
 
   @Test
+  void onlyAnOperatorsCertificateReadsDefinitions() throws Exception {
+    String token =
+        ReadToken.issue(cluster.credentials(OPERATOR), System.currentTimeMillis() + 600_000);
+    var request = follower("/v1/definitions?name=mail");
+
+    assertThat(send(OPERATOR, request).statusCode()).isEqualTo(200);
+    assertThat(send(VIEWER, request).statusCode()).isEqualTo(403);
+    assertThat(send(null, request.header("Authorization", "Bearer " + token)).statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
   void aTokenThatIsExpiredStretchedOrForeignIsRefused(@TempDir Path other) throws Exception {
     long now = System.currentTimeMillis();
     long soon = now + 600_000;
@@ -289,7 +301,8 @@ class ApiIT {
     for (var path : description.path("paths").properties()) {
       JsonNode schema = path.getValue().at("/get/responses/200/content/application~1json/schema");
       if (!schema.isMissingNode()) {
-        var response = send(VIEWER, leader(path.getKey() + "?name=mail"));
+        Identity reader = path.getKey().equals("/v1/definitions") ? OPERATOR : VIEWER;
+        var response = send(reader, leader(path.getKey() + "?name=mail"));
         assertThat(response.statusCode()).as(path.getKey()).isEqualTo(200);
         assertThat(
                 new SchemaCheck(description)

@@ -1,19 +1,18 @@
 package waves.scheduler.http;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static waves.scheduler.LocalCluster.VIEWER;
-import java.io.UncheckedIOException;
-import waves.net.Identity;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static waves.scheduler.LocalCluster.OPERATOR;
+import static waves.scheduler.LocalCluster.VIEWER;
 
 import com.google.protobuf.UnknownFieldSet;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +35,7 @@ import waves.control.proto.Inventory;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.VmSpec;
 import waves.net.Address;
+import waves.net.Identity;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
