@@ -83,7 +83,7 @@ public final class Asks {
       case SET_BUDGET -> budget(command.getSetBudget(), site);
       case SET_VM_LIMITS -> limits(command.getSetVmLimits(), site);
       case SURVEY -> inventory(command.getSurvey(), site);
-      case RESOLVE_VM, LEAVE, REVOKE, BODY_NOT_SET -> List.of();
+      case REBALANCE, RESOLVE_VM, LEAVE, REVOKE, BODY_NOT_SET -> List.of();
     };
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Constraint {
   /** Never broken by a move. */
-  List<Constraint> HARD = List.of(new Labels(), new Spread(), new Emptied(), new Claims());
+  List<Constraint> HARD =
+      List.of(new Labels(), new Spread(), new Emptied(), new Claims(), new Targeted());
 
   /** A VM, and a host that holds it or keeps room for it. */
   record Placed(Vm vm, Host host) {}
@@ -81,6 +82,19 @@ public interface Constraint {
     @Override
     public String words(Vm vm) {
       return "another guest that has " + String.join(" or ", vm.rules().claims());
+    }
+  }
+
+  /** A VM that was sent to a host or a rack goes nowhere else. */
+  record Targeted() implements Constraint {
+    @Override
+    public boolean bars(Vm vm, Host host) {
+      return !vm.rules().target().contains(host);
+    }
+
+    @Override
+    public String words(Vm vm) {
+      return "its move to " + vm.rules().target().words();
     }
   }
 

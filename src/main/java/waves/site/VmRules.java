@@ -1,8 +1,10 @@
 package waves.site;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param dedicated what it must have to itself on its host
  * @param claims the things of which a host has one, such as a fixed port, that both it and another
  *     VM would take. Only the leader knows them, and they are never logged
+ * @param target the hosts to which its present request limits it
  */
 public record VmRules(
     List<String> needs,
@@ -30,8 +33,14 @@ public record VmRules(
     List<String> ownHosts,
     List<String> emptiedHosts,
     Dedicated dedicated,
-    List<String> claims) {
+    List<String> claims,
+    @JsonIgnore Target target) {
   public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
+
+  public VmRules {
+    // A site in JSON has none.
+    target = Objects.requireNonNullElse(target, Target.ANY);
+  }
 
   /** As the operator's files give them. */
   public VmRules(
@@ -49,7 +58,8 @@ public record VmRules(
         List.of(),
         List.of(),
         Dedicated.NONE,
-        List.of());
+        List.of(),
+        Target.ANY);
   }
 
   public boolean hasWindow() {
@@ -58,7 +68,16 @@ public record VmRules(
 
   public VmRules withPlacement(List<String> labels, boolean byRack, String softGroup) {
     return new VmRules(
-        labels, byRack, softGroup, notBefore, notAfter, ownHosts, emptiedHosts, dedicated, claims);
+        labels,
+        byRack,
+        softGroup,
+        notBefore,
+        notAfter,
+        ownHosts,
+        emptiedHosts,
+        dedicated,
+        claims,
+        target);
   }
 
   public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
@@ -71,7 +90,8 @@ public record VmRules(
         ownHosts,
         emptiedHosts,
         dedicated,
-        claims);
+        claims,
+        target);
   }
 
   VmRules withOwnHosts(List<String> hosts) {
@@ -84,7 +104,8 @@ public record VmRules(
         hosts,
         emptiedHosts,
         dedicated,
-        claims);
+        claims,
+        target);
   }
 
   public VmRules withDedicated(Dedicated own) {
@@ -97,7 +118,8 @@ public record VmRules(
         ownHosts,
         emptiedHosts,
         own,
-        claims);
+        claims,
+        target);
   }
 
   public VmRules withClaims(List<String> things) {
@@ -110,7 +132,8 @@ public record VmRules(
         ownHosts,
         emptiedHosts,
         dedicated,
-        things);
+        things,
+        target);
   }
 
   public VmRules withEmptiedHosts(List<String> hosts) {
@@ -123,7 +146,24 @@ public record VmRules(
         ownHosts,
         hosts,
         dedicated,
-        claims);
+        claims,
+        target);
+  }
+
+  public VmRules withTarget(Target hosts) {
+    return hosts.equals(target)
+        ? this
+        : new VmRules(
+            needs,
+            spreadByRack,
+            softSpreadGroup,
+            notBefore,
+            notAfter,
+            ownHosts,
+            emptiedHosts,
+            dedicated,
+            claims,
+            hosts);
   }
 
   /** Whether its window ends at a date and time that has passed. */

@@ -87,6 +87,9 @@ final class DrainCommand extends SteeringCommand {
           "Call a host empty though it holds shut-off VMs, as for a reboot. They stay there.")
   boolean leaveShutOff;
 
+  @Option(names = "--put-back", description = "Once a host is given back, return its VMs to it.")
+  boolean putBack;
+
   @Option(names = "--watch", description = "Follow it until it is done. Leaving changes nothing.")
   boolean watch;
 
@@ -175,7 +178,7 @@ final class DrainCommand extends SteeringCommand {
     }
     var follower = new Watch(spec.commandLine().getOut(), output.json);
     if (program == null) {
-      status = follower.follow(() -> frame(client.drain(drain)));
+      status = follower.follow(() -> DrainsCommand.frame(client.drain(drain)));
       warnOfChecks(client);
       return status;
     }
@@ -208,22 +211,6 @@ final class DrainCommand extends SteeringCommand {
     out.flush();
   }
 
-  private static Watch.Frame frame(DrainStatus drain) {
-    boolean over =
-        drain.state() == DrainStatus.State.DONE || drain.state() == DrainStatus.State.ENDED;
-    return frame(drain, over);
-  }
-
-  static Watch.Frame frame(DrainStatus drain, boolean over) {
-    Watch.Ending ending =
-        drain.late() || drain.reason() != null ? Watch.Ending.BADLY : Watch.Ending.WELL;
-    return new Watch.Frame(
-        drain,
-        out -> DrainsCommand.describe(drain, out),
-        DrainsCommand.progress(drain) + "; " + drain.hostWords(),
-        over ? ending : Watch.Ending.NOT_YET);
-  }
-
   private AskDrain.Builder scope() {
     return AskDrain.newBuilder().addAllHosts(hosts).addAllRacks(racks).setHall(hall);
   }
@@ -239,6 +226,7 @@ final class DrainCommand extends SteeringCommand {
             .setPriority(priority)
             .setRedundantStorage(redundantStorage)
             .setLeaveShutOff(leaveShutOff)
+            .setPutBack(putBack)
             .setAtOnce(atOnce == null ? 0 : atOnce);
     if (within != null && drain.getWithinS() <= 0) {
       throw new BadInput("--within must be above 0.");

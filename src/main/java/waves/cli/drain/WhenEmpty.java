@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import waves.cli.common.ClusterOptions;
 import waves.cli.common.Watch;
+import waves.cli.status.DrainsCommand;
 import waves.control.proto.Command;
 import waves.control.proto.ProgramFailed;
 import waves.control.proto.ProgramRun;
@@ -168,11 +169,14 @@ final class WhenEmpty implements AutoCloseable {
         busy |= (asks && start(name)) || kept.contains(name);
       }
     }
-    boolean ended = drain.state() == State.ENDED;
+    // A drain stays open for a VM that ended before it was put back, in case that starts again.
+    boolean ended =
+        drain.state() == State.ENDED
+            || (drain.state() == State.DONE && drain.hostsAt(Stage.EMPTY).isEmpty());
     if (ended && !busy) {
       Files.deleteIfExists(ownFile);
     }
-    return DrainCommand.frame(drain, (drain.hasOwnPause() || ended) && !busy);
+    return DrainsCommand.frame(drain, (drain.hasOwnPause() || ended) && !busy);
   }
 
   private UncheckedIOException lost() {

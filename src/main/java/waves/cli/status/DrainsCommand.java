@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import waves.cli.common.ClientCommand;
 import waves.cli.common.Exit;
+import waves.cli.common.Watch;
 import waves.cli.common.When;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.DrainStatus;
 
@@ -64,5 +66,45 @@ public final class DrainsCommand extends ClientCommand {
     return epochMs == null
         ? ""
         : "; " + label + " " + When.words(epochMs, System.currentTimeMillis());
+  }
+
+  /**
+   * Gives a command that opens a request with a name, and follows that request until it is over.
+   */
+  public static int sendAndFollow(SteeringCommand command, ApiClient client)
+      throws IOException, InterruptedException {
+    command.output.oneLine = true;
+    Ack ack = command.send(client);
+    command.print(ack, out -> SteeringCommand.describe(ack, out));
+    String name =
+        !ack.accepted() || ack.vms() == 0
+            ? null
+            : client.drains().reversed().stream()
+                .filter(one ->
+                    one.askedEpochMs() == ack.epochMs()
+                        && ack.message().contains('"' + one.name() + '"'))
+                .map(DrainStatus::name)
+                .findFirst()
+                .orElse(null);
+    return name == null
+        ? SteeringCommand.exitStatus(ack)
+        : new Watch(command.spec.commandLine().getOut(), command.output.json)
+            .follow(() -> frame(client.drain(name)));
+  }
+
+  public static Watch.Frame frame(DrainStatus drain) {
+    boolean over =
+        drain.state() == DrainStatus.State.DONE || drain.state() == DrainStatus.State.ENDED;
+    return frame(drain, over);
+  }
+
+  public static Watch.Frame frame(DrainStatus drain, boolean over) {
+    Watch.Ending ending =
+        drain.late() || drain.reason() != null ? Watch.Ending.BADLY : Watch.Ending.WELL;
+    return new Watch.Frame(
+        drain,
+        out -> describe(drain, out),
+        progress(drain) + (drain.hosts().isEmpty() ? "" : "; " + drain.hostWords()),
+        over ? ending : Watch.Ending.NOT_YET);
   }
 }

@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import waves.planner.work.DiskMove;
 import waves.planner.work.Goal;
 import waves.site.Host;
 import waves.site.Site;
+import waves.site.Target;
 import waves.site.Vm;
 
 /** Turns the ledger into the planner's input. */
@@ -63,6 +65,7 @@ public final class Backlogs {
         fleet.withMates(names.stream().map(fleet::find).filter(Objects::nonNull).toList());
     Set<String> hosts = new TreeSet<>();
     Set<String> halls = new TreeSet<>();
+    Set<Target> racks = new HashSet<>();
     for (VmState vm : movers) {
       hosts.add(vm.host().name());
       ledger.attempts().ofVm(vm.name()).forEach(attempt -> hosts.add(attempt.getDestination()));
@@ -72,6 +75,12 @@ public final class Backlogs {
       if (vm.goal() instanceof Goal goal) {
         halls.addAll(goal.halls());
         hosts.add(goal.home());
+        Target target = vm.vm().rules().target();
+        if (!target.rack().isEmpty() && racks.add(target)) {
+          fleet.files().hostsOf(target.hall()).stream()
+              .filter(target::contains)
+              .forEach(host -> hosts.add(host.name()));
+        }
       }
     }
     Set<String> moving = movers.stream().map(VmState::name).collect(toSet());

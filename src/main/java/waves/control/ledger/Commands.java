@@ -218,7 +218,12 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         return withHoldUp(evacuations.evacuate(command.getEvacuate(), intake));
       }
       case MOVE -> {
-        return withHoldUp(requests().move(command.getMove()));
+        return command.getMove().getTo().isEmpty()
+            ? withHoldUp(requests().move(command.getMove()))
+            : withPause(new TargetedMoves(ledger, epochMs).move(command.getMove()));
+      }
+      case REBALANCE -> {
+        return withPause(new TargetedMoves(ledger, epochMs).rebalance(command.getRebalance()));
       }
       case CANCEL -> {
         if (command.getCancel().getEverything()) {
@@ -291,7 +296,8 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         } else if (change.hasRetry()) {
           drains.retry(requests().lookUp(change.getRetry()), change.getName());
         } else {
-          drains.steer(change, Set.copyOf(entry.getNotEmptyList()));
+          return Reply.newBuilder()
+              .setMessage(drains.steer(change, Set.copyOf(entry.getNotEmptyList())));
         }
       }
       case BODY_NOT_SET -> throw new Refusal("the command is empty");

@@ -129,7 +129,9 @@ final class Derivations {
     // Other drains' guests follow those of a drain that has a whole hall out.
     allOut |=
         (isOfWholeHall(old) || isOfWholeHall(next))
-            && (!sameTerms || (old.getBackCount() == 0) != (next.getBackCount() == 0));
+            && (!sameTerms
+                || (old.getBackCount() == 0) != (next.getBackCount() == 0)
+                || !HostDrains.hasHostsLeft(next));
   }
 
   private static boolean isOfWholeHall(Request drain) {
@@ -154,6 +156,8 @@ final class Derivations {
         .clearVmsGivenUp()
         .clearVmsLost()
         .clearFirstLost()
+        .clearNotPutBack()
+        .clearTurns()
         .build();
   }
 

@@ -40,7 +40,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   Reply.Builder ask(AskDrain given) throws Refusal {
     Request known = drains().find(HostDrains.nameOf(given));
     // Files may since have dropped or renamed what an open drain names.
-    boolean repeats = known != null && known.getEndedEpochMs() == 0;
+    boolean repeats = known != null && isAtWork(known);
     AskDrain asked =
         known != null && repeats && namesTheSame(given, known.getSubject())
             ? given.toBuilder()
@@ -48,20 +48,24 @@ record DrainCommands(Ledger ledger, long epochMs) {
                 .setHall(known.getSubject().getHall())
                 .build()
             : completed(given);
-    if (known != null && repeats) {
+    if (known != null && repeats && !known.hasSubject()) {
+      throw new Refusal(
+          "the name \"%s\" is taken by an open request; give this drain another with --name"
+              .formatted(known.getName()));
+    } else if (known != null && repeats) {
       requireSameStart(known, asked.getStartEpochMs());
       put(repeated(known, asked.toBuilder().clearStartEpochMs().build()), "");
-      return reply(asked.getName(), "was asked for already");
-    } else if (drains().open().size() >= MOST_OPEN) {
-      throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
+      return reply(
+          asked.getName(),
+          HostDrains.hasHostsLeft(known)
+              ? "was asked for already"
+              : "has given all its hosts back, and is still putting its VMs back; to drain them again, first run `%s`"
+                  .formatted(Shell.option("waves drain --end", known.getName())));
     }
-    Request.Builder drain = asRequest(asked).setId(ledger.fleet().requests().lastId() + 1);
-    List<String> hosts = hostsOf(drain.getSubject());
-    drain.addAllWaiting(hosts).addAllRuns(known == null ? List.of() : known.getRunsList());
+    Request.Builder drain =
+        draft(asked).addAllRuns(known == null ? List.of() : known.getRunsList());
+    List<String> hosts = List.copyOf(drain.getWaitingList());
     Fleet fleet = ledger.fleet();
-    fixReach(drain, fleet.files());
-    SplitCheck.requireStores(ledger, drain.build(), epochMs);
-    requireWayOut(drain.build(), hosts);
     long nightMs =
         new MoveCommands(ledger, fleet, epochMs).isNightDue()
             ? ledger.clock().acknowledgedEpochMs()
@@ -79,6 +83,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (HostDrains.isEmptyingAHall(drain.build()) && drains().wholeHalls().isEmpty()) {
       ledger.history().drainUsage().clear();
     }
+    retire(drain.getName());
     put(drain, "asked for");
     if (waits) {
       new EventRecords(ledger, epochMs)
@@ -106,6 +111,37 @@ record DrainCommands(Ledger ledger, long epochMs) {
                       .formatted(vm.askedHall(), vm.name())));
     }
     return reply;
+  }
+
+  /** The request for a new drain, with all its hosts waiting. It changes nothing. */
+  Request.Builder draft(AskDrain asked) throws Refusal {
+    requireRoomForOneMore();
+    Request.Builder drain = asRequest(asked).setId(ledger.fleet().requests().lastId() + 1);
+    List<String> hosts = hostsOf(drain.getSubject());
+    fixReach(drain.addAllWaiting(hosts), ledger.fleet().files());
+    SplitCheck.requireStores(ledger, drain.build(), epochMs);
+    requireWayOut(drain.build(), hosts);
+    return drain;
+  }
+
+  void requireRoomForOneMore() throws Refusal {
+    if (drains().open().size() >= MOST_OPEN) {
+      throw new Refusal("%,d drains are open; end some first".formatted(MOST_OPEN));
+    }
+  }
+
+  /** Whether the request is open, and not only in case a VM that has ended is started again. */
+  boolean isAtWork(Request request) {
+    return HostDrains.hasHostsLeft(request)
+        || new DrainReturns(ledger, epochMs).members(request).stream().anyMatch(VmState::present);
+  }
+
+  /** Ends the request of this name, if there is one, so that a new one can take its place. */
+  void retire(String name) {
+    if (drains().find(name) instanceof Request old && old.getEndedEpochMs() == 0) {
+      new DrainReturns(ledger, epochMs).members(old).forEach(new MovesBack(ledger)::end);
+      put(drains().get(old.getId()).toBuilder(), "");
+    }
   }
 
   /**
@@ -169,7 +205,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setAtOnce(asked.getAtOnce())
         .setRunner(asked.getRunner())
         .setRedundantStorage(asked.getRedundantStorage())
-        .setLeaveShutOff(asked.getLeaveShutOff());
+        .setLeaveShutOff(asked.getLeaveShutOff())
+        .setPutBack(asked.getPutBack());
   }
 
   /** The command that asks for this drain. */
@@ -186,6 +223,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setRunner(drain.getRunner())
         .setRedundantStorage(drain.getRedundantStorage())
         .setLeaveShutOff(drain.getLeaveShutOff())
+        .setPutBack(drain.getPutBack())
         .build();
   }
 
@@ -217,7 +255,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   }
 
   /** Checks the names, and fills in the drain's own and the hall of its racks. */
-  private AskDrain completed(AskDrain given) throws Refusal {
+  AskDrain completed(AskDrain given) throws Refusal {
     Site site = ledger.fleet().site();
     Set<String> unknown = new TreeSet<>(given.getToHallsList());
     unknown.add(given.getHall());
@@ -244,7 +282,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
             .anyMatch(host -> !ledger.fleet().host(host).hall().equals(given.getHall()))) {
       throw new Refusal(
           "not all those hosts are in %s; drain a hall by itself".formatted(given.getHall()));
-    } else if (List.of(Goal.EVACUATION, Goal.MOVES, Goal.MOVES_BACK).contains(name)) {
+    } else if (List.of(Goal.EVACUATION, Goal.MOVES, Goal.MOVES_BACK, Goal.REBALANCE)
+        .contains(name)) {
       throw new Refusal("the name %s is taken; give another with --name".formatted(name));
     }
     String hall = inRacks.isEmpty() ? given.getHall() : inRacks.getFirst().hall();
@@ -327,23 +366,39 @@ record DrainCommands(Ledger ledger, long epochMs) {
               Set.copyOf(drain.getVacantAtUpgradeList()).containsAll(hosts)
                   ? drain.getEmptiedEpochMs()
                   : epochMs;
-          drains().put(drain.toBuilder().addAllEmptied(hosts).setEmptiedEpochMs(atMs).build());
+          drains()
+              .put(
+                  Turns.emptied(drain.toBuilder(), hosts, epochMs)
+                      .addAllEmptied(hosts)
+                      .setEmptiedEpochMs(atMs)
+                      .build());
         }
       }
     }
   }
 
-  /** {@code notEmpty} are the hosts that the leader has not found empty, whatever the log holds. */
-  void steer(SteerDrain change, Set<String> notEmpty) throws Refusal {
+  /**
+   * Returns what the operator should be told, or nothing.
+   *
+   * @param notEmpty the hosts that the leader has not found empty, whatever the log holds
+   */
+  String steer(SteerDrain change, Set<String> notEmpty) throws Refusal {
     String host = change.getDone() + change.getSkip() + change.getProgramFailed().getHost();
     Request drain = lookUp(change.getName(), host);
     if (drain.getBackList().contains(host) || (drain.getEndedEpochMs() != 0 && change.getEnd())) {
-      return;
+      return "";
     } else if (drain.getEndedEpochMs() != 0) {
       throw new Refusal("drain %s has ended".formatted(change.getName()));
     }
-    if (change.getEnd()) {
+    var putBacks = new PutBacks(ledger, epochMs);
+    String note = "";
+    if (change.getEnd() && HostDrains.hasHostsLeft(drain)) {
+      note = putBacks.enrol(drain, Iterables.concat(drain.getOutList(), drain.getWaitingList()));
+    } else if (change.getEnd()) {
       new DrainReturns(ledger, epochMs).members(drain).forEach(new MovesBack(ledger)::end);
+    } else if (change.hasDone() || change.hasSkip()) {
+      requireBack(drain, host, change.hasDone());
+      note = putBacks.enrol(drain, List.of(host));
     }
     Request.Builder next = drains().get(drain.getId()).toBuilder();
     if (change.getEnd()) {
@@ -364,8 +419,11 @@ record DrainCommands(Ledger ledger, long epochMs) {
     } else if (change.hasProgramFailed()) {
       requireBack(drain, host, false);
       pause(drain, DrainPauses.after(change.getProgramFailed()));
+    } else if (!change.hasDone() && !change.hasSkip()) {
+      throw new Refusal(
+          "the command asks for no change of drain \"%s\"; see `waves drain --help`"
+              .formatted(drain.getName()));
     } else {
-      requireBack(drain, host, change.hasDone());
       DrainPauses.lift(next, DrainPause.Owner.PROGRAM, host);
       next.setGivenUp(drain.getGivenUp() + occupied(List.of(host), notEmpty));
       giveUpVms(next, residents(List.of(host)));
@@ -375,6 +433,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
               .addBack(host),
           "");
     }
+    return note;
   }
 
   /** Lifts the cancel of a VM and its group against one drain, or against all if none is named. */
@@ -436,6 +495,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
   void pause(Request drain, DrainPause pause) {
     Request.Builder next = drain.toBuilder();
     put(DrainPauses.add(next, pause), "paused: " + pause.getReason());
+    // Goals have changed, which plans and bookings must follow even if no command did it.
+    ledger.revise();
   }
 
   /** Moves back, groups that are split and host drains go on. With no reason, it resumes. */
@@ -459,7 +520,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   String followFiles() {
     SiteIndex files = ledger.fleet().files();
     String note = "";
-    for (Request drain : Iterables.filter(drains().open(), Request::hasSubject)) {
+    for (Request drain : Iterables.filter(drains().open(), HostDrains::hasHostsLeft)) {
       Request.Builder next = drain.toBuilder();
       Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getSubject()));
       List<String> owed =
@@ -495,10 +556,16 @@ record DrainCommands(Ledger ledger, long epochMs) {
     // A pause keeps the next host from its turn. Where no host waits for a turn, each is out at
     // once.
     boolean rolls = free - next.getBackCount() < waiting.size() && next.getAtOnce() != 0;
-    int going = next.getPaused().isEmpty() || !rolls ? Math.min(free, waiting.size()) : 0;
-    next.addAllOut(waiting.subList(0, going))
+    int most = next.getPaused().isEmpty() || !rolls ? Math.min(free, waiting.size()) : 0;
+    Set<String> going =
+        new LinkedHashSet<>(
+            next.getPutBack() && rolls
+                ? new PutBacks(ledger, epochMs).nextHosts(next.build())
+                : waiting.subList(0, most));
+    next.addAllOut(going)
         .clearWaiting()
-        .addAllWaiting(waiting.subList(going, waiting.size()));
+        .addAllWaiting(Iterables.filter(waiting, host -> !going.contains(host)));
+    Turns.follow(next, ledger.fleet(), epochMs);
     boolean ends =
         next.getOutCount() + next.getWaitingCount() == 0
             && !ledger.fleet().requests().hasMembers(next.getId());
@@ -515,12 +582,12 @@ record DrainCommands(Ledger ledger, long epochMs) {
     boolean sameTerms =
         asCommand(old).equals(asCommand(next)) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
-    if ((ends || (old.getBackCount() == 0 && next.getBackCount() > 0))
+    if ((!HostDrains.hasHostsLeft(next) || (old.getBackCount() == 0 && next.getBackCount() > 0))
         && HostDrains.emptiesAll(next, next.getSubject().getHall())) {
       // Its guests may now stay in that hall, or other drains' no longer follow them.
       ledger.fleet().refreshOn(drains().out());
     }
-    if (!next.hasSubject()) {
+    if (!next.hasSubject() || next.getPutBack()) {
       ledger.fleet().followScopes();
     }
     var told = new EventRecords(ledger, epochMs);

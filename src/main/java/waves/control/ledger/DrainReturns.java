@@ -74,6 +74,10 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
       throw new Refusal(
           "%s is no drain of a hall or of racks; send its VMs back with `waves move --back VM`"
               .formatted(drain.getName()));
+    } else if (drain.getPutBack() && drain.getEndedEpochMs() == 0) {
+      throw new Refusal(
+          "drain \"%s\" puts its VMs back by itself once its hosts are given back; run `%s`"
+              .formatted(drain.getName(), Shell.option("waves drain --end", drain.getName())));
     } else if (new MovesBack(ledger).isEvacuated(hall)) {
       throw new Refusal(
           "all of %s is being evacuated; run `waves drain --end evacuation` first".formatted(hall));
@@ -125,7 +129,7 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
   /** Refuses to retry a VM that a cancel has taken out of an open return, as only a repeat can. */
   void requireNotCancelled(VmState vm) throws Refusal {
     for (Request request : fleet.hostDrains().open()) {
-      if (!request.hasSubject()
+      if (request.getKind() == Request.Kind.RETURN
           && vm.drains().isEmpty()
           && Journeys.of(vm, request.getId()) instanceof Journey journey
           && journey.getEnding() == Journey.Ending.GIVEN_UP) {
@@ -138,7 +142,7 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
   }
 
   /** The host from which the request moved the VM, or empty if it has not moved it. */
-  private static String firstHost(VmState vm, long request) {
+  static String firstHost(VmState vm, long request) {
     return Journeys.of(vm, request) instanceof Journey journey && journey.getMoves() > 0
         ? journey.getFirstHost()
         : "";
@@ -155,7 +159,7 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
         .toList();
   }
 
-  /** After each entry: ends the returns that have no VM left. */
+  /** After each entry: ends the requests that have neither a VM nor a host left. */
   void endFinished() {
     for (Request request : fleet.requests().finished()) {
       new DrainCommands(ledger, epochMs).put(request.toBuilder(), "");

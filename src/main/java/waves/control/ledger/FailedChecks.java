@@ -1,6 +1,7 @@
 package waves.control.ledger;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -153,22 +154,39 @@ public final class FailedChecks {
   /** A host that a drain has out takes no guest, so the command first has it given back. */
   private static String moveBack(Ledger ledger, List<VmState> vms) {
     Set<String> steps = new LinkedHashSet<>();
+    List<VmState> back = new ArrayList<>(vms);
     for (VmState vm : vms) {
       String left =
           vm.observed().getFailedCheck().getDrainsList().contains(EVACUATION)
               ? vm.leftHost()
               : vm.observed().getDrainedFrom().getHost();
+      if (left.equals(vm.host().name())
+          && Iterables.getLast(Journeys.latest(vm).getViaList(), null) instanceof String stopover) {
+        // It failed on its own host, to which a drain had put it back.
+        steps.add(Shell.command(Shell.option("waves move --to", stopover), vm.name()));
+        back.remove(vm);
+        continue;
+      }
       for (Request drain : ledger.fleet().hostDrains().havingOut(left)) {
         String name = drain.getName();
         steps.add(
             hasLostTooMany(ledger, drain.getId())
                 ? Shell.option("waves drain --end", name)
                 : Shell.option(Shell.option("waves drain --skip", left) + " --name", name));
+        if (drain.getPutBack()) {
+          back.remove(vm);
+          if (hasLostTooMany(ledger, drain.getId())) {
+            steps.add(Shell.option("waves drain --resume", name));
+          }
+        }
       }
     }
-    boolean dashed = vms.stream().anyMatch(vm -> vm.name().startsWith("-"));
+    if (back.isEmpty()) {
+      return String.join(" && ", steps);
+    }
+    boolean dashed = back.stream().anyMatch(vm -> vm.name().startsWith("-"));
     steps.add(
-        vms.stream()
+        back.stream()
             .map(vm -> Shell.word(vm.name()))
             .collect(
                 Collectors.joining(

@@ -131,6 +131,10 @@ final class LedgerRules {
       ledger.followDrains();
       moves.abortUnwanted("a program may be working on its destination");
     }
+    if ((mayChangeRoom || entry.hasCommit()) && new PutBacks(ledger, epochMs).takeTurns()) {
+      ledger.followDrains();
+      moves.abortUnwanted("a drain has taken its destination out");
+    }
     boolean redirected = mayChangeRoom && new FullHalls(ledger).review();
     if (fleet.groups().takeGoalsChanged() || started || redirected) {
       ledger.revise();

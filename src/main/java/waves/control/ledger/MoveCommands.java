@@ -143,6 +143,9 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
 
   Reply.Builder move(MoveVms request) throws Refusal {
     List<VmState> named = lookUp(request.getVmsList());
+    if (request.getBack()) {
+      new TargetedMoves(ledger, epochMs).requireNone(named);
+    }
     var movesBack = new MovesBack(ledger);
     boolean undoes = request.getBack() && named.stream().allMatch(movesBack::isFor);
     if (!undoes) {

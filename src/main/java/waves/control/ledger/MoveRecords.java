@@ -195,6 +195,13 @@ record MoveRecords(
       groups.putIfAbsent(fleet.get(attempt.getVm()).group(), attempt);
     }
     groups.forEach(this::review);
+    // A member that lands behind its group must not keep the rest from committing meanwhile.
+    named.stream()
+        .map(Attempt::getVm)
+        .filter(vm ->
+            fleet.withMates(List.of(fleet.get(vm))).stream()
+                .anyMatch(one -> one.move().isTargeted()))
+        .forEach(new MovesBack(ledger)::follow);
   }
 
   /** Gives the VM to the attempt's destination. */

@@ -28,10 +28,12 @@ import waves.control.proto.Request;
 import waves.control.proto.RequestedVm;
 import waves.site.Host;
 import waves.site.Shell;
+import waves.site.Target;
 
 /**
- * The requests that send VMs back to where a host drain took them from. One follows its VM from
- * host to host, and covers its whole group, until it is met or a command calls it off.
+ * The requests that send VMs back to where a host drain took them from, and what they share with
+ * {@link TargetedMoves}. One follows its VM from host to host, and covers its whole group, until it
+ * is met or a command calls it off.
  */
 record MovesBack(Ledger ledger, Fleet fleet) {
   MovesBack(Ledger ledger) {
@@ -99,7 +101,8 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   }
 
   private DrainedFrom originAfter(Attempt attempt) {
-    if (!attempt.getDrainsOnly() || attempt.getOwnMove() || meets(attempt)) {
+    if (!attempt.getDrainsOnly()
+        || ((attempt.getOwnMove() || meets(attempt)) && !isToATarget(attempt))) {
       return DrainedFrom.getDefaultInstance();
     }
     DrainedFrom earlier = fleet.get(attempt.getVm()).observed().getDrainedFrom();
@@ -119,10 +122,25 @@ record MovesBack(Ledger ledger, Fleet fleet) {
         .build();
   }
 
+  /** Such a move counts as a drain's, so that a move back can undo it. */
+  private boolean isToATarget(Attempt attempt) {
+    VmState vm = fleet.get(attempt.getVm());
+    return attempt.getDrainsList().stream()
+        .filter(fleet.hostDrains()::has)
+        .map(fleet.hostDrains()::get)
+        .anyMatch(request ->
+            request.getKind() == Request.Kind.MOVE_TO
+                || request.getKind() == Request.Kind.REBALANCE
+                || (request.getPutBack()
+                    && DrainReturns.firstHost(vm, request.getId())
+                        .equals(attempt.getDestination())));
+  }
+
   boolean meets(Attempt attempt) {
     OwnMove undo = fleet.get(attempt.getVm()).move();
     return undo.fromHost().equals(attempt.getSource())
-        && fleet.files().hasHostIn(undo.hall(), attempt.getDestination());
+        && fleet.files().hasHostIn(undo.hall(), attempt.getDestination())
+        && undo.target().contains(fleet.host(attempt.getDestination()));
   }
 
   /** Sends each VM back. To another hall, its group goes too. */
@@ -170,14 +188,21 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     if (vm.request().hasMove()) {
       fleet
           .hostDrains()
-          .count(List.of(vm.move().request()), named -> Journeys.giveUp(fleet, vm, named));
+          .count(
+              List.of(vm.move().request()),
+              named -> {
+                Journeys.giveUp(fleet, vm, named);
+                if (named.getPutBack() && vm.undoing()) {
+                  named.setNotPutBack(named.getNotPutBack() + 1);
+                }
+              });
       fleet.request(vm.name(), RequestedVm.Builder::clearMove);
     }
     fleet.groups().stopFollowing(vm.group());
   }
 
   /** Its group goes the way that it was just asked to, whatever its mates were asked before. */
-  private void turnGroup(VmState vm) {
+  void turnGroup(VmState vm) {
     if (!crosses(vm)) {
       return;
     }
@@ -253,7 +278,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
   }
 
   static OwnMove undo(VmState vm, String hall, String host, long windowsFromEpochMs) {
-    return new OwnMove(0, hall, host, vm.host().name(), windowsFromEpochMs);
+    return new OwnMove(0, hall, host, vm.host().name(), windowsFromEpochMs, Target.ANY);
   }
 
   /**
@@ -278,13 +303,21 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     for (VmState vm : fleet.get(fleet.index().undoing)) {
       OwnMove undo = vm.move();
       if (undo.hall().equals(fleet.files().fromHall())
-          && (hosts.contains(undo.home()) || isEvacuated(undo.hall()))) {
+          && (hosts.contains(undo.home())
+              || isEvacuated(undo.hall())
+              || isAmong(hosts, undo.target()))) {
         (crosses(vm) ? fleet.withMates(List.of(vm)) : List.of(vm))
             .stream().filter(one -> one.hasMove()).forEach(one -> ended.add(one.name()));
       }
     }
     fleet.get(ended).forEach(this::end);
     return List.copyOf(ended);
+  }
+
+  private boolean isAmong(Set<String> hosts, Target target) {
+    return !target.rack().isEmpty()
+        && fleet.racksToEmpty().get(target.rack()).stream()
+            .allMatch(host -> hosts.contains(host.name()));
   }
 
   void landed(Attempt attempt, long epochMs) {
@@ -345,8 +378,10 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     Host host = vm.host();
     if (vm.request().hasMove() && vm.present() && !ledger.attempts().mayRevert(name)) {
       boolean met =
-          host.hall().equals(own.hall())
-              && (host.name().equals(own.home()) || !lastHall(vm).equals(host.hall()));
+          own.isTargeted()
+              ? own.target().contains(host)
+              : host.hall().equals(own.hall())
+                  && (host.name().equals(own.home()) || !lastHall(vm).equals(host.hall()));
       fleet.request(
           name,
           met
@@ -359,8 +394,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
       for (VmState mate : group) {
         if (!(mate.request().hasMove() && mate.move().hall().equals(shared.hall()))
             && !mate.host().hall().equals(shared.hall())) {
-          OwnMove move =
-              undo(mate, shared.hall(), origin(mate).getHost(), shared.windowsFromEpochMs());
+          OwnMove move = shared.ofMate(origin(mate).getHost(), mate.host().name());
           fleet.request(mate.name(), row -> row.setMove(move.asMemberOf(shared.request())));
         }
       }

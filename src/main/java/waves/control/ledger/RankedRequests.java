@@ -104,6 +104,15 @@ record RankedRequests(
 
   /** Whether a drain that came after its move back wants it elsewhere. It moves back afterwards. */
   private boolean yieldsToADrain(OwnMove undo) {
+    if (undo.isTargeted()) {
+      // A target that cannot take the VM must not keep a drain from emptying its host. Only the
+      // operator's own later choice of a target goes first.
+      boolean chosen = fleet.requests().get(undo.request()).getKind() == Request.Kind.MOVE_TO;
+      boolean withGroup = !undo.hall().equals(here());
+      return claims.stream()
+          .filter(claim -> claim.active() && (withGroup || claim.crosses() || own.contains(claim)))
+          .anyMatch(claim -> !chosen || claim.drain() > undo.request());
+    }
     return claims.stream()
         .filter(claim -> claim.active() && drains().contains(claim.drain()))
         .anyMatch(
@@ -112,7 +121,7 @@ record RankedRequests(
 
   /** The requests with a name that have yet to move the VM, oldest first. */
   List<Long> drains() {
-    boolean isYetToGo = vm.present() && vm.move().fromHost().equals(vm.host().name());
+    boolean isYetToGo = vm.present() && vm.move().isToLeave(vm.host());
     List<Long> named =
         isYetToGo && named() instanceof Request own ? List.of(own.getId()) : List.of();
     return claims.isEmpty()

@@ -24,6 +24,7 @@ import waves.control.proto.RequestedVm;
 import waves.planner.work.Goal;
 import waves.site.Host;
 import waves.site.Moment;
+import waves.site.Target;
 import waves.site.Vm;
 import waves.site.VmRules;
 
@@ -77,7 +78,7 @@ final class VmStates {
       vm = vm.withRules(vm.rules().withWindow(null, vm.rules().notAfter()));
     }
     OwnMove move = OwnMove.of(request, host, group, fleet.requests());
-    if (!move.hall().isEmpty()) {
+    if (!move.hall().isEmpty() && !isToANewHost(move, fleet)) {
       vm = vm.withOwnHosts(observed.getJourney().getHome(), member.getHome(), move.home());
     }
     if (askedBack && !member.getFromHost().isEmpty()) {
@@ -155,6 +156,11 @@ final class VmStates {
     return follow(state.withRequests(ranked.list(), ranked.drains()), ranked);
   }
 
+  /** The host that such a move names is not one on which the VM has run, so its needs apply. */
+  private static boolean isToANewHost(OwnMove move, Fleet fleet) {
+    return move.isTargeted() && !fleet.requests().get(move.request()).getPutBack();
+  }
+
   /**
    * Joins the rows, and looks at no request and no other VM. That is enough for the VM's group to
    * be derived, after which {@link #derive} completes it.
@@ -201,7 +207,9 @@ final class VmStates {
               boolean shunned = vm.hasMove() && fleet.hostDrains().out().contains(home);
               yield request.met()
                   ? null
-                  : sent(vm, request.halls(), shunned ? "" : home, urgent, fleet);
+                  : targeted(
+                      sent(vm, request.halls(), shunned ? "" : home, urgent, fleet),
+                      !shunned && ranked.group().retreatsTo() == null);
             }
             case MOVE_BACK -> movedBack(vm, request.halls(), ranked);
             case DRAIN_ACROSS -> drainedAcross(vm, request, requireNonNull(urgent), ranked);
@@ -213,7 +221,8 @@ final class VmStates {
                         requireNonNull(vm.goal()).forRequest(urgent.getName()),
                         null,
                         false);
-            case DRAIN_WITHIN -> sent(vm, request.halls(), "", urgent, fleet);
+            case DRAIN_WITHIN ->
+                sent(vm, request.halls(), vm.move().target().host(), urgent, fleet);
           };
       if (next != null && !wouldLeaveAMate(next, request, fleet)) {
         return next;
@@ -240,7 +249,18 @@ final class VmStates {
       return vm.heading(vm.vm(), null, mate, false);
     }
     Request served = mostUrgent(inHall ? ranked.own() : ranked.claims(), fleet);
-    return sent(vm, back, vm.move().home(), served != null ? served : ranked.named(), fleet);
+    return targeted(
+        sent(vm, back, vm.move().home(), served != null ? served : ranked.named(), fleet), true);
+  }
+
+  /** Limits the VM to the target of its own move, if it is on its way to that target's hall. */
+  private static VmState targeted(VmState vm, boolean applies) {
+    Target target = vm.move().target();
+    return applies
+            && target.isNarrow()
+            && requireNonNull(vm.goal()).halls().equals(List.of(target.hall()))
+        ? vm.heading(vm.vm().withRules(vm.vm().rules().withTarget(target)), vm.goal(), null, true)
+        : vm;
   }
 
   /** Null if the VM is where the drain takes its group, and its next request may move it. */
@@ -258,7 +278,7 @@ final class VmStates {
       Absentee mate = ranked.group().absenteeIn(other -> !halls.equals(List.of(other)));
       return mate != null
           ? vm.heading(vm.vm(), null, mate, false)
-          : sent(vm, halls, "", urgent, fleet);
+          : sent(vm, halls, vm.move().target().host(), urgent, fleet);
     }
     // Its mates cannot join it in a hall that is all being emptied, so it does not wait there.
     return night != null && !fleet.scopes().waysOutOf(vm.host().hall()).isEmpty() ? vm : null;

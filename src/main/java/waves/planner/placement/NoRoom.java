@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import waves.planner.cost.Backlog;
 import waves.planner.cost.Impediments;
 import waves.planner.cost.Job;
@@ -15,6 +16,7 @@ import waves.planner.work.Obstacle;
 import waves.site.Constraint;
 import waves.site.Host;
 import waves.site.Shell;
+import waves.site.Target;
 import waves.site.Units;
 import waves.site.Vm;
 
@@ -75,7 +77,9 @@ public final class NoRoom {
         job.halls.size() > 1
             ? "it fits in none of %s: ".formatted(String.join(", ", job.halls))
             : "";
-    String reason = everywhere + reason(job, misfit, hall);
+    Target target = misfit.rules().target();
+    String reason =
+        target.isNarrow() ? reason(misfit, target) : everywhere + reason(job, misfit, hall);
     for (Host host : cordoned) {
       if (job.halls.contains(host.hall()) && couldHold(host, misfit)) {
         return new Obstacle(
@@ -118,7 +122,28 @@ public final class NoRoom {
             Shell.option("waves resolve --gone", mate.name()));
       }
     }
-    return new Obstacle(reason, null);
+    return new Obstacle(
+        reason, target.isNarrow() ? Shell.command("waves cancel", misfit.name()) : null);
+  }
+
+  /** Why a VM that may go only to one host or rack cannot. */
+  private String reason(Vm misfit, Target target) {
+    List<HostCapacity> open =
+        book.hall(target.hall()).stream().filter(one -> target.contains(one.host)).toList();
+    String why =
+        open.isEmpty()
+            ? "takes no VMs now"
+            : open.stream()
+                .filter(one -> one.hasRoom(misfit))
+                .map(one -> one.broken(misfit))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(rule -> "is ruled out by " + rule.words(misfit))
+                .orElse(
+                    "has no room for its %s and %.0f vCPUs"
+                        .formatted(Units.size(misfit.memoryBytes()), Math.ceil(misfit.vcpus())));
+    return "it is to move to %s, which %s; mend that, send it elsewhere with `waves move --to`, or cancel its move"
+        .formatted(target.words(), why);
   }
 
   private String reason(Job job, Vm misfit, String hall) {

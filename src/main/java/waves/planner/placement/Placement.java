@@ -393,13 +393,14 @@ public final class Placement {
         job -> job.moves.forEach(move -> spread.merge(move.vm.spreadGroup(), 1, Integer::sum)));
     spread.remove("");
     long racks = hall.stream().map(capacity -> capacity.host.rack()).distinct().count();
-    Map<Map.Entry<List<String>, Double>, Long> suitable = new HashMap<>();
+    Map<List<Object>, Long> suitable = new HashMap<>();
     List<Item> items = new ArrayList<>();
     for (Job job : jobs) {
       for (PlannedMove move : unbooked(job)) {
         long options =
             suitable.computeIfAbsent(
-                Map.entry(move.vm.rules().needs(), book.leastCores(move.vm)),
+                List.of(
+                    move.vm.rules().needs(), book.leastCores(move.vm), move.vm.rules().target()),
                 _ -> hall.stream().filter(capacity -> capacity.suits(move.vm)).count());
         double least = Math.max(move.leastBytesPerS, inTimeBytesPerS(job, move));
         double wanted = Math.min(RATE_MARGIN * least, move.topBytesPerS);

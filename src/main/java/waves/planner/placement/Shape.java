@@ -2,6 +2,7 @@ package waves.planner.placement;
 
 import java.util.List;
 import waves.site.Dedicated;
+import waves.site.Target;
 import waves.site.Vm;
 
 /** All that decides whether a VM fits a host. */
@@ -15,7 +16,8 @@ record Shape(
     List<String> claims,
     List<String> needs,
     List<String> ownHosts,
-    List<String> emptiedHosts) {
+    List<String> emptiedHosts,
+    Target target) {
   static Shape of(Vm vm, Destinations book) {
     return new Shape(
         vm.roomBytes(),
@@ -27,6 +29,7 @@ record Shape(
         vm.rules().claims(),
         vm.rules().needs(),
         vm.rules().ownHosts(),
-        vm.rules().emptiedHosts());
+        vm.rules().emptiedHosts(),
+        vm.rules().target());
   }
 }

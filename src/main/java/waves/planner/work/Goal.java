@@ -24,6 +24,9 @@ public record Goal(
   /** That of the VMs which are to go back to where a drain of hosts took them from. */
   public static final String MOVES_BACK = "moves-back";
 
+  /** That of the VMs which a {@code rebalance} moves. */
+  public static final String REBALANCE = "rebalance";
+
   public Goal(String hall, String home, int priority) {
     this(List.of(hall), home, priority, null, EVACUATION);
   }

@@ -99,6 +99,10 @@ final class CommandReader {
           "The way back takes no inventory, racks, hosts or plan. Survey new files first.");
     } else if (command.getAnyway() && !command.hasResolveHostOff()) {
       throw new BadInput("Here \"anyway\" goes only with resolve_host_off. Evacuate has its own.");
+    } else if (command.getMove().getBack() && !command.getMove().getTo().isEmpty()) {
+      throw new BadInput("Move the VMs back or to a target, but not both.");
+    } else if (command.hasRebalance()) {
+      throw new BadInput("This release cannot rebalance yet. Move VMs with `waves move --to`.");
     } else if (command.getReindex() && !command.getSetPreparing()) {
       throw new BadInput("\"reindex\" goes only with \"set_preparing\": true.");
     } else if (command.hasSetSchedule() && schedule.getAllFields().isEmpty()) {

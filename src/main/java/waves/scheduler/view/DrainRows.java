@@ -157,10 +157,20 @@ final class DrainRows {
 
   private static @Nullable String givenUp(Request drain) {
     if (!drain.hasSubject() && drain.getVmsGivenUp() > 0) {
-      return "it did not bring back %s".formatted(Figures.count(drain.getVmsGivenUp()));
+      return "it did not %s %s"
+          .formatted(
+              drain.getKind() == Request.Kind.RETURN ? "bring back" : "move",
+              Figures.count(drain.getVmsGivenUp()));
     }
     int hosts = drain.getGivenUp() + (drain.getEndedEpochMs() == 0 ? drain.getDroppedCount() : 0);
-    return hosts == 0 ? null : "it did not empty %,d of its hosts".formatted(hosts);
+    List<String> undone = new ArrayList<>();
+    if (hosts > 0) {
+      undone.add("it did not empty %,d of its hosts".formatted(hosts));
+    }
+    if (drain.getNotPutBack() > 0) {
+      undone.add("it did not put back " + Figures.count(drain.getNotPutBack()));
+    }
+    return Strings.emptyToNull(String.join(", and ", undone));
   }
 
   private static String lost(Request drain) {
@@ -181,7 +191,8 @@ final class DrainRows {
 
   /** When its last host was found empty, or it was given up. */
   private static @Nullable Long endEpochMs(Request drain, int left) {
-    if (drain.getEndedEpochMs() != 0 && (drain.getGivenUp() > 0 || !drain.hasSubject())) {
+    if (drain.getEndedEpochMs() != 0
+        && (drain.getGivenUp() > 0 || !drain.hasSubject() || drain.getPutBack())) {
       return drain.getEndedEpochMs();
     } else if (left == 0 && hasEmptiedAll(drain)) {
       return drain.getEmptiedEpochMs();

@@ -217,7 +217,10 @@ record VmRows(
     if (ofDrains(vm).findFirst().orElse(null) instanceof Demand drain) {
       reason =
           new Reason(
-              "%s Drain %s is to move it.".formatted(reason.text(), nameOf(drain)),
+              drain.kind() == Kind.MOVE_BACK && vm.move().isTargeted()
+                  ? "%s It is to move to %s, for \"%s\"."
+                      .formatted(reason.text(), vm.move().target().words(), nameOf(drain))
+                  : "%s Drain %s is to move it.".formatted(reason.text(), nameOf(drain)),
               state == State.CANCELLED ? retry(vm) : reason.fix(),
               reason.routine());
     }
@@ -312,7 +315,7 @@ record VmRows(
     return vm.besideEvacuation().stream()
         .findFirst()
         .map(next ->
-            next.kind() == Kind.MOVE_BACK
+            next.kind() == Kind.MOVE_BACK && !vm.move().isTargeted()
                 ? Shell.command("waves move --back", vm.name())
                 : retry(vm))
         .orElse(null);
@@ -519,7 +522,11 @@ record VmRows(
       default ->
           new Reason(
               vm.switchedEpochMs() != 0
-                  ? "A drain has moved it."
+                  ? (drains.get(Journeys.latest(vm).getRequest()) instanceof Request last
+                          && (last.getKind() == Request.Kind.MOVE_TO
+                              || last.getKind() == Request.Kind.REBALANCE)
+                      ? "It was moved for \"%s\".".formatted(last.getName())
+                      : "A drain has moved it.")
                   : inHall || fromHall.isEmpty()
                       ? "It is not due to move."
                       : "It is not in the hall that is being emptied.",

@@ -60,6 +60,12 @@ class DecidedRowsTest {
         .forEach(seed -> assertThat(randomLog(seed, RandomEntries::withShutOffVms)).isNotEmpty());
   }
 
+  @Test
+  void theSameWithTargetsAndDrainsThatPutTheirVmsBack() {
+    LongStream.range(0, Long.getLong("replay.seeds", 10))
+        .forEach(seed -> assertThat(randomLog(seed, RandomEntries::withTargets)).isNotEmpty());
+  }
+
   private static List<Entry> randomLog(long seed, UnaryOperator<RandomEntries> kinds) {
     var cluster = new Cluster();
     var random = new Random(seed);

@@ -42,6 +42,7 @@ public final class RandomEntries {
   private boolean drains;
   private boolean shutOff;
   private boolean landings;
+  private boolean targets;
   private @Nullable RandomDisksAndClouds more;
 
   /** It settles nothing, so its attempts stay while all else goes on. */
@@ -74,6 +75,41 @@ public final class RandomEntries {
   RandomEntries withShutOffVms() {
     shutOff = true;
     return withLandings();
+  }
+
+  /**
+   * As {@link #withLandings}, and moves to targets, rebalances and drains that put their VMs back.
+   */
+  RandomEntries withTargets() {
+    targets = true;
+    return withLandings();
+  }
+
+  private void target(Command.Builder command) {
+    String host = any(HOSTS);
+    if (oneIn(5)) {
+      for (String vm : VMS) {
+        if (ledger.fleet().find(vm) instanceof VmState known && oneIn(2)) {
+          command
+              .getRebalanceBuilder()
+              .addMovesBuilder()
+              .setVm(vm)
+              .setFromHost(known.host().name())
+              .setToHost(any(HOSTS));
+        }
+      }
+      command.getRebalanceBuilder();
+    } else if (oneIn(2)) {
+      drain(command);
+    } else {
+      String hall = host.substring(0, 1);
+      command
+          .getMoveBuilder()
+          .addVms(any(VMS))
+          .addVms(any(VMS))
+          .setFirst(oneIn(4))
+          .setTo(any(List.of(host, host, hall, hall + "/rack0")));
+    }
   }
 
   private void advance(Entry.Builder entry) {
@@ -270,6 +306,10 @@ public final class RandomEntries {
     Command.Builder command = entry.getCommandBuilder().setId("c" + id).setUser("ops");
     // Only a certificate of the first epoch is ever revoked, so most commands go on being taken.
     command.setUserIssuedEpochMs(oneIn(30) ? 0 : Long.MAX_VALUE);
+    if (targets && ledger.hasInventory() && oneIn(2)) {
+      target(command);
+      return;
+    }
     switch (random.nextInt(shutOff ? 33 : drains ? 32 : 22)) {
       case 0, 1, 2 -> command.setSurvey(inventory());
       case 3, 4, 5, 6, 7 -> evacuate(command);
@@ -304,7 +344,8 @@ public final class RandomEntries {
                 .getDrainBuilder()
                 .setName(name)
                 .setAtOnce(random.nextInt(3))
-                .setPriority(random.nextInt(2));
+                .setPriority(random.nextInt(2))
+                .setPutBack(targets && !oneIn(4));
         String host = any(HOSTS);
         if (host.endsWith("2") && drain.getPriority() == 1) {
           drain.setStartEpochMs(epochMs + 30_000);

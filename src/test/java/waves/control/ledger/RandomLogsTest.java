@@ -46,6 +46,12 @@ class RandomLogsTest {
         .forEach(seed -> replayTwice(seed, RandomEntries::withShutOffVms));
   }
 
+  @Test
+  void soItDoesWithTargetsAndDrainsThatPutTheirVmsBack() {
+    LongStream.range(0, Long.getLong("replay.seeds", 20))
+        .forEach(seed -> replayTwice(seed, RandomEntries::withTargets));
+  }
+
   /** The hosts that a read could call empty, of those that are out or in the hall to evacuate. */
   static Set<String> emptyHosts(Ledger ledger) {
     if (!ledger.hasInventory()) {

@@ -41,6 +41,7 @@ public final class Details {
       case SURVEY -> lasting.setSurvey(command.getSurvey().getDefaultInstanceForType());
       case EVACUATE -> lasting.getEvacuateBuilder().clearInventory().clearStartEpochMs();
       case DRAIN -> lasting.getDrainBuilder().clearStartEpochMs();
+      case REBALANCE -> lasting.getRebalanceBuilder().clearMoves();
       case SET_SCHEDULE -> lasting.getSetScheduleBuilder().clear();
       default -> {}
     }
@@ -78,6 +79,11 @@ public final class Details {
       case EVACUATE -> evacuate(command.getEvacuate());
       case MOVE -> move(command.getMove());
       case DRAIN -> drain(command.getDrain());
+      case REBALANCE ->
+          "rebalance"
+              + only(
+                  !command.getRebalance().getHall().isEmpty(),
+                  " --hall " + command.getRebalance().getHall());
       case SET_PREPARING ->
           "prepare"
               + only(!command.getSetPreparing(), " --end")
@@ -142,6 +148,7 @@ public final class Details {
         + only(asked.getAtOnce() != 0, " --at-once " + asked.getAtOnce())
         + only(asked.getRedundantStorage(), " --redundant-storage")
         + only(asked.getLeaveShutOff(), " --leave-shut-off")
+        + only(asked.getPutBack(), " --put-back")
         + each(" --rack ", asked.getRacksList())
         + each(" --host ", asked.getHostsList());
   }
@@ -166,6 +173,7 @@ public final class Details {
     return "move"
         + only(asked.getBack(), " --back")
         + only(asked.getFirst(), " --first")
+        + only(!asked.getTo().isEmpty(), " --to " + asked.getTo())
         + each(" ", asked.getVmsList());
   }
 

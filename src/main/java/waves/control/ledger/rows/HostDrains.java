@@ -225,7 +225,7 @@ public final class HostDrains {
     boolean isAllOut = hasAllOut(drain, hall);
     Stream<List<String>> others =
         byId.values().stream()
-            .filter(other -> other.getEndedEpochMs() == 0 && emptiesAll(other, hall))
+            .filter(other -> isEmptyingAHall(other) && emptiesAll(other, hall))
             .map(other -> other.getToHallsList());
     return Stream.concat(
             Stream.of(drain.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
@@ -279,7 +279,12 @@ public final class HostDrains {
 
   /** Whether it is open, and takes all of its hall out at once. */
   public static boolean isEmptyingAHall(Request drain) {
-    return drain.getEndedEpochMs() == 0 && emptiesAll(drain, drain.getSubject().getHall());
+    return hasHostsLeft(drain) && emptiesAll(drain, drain.getSubject().getHall());
+  }
+
+  /** Whether it has yet to give some host back. Without one, it is open only for its members. */
+  public static boolean hasHostsLeft(RequestOrBuilder drain) {
+    return drain.getOutCount() + drain.getWaitingCount() > 0;
   }
 
   /** The name of a drain that may send guests into the hall that is being emptied, if any may. */
@@ -313,7 +318,7 @@ public final class HostDrains {
   public static boolean mayFill(Request drain, String hall, SiteIndex files) {
     List<String> halls = drain.getToHallsList();
     return halls.contains(hall)
-        || (halls.isEmpty()
+        || ((halls.isEmpty() || drain.getPutBack())
             && Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
                 .anyMatch(host -> files.hasHostIn(hall, host)));
   }

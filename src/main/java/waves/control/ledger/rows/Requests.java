@@ -119,12 +119,14 @@ public final class Requests {
     return members.contains(id);
   }
 
-  /** The open requests with a name that have no hosts, and have just lost their last member. */
+  /**
+   * The open requests with a name that have no hosts left, and have just lost their last member.
+   */
   public List<Request> finished() {
     return perhapsUnused.stream()
         .filter(id -> named.has(id) && !members.contains(id))
         .map(this::get)
-        .filter(request -> !request.hasSubject() && request.getEndedEpochMs() == 0)
+        .filter(request -> !HostDrains.hasHostsLeft(request) && request.getEndedEpochMs() == 0)
         .toList();
   }
 

@@ -274,7 +274,7 @@ public record VmState(
 
   /** Whether it has yet to make that move, and could make it from where it runs. */
   public boolean undoing() {
-    return present() && !excluded() && move.fromHost().equals(host.name());
+    return present() && !excluded() && move.isToLeave(host);
   }
 
   /** Whether the present evacuation is a return that has asked for it. */
