@@ -396,6 +396,14 @@ record MovesBack(Ledger ledger, Fleet fleet) {
             && !mate.host().hall().equals(shared.hall())) {
           OwnMove move = shared.ofMate(origin(mate).getHost(), mate.host().name());
           fleet.request(mate.name(), row -> row.setMove(move.asMemberOf(shared.request())));
+        } else if (crosses(mate)
+            && mate.move().request() != shared.request()
+            && (shared.isTargeted() || mate.move().isTargeted())) {
+          // Files have joined the members of two requests. A group is paused and ranked as one, and
+          // each keeps its target.
+          OwnMove kept = mate.move();
+          OwnMove move = kept.isTargeted() ? kept : shared.ofMate(kept.home(), kept.fromHost());
+          fleet.request(mate.name(), row -> row.setMove(move.asMemberOf(shared.request())));
         }
       }
     }

@@ -49,7 +49,7 @@ class RandomRequestsTest {
   private void replay(Supplier<Watch> watches) {
     long seeds = Long.getLong("replay.seeds", 300);
     // The logs with targets have negative seeds.
-    for (long seed = -seeds / 3; seed < 0 /*X*/; seed++) {
+    for (long seed = -seeds / 3; seed < seeds; seed++) {
 
       var ledger = new Ledger();
       var entries = new RandomEntries(seed, ledger);
