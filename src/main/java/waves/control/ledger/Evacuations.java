@@ -79,8 +79,9 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
     List<String> ended = new MovesBack(ledger).callOff(scope);
     Stream.concat(ended.stream(), leaving.stream().filter(vm -> vm.hasMove()).map(VmState::name))
         .findFirst()
-        .ifPresent(
-            vm -> Commands.addNote(reply, "this calls off moves back, such as that of " + vm));
+        .ifPresent(vm ->
+            Commands.addNote(
+                reply, "this calls off moves back and moves to targets, such as that of " + vm));
     follow(request.getLikeList());
     setClock(leaving, start, adds, idle);
     renewStaging(request, adds, idle && adds);

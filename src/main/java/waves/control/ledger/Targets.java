@@ -55,7 +55,7 @@ record Targets(Ledger ledger, Fleet fleet) {
                       .map(one -> "`" + Shell.option("--to", one) + "`")
                       .collect(joining(" or "))));
     }
-    return Iterables.getOnlyElement(meanings.keySet());
+    return meanings.keySet().iterator().next();
   }
 
   private static boolean isSpelt(String given, String prefix, String name) {
