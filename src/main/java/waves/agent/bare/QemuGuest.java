@@ -509,7 +509,7 @@ final class QemuGuest implements DrivenGuest {
 
   private Incoming receiveThrough(Starter starter, Path start, long attempt) throws IOException {
     try {
-      starter.awaitAnswering(monitor);
+      starter.awaitAnswering(monitor, described);
       Qmp qmp = monitor.require();
       described.requireOwnMemory(vm, qmp);
       if (!RunState.isEmpty(qmp)) {
