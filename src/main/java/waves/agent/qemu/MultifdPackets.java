@@ -44,6 +44,15 @@ final class MultifdPackets {
     return false;
   }
 
+  /** Takes all of the channel's next bytes, and returns how many syncs end among them. */
+  int countSyncs(ByteBuffer bytes) throws ProtocolException {
+    int syncs = 0;
+    for (ByteBuffer rest = bytes.duplicate(); limitToSync(rest); syncs++) {
+      rest.position(rest.limit()).limit(bytes.limit());
+    }
+    return syncs;
+  }
+
   private void beginPacket() throws ProtocolException {
     int flags = fields.getInt(FLAGS_AT);
     if (fields.getInt(0) != MAGIC || (flags & ~SYNC) != 0) {

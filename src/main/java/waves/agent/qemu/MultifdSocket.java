@@ -49,12 +49,7 @@ final class MultifdSocket {
     int from = into.position();
     int read = socket.read(into);
     requireNotShut(); // A drain may have taken bytes before these.
-    int syncs = 0;
-    for (ByteBuffer rest = into.slice(from, Math.max(0, read));
-        packets.limitToSync(rest);
-        syncs++) {
-      rest.position(rest.limit()).limit(read);
-    }
+    int syncs = packets.countSyncs(into.slice(from, Math.max(0, read)));
     restsUntilNanos = System.nanoTime() + syncs * REST_A_SYNC.toNanos();
     return read;
   }

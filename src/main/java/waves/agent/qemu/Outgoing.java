@@ -201,10 +201,6 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
     Rounds rounds = pacing.rounds(memoryBytes);
     pacing.expectThrottle(false);
     try {
-      if (ifThrottled != null && launch.multifdChannels() > 0) {
-        // The watchdog can keep only one channel from blocking.
-        throw new IOException("it will need a throttle, so its next copy will have one channel");
-      }
       Outgoing begun = begin(qmp, path, launch, rounds, ifThrottled, false);
       begun.multifd = pacing.multifd;
       return begun;
@@ -572,7 +568,7 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
         seenBytes = readBytes.get();
         seenAtS = nowS();
       } else if (1000 * (nowS() - seenAtS) > Watchdog.LONGEST_STALL.toMillis()) {
-        abandon(Watchdog.STOOD_STILL);
+        abandon(stoodStill());
       }
       Uninterruptibles.sleepUninterruptibly(Watchdog.POLL);
     }
@@ -590,7 +586,13 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
         watchdog != null
             && (1000 * (nowS() - readAtS) > Watchdog.LONGEST_STALL.toMillis()
                 || hasCancelled(watchdog.process()));
-    return new IOException(stalled ? Watchdog.STOOD_STILL : otherwise);
+    return new IOException(stalled ? stoodStill() : otherwise);
+  }
+
+  /** Multifd channels need more of a lease than one channel does to keep QEMU from blocking. */
+  private String stoodStill() {
+    multifd.forgo();
+    return Watchdog.STOOD_STILL;
   }
 
   private static boolean hasCancelled(Process watchdog) {

@@ -32,7 +32,6 @@ public final class Pacing {
     if (copy.canThrottle()) {
       copy.throttle(percent);
     } else if (percent >= 1 && !copy.isIdle()) {
-      multifd.forgo();
       throw new IOException(
           "QEMU throttles only a copy that was begun for it, as the next will be");
     }

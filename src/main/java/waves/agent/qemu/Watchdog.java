@@ -46,6 +46,9 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   /** The system property that says where QEMU can reach this process. */
   private static final String SOCKET = "waves.watchdog.socket";
 
+  /** The system property that says how many multifd channels QEMU will open. */
+  private static final String CHANNELS = "waves.watchdog.channels";
+
   /** The system property that names the standby's process. The standby itself has none. */
   private static final String STANDBY = "waves.watchdog.standby";
 
@@ -78,7 +81,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
     Process standby = startStandby();
     Process process;
     try {
-      process = spawn(stream, standby);
+      process = spawn(stream, standby, launch.multifdChannels());
     } catch (IOException e) {
       standby.destroyForcibly();
       throw e;
@@ -121,25 +124,26 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
 
   /** The pipe stays open for as long as the agent lives. */
   private void brief(Process standby, Process watchdog, Path stream) throws IOException {
-    String words = watchdog.pid() + "\0" + String.join("\0", command(stream, ""));
+    String words = watchdog.pid() + "\0" + String.join("\0", command(stream, "", 0));
     standby.getOutputStream().write(words.getBytes(UTF_8));
     standby.getOutputStream().flush();
   }
 
-  private Process spawn(Path stream, Process standby) throws IOException {
+  private Process spawn(Path stream, Process standby, int multifdChannels) throws IOException {
     List<String> command = new ArrayList<>(OwnSession.PREFIX);
-    command.addAll(command(stream, Long.toString(standby.pid())));
+    command.addAll(command(stream, Long.toString(standby.pid()), multifdChannels));
     return new ProcessBuilder(command)
         .redirectInput(Redirect.DISCARD.file())
         .redirectError(log.toFile())
         .start();
   }
 
-  private List<String> command(Path stream, String standbyPid) {
+  private List<String> command(Path stream, String standbyPid, int multifdChannels) {
     return java(
         main,
         arguments,
         "-D%s=%s".formatted(SOCKET, stream),
+        "-D%s=%d".formatted(CHANNELS, multifdChannels),
         "-D%s=%s".formatted(STANDBY, standbyPid));
   }
 
@@ -172,7 +176,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
       return 0;
     }
     Optional<ProcessHandle> standby = ProcessHandle.of(Long.parseLong(standbyPid));
-    Relay relay = Relay.start(stream, beside(stream, '1'), System.out::println);
+    Relay relay = Relay.start(stream, beside(stream, '1'), Integer.getInteger(CHANNELS, 0), System.out::println);
     try {
       Polling.sleep(FIRST_POLL);
       return poll(line, relay, beside(stream, '2'));
@@ -228,7 +232,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
         if (relay.isDraining()
             || looks.standsFor(LONGEST_STALL)
             || bytes.standsFor(throttled ? LONGEST_THROTTLED_STALL : LONGEST_STALL)) {
-          qmp.call("migrate_cancel");
+          Multifd.cancel(qmp);
           status = CANCELLED;
         }
       }

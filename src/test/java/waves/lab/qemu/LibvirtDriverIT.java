@@ -1887,7 +1887,7 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 0", "false, 2"})
+  @CsvSource({"false, 0", "true, 0", "false, 2", "true, 2"})
   void aGuestThatIsSuspendedInItsCopyStaysSoThoughItsAgentDies(boolean throttled, int sides)
       throws IOException {
     sideChannels = sides;

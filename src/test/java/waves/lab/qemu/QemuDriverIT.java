@@ -12,6 +12,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
@@ -126,21 +127,38 @@ final class QemuDriverIT extends HypervisorContract {
   }
 
   @Test
-  void aGuestThatNeedsAThrottleIsOfferedNoMoreSideChannels() throws IOException {
+  void aGuestOnSideChannelsIsThrottledInItsFirstAttemptAndFindsItsMemoryIntact() throws IOException {
     sideChannels = 2;
     source.expectThrottle(VM);
-    try (var _ = receive(source, destination)) {
+    copyAndHold(source, destination);
+    source.throttle(VM, 60);
+    await().atMost(LIMIT).until(() -> source.progress(VM).throttlePercent() == 60);
+    source.stopAndFinish(VM);
+    destination.awaitFullState(VM);
+    destination.resume(VM, 1);
+    assertThat(arrival().state()).isZero();
+  }
+
+  @Test
+  void aThrottledCopyWhoseSideChannelsStandStillIsEndedAndTheNextHasOneChannel() throws IOException {
+    sideChannels = 2;
+    source.expectThrottle(VM);
+    try (var _ = receive(source, destination);
+        ReadableByteChannel out = source.startSending(VM, 1)) {
+      assertThat(SideChannels.ofSending(out)).hasSize(2);
+      Future<?> main = beside(() -> ByteStreams.exhaust(Channels.newInputStream(out)));
+      await().atMost(LIMIT).until(main::isDone);
       assertThatIOException()
-          .isThrownBy(() -> source.startSending(VM, 1))
-          .withMessageContaining("one channel");
+          .isThrownBy(() -> source.progress(VM))
+          .withMessageContaining("stood still");
     }
     source.cancel(VM);
+    assertThat(states(source)).containsExactly(Guest.State.RUNNING);
     destination.destroy(VM, 1);
     source.expectThrottle(VM);
     try (var _ = receive(source, destination);
         ReadableByteChannel out = source.startSending(VM, 1)) {
       assertThat(SideChannels.ofSending(out)).isEmpty();
-      source.throttle(VM, 60);
     }
   }
 
