@@ -42,7 +42,7 @@ before QEMU would give more. With side channels a batch is now one read.
 | guest | why |
 | --- | --- |
 | with a UEFI flash | Both agents follow the flash's pages in the main channel. The destination could read them from the packets instead. That was not built. |
-| that needs a throttle | The watchdog's relay protects one socket. The leader learns of the need only after the admission, so that attempt fails before its first byte, and the next has one channel. |
+| whose throttled copy has stood still | Until [the relay carried every channel](one-path.md#a-throttle-on-several-channels), any guest that needed a throttle lost an attempt and kept one channel. |
 | with disks that move, or an index for references | Both travel among the pages of the main channel. |
 | paused or asleep | Nothing outruns its copy. |
 | under QEMU before 10.0, a machine type before 8.1, or not on x86 | Syncs are placed otherwise, or packets have another size. |

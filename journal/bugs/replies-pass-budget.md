@@ -21,3 +21,14 @@ They go by sums, and no run has shown either. The destination's kernel sends ack
 
 **The larger reserve was then taken.** The room now holds an ack for every packet, and up to 70% of a slow lane's own bytes, which covers the answers to pings. Both tests pass. A night that fills both
 directions loses that further 2.5% at an MTU of 1,500, and 0.4% at 9,000. One that goes one way loses nothing. A fast lane now also draws fewer answers than the estimate counts, about one for each MiB.
+
+**The smaller reserve was then shown to be too small on a real kernel.** Until then only sums had said so. A TCP sender wrote 65,000 bytes every 13 ms through a tun device with an MTU of 1,500,
+which delayed a share of the data packets by 1 ms and counted the packets each way. The smaller reserve allowed 0.5 acknowledgements for each packet.
+
+| packets delayed | none | 1% | 10% | 50% |
+| --- | ---: | ---: | ---: | ---: |
+| acknowledgements for each packet, at a round trip of 0.2 ms | 0.12 | 0.25 | 0.31 | **0.69** |
+| at 10 ms | 0.26 | 0.23 | 0.27 | **0.71** |
+
+The last column is a pair of unequal links that take packets in turn. There a link that is full both ways would pass its budget by about 1%, so `LinkLimitsTest` and `PathNightsTest` keep their looser figures.
+An ordinary path draws a quarter of what is reserved. Reserving what the source's kernel counts would win that back, but the count comes after the packets, so the first second of a path that begins to reorder would pass the budget. It was not built.

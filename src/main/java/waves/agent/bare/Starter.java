@@ -64,8 +64,8 @@ final class Starter {
   }
 
   /**
-   * The program may become QEMU, or end with status 0 once it has handed QEMU to another. Any {@link
-   * Preallocation} counts as part of the start, since QEMU answers nothing meanwhile.
+   * The program may become QEMU, or end with status 0 once it has handed QEMU to another. Any
+   * {@link Preallocation} counts as part of the start, since QEMU answers nothing meanwhile.
    */
   void awaitAnswering(Monitor monitor, Description source) throws IOException {
     var fence = new AtomicReference<SocketChannel>();

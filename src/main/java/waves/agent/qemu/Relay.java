@@ -203,7 +203,9 @@ final class Relay {
       return buffer.clear().limit(passesScraps && !givenUp ? Scraps.MOST_BYTES : STRETCH_BYTES);
     }
 
-    /** A socket full of scraps would take a small lease many seconds to free, so it is made small. */
+    /**
+     * A socket full of scraps would take a small lease many seconds to free, so it is made small.
+     */
     private void pass(ByteBuffer bytes) {
       beginWrite();
       try {
@@ -234,7 +236,8 @@ final class Relay {
       writing = false;
       waitedNanos += System.nanoTime() - writeBeganNanos;
       passedBytes += bytes;
-      if (passesScraps || passedBytes >= (packets == null ? STRETCH_BYTES : MULTIFD_STRETCH_BYTES)) {
+      if (passesScraps
+          || passedBytes >= (packets == null ? STRETCH_BYTES : MULTIFD_STRETCH_BYTES)) {
         passedBytes = 0;
         waitedNanos = 0;
       }

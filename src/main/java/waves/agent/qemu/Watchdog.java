@@ -176,7 +176,9 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
       return 0;
     }
     Optional<ProcessHandle> standby = ProcessHandle.of(Long.parseLong(standbyPid));
-    Relay relay = Relay.start(stream, beside(stream, '1'), Integer.getInteger(CHANNELS, 0), System.out::println);
+    Relay relay =
+        Relay.start(
+            stream, beside(stream, '1'), Integer.getInteger(CHANNELS, 0), System.out::println);
     try {
       Polling.sleep(FIRST_POLL);
       return poll(line, relay, beside(stream, '2'));

@@ -127,7 +127,8 @@ final class QemuDriverIT extends HypervisorContract {
   }
 
   @Test
-  void aGuestOnSideChannelsIsThrottledInItsFirstAttemptAndFindsItsMemoryIntact() throws IOException {
+  void aGuestOnSideChannelsIsThrottledInItsFirstAttemptAndFindsItsMemoryIntact()
+      throws IOException {
     sideChannels = 2;
     source.expectThrottle(VM);
     copyAndHold(source, destination);
@@ -140,7 +141,8 @@ final class QemuDriverIT extends HypervisorContract {
   }
 
   @Test
-  void aThrottledCopyWhoseSideChannelsStandStillIsEndedAndTheNextHasOneChannel() throws IOException {
+  void aThrottledCopyWhoseSideChannelsStandStillIsEndedAndTheNextHasOneChannel()
+      throws IOException {
     sideChannels = 2;
     source.expectThrottle(VM);
     try (var _ = receive(source, destination);
