@@ -45,6 +45,15 @@ public interface SchedulerEffects {
   <T> void background(Supplier<T> work, Consumer<T> then);
 
   /**
+   * As {@link #background}, for a decision that other entries wait for, so it must not wait behind
+   * plans. Where work takes no time, as in the simulator, both may run within the call.
+   */
+  default void decideAside(Runnable work, Runnable then) {
+    work.run();
+    then.run();
+  }
+
+  /**
    * Dials these hosts off the core's thread, and on it names those that answered in time.
    *
    * @param addresses by host and then by link, where its agent last took streams

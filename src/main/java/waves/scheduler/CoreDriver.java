@@ -71,6 +71,9 @@ import waves.scheduler.view.StatusSnapshot;
 final class CoreDriver implements Backend, AutoCloseable {
   private static final Duration LONGEST_YIELD = Duration.ofSeconds(5);
 
+  /** A longer turn of the decision thread is logged, since no switchover is decided during it. */
+  private static final Duration SLOW_TURN = Duration.ofMillis(100);
+
   private final String id;
   private final ProcessClock clock;
   private final Consumer<Throwable> failed;
@@ -125,7 +128,7 @@ final class CoreDriver implements Backend, AutoCloseable {
         Counter.builder("waves.scheduler.faults")
             .description("Bugs of its own that it met and outlived")
             .register(meters);
-    loop = new Loop(clock::nowS, nanos -> turns.record(nanos, TimeUnit.NANOSECONDS), failed);
+    loop = new Loop(clock::nowS, nanos -> noteTurn(turns, nanos), failed);
     core = new SchedulerCore(config.tuning(), config.dispatchers(), new Effects());
     opening = new Opening(clock::nowS);
     agentAuthority = AgentAuthority.load(config.replica().cluster().credentials(), id);
@@ -166,6 +169,13 @@ final class CoreDriver implements Backend, AutoCloseable {
     gauge(meters, "term", "Its Raft term", () -> log.health().term());
     gauge(meters, "agents", "Agents connected to it", agents::count);
     gauge(meters, "loop.queued", "Events waiting for the decision loop", loop::queued);
+  }
+
+  private static void noteTurn(Timer turns, long nanos) {
+    turns.record(nanos, TimeUnit.NANOSECONDS);
+    if (nanos > SLOW_TURN.toNanos()) {
+      EventLog.info("slow_turn", "ms", TimeUnit.NANOSECONDS.toMillis(nanos));
+    }
   }
 
   AgentLines agents() {
@@ -505,6 +515,18 @@ final class CoreDriver implements Backend, AutoCloseable {
                 }
               },
               Thread::startVirtualThread);
+    }
+
+    @Override
+    public void decideAside(Runnable work, Runnable then) {
+      Thread.ofPlatform()
+          .name("deciding")
+          .daemon()
+          .uncaughtExceptionHandler((_, error) -> failed.accept(error))
+          .start(() -> {
+            work.run();
+            loop.post(then);
+          });
     }
 
     @Override

@@ -1,7 +1,5 @@
 package waves.scheduler;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +23,7 @@ import java.util.function.Supplier;
 final class Loop implements AutoCloseable {
   static final int MAX_QUEUED_EVENTS = 8192;
 
-  /** How many events are handled between two looks at the clock. */
+  /** How many events a round may wait for, if they take no longer than a backlog may. */
   private static final int BATCH = 128;
 
   /** However quick a turn is, it takes this many of the events that can wait. */
@@ -115,7 +113,6 @@ final class Loop implements AutoCloseable {
   }
 
   private void run(DoubleConsumer wake) {
-    List<Runnable> batch = new ArrayList<>(BATCH);
     double roundS = 0;
     try {
       while (!stopped) {
@@ -128,12 +125,11 @@ final class Loop implements AutoCloseable {
         double beganAtS = clockS.getAsDouble();
         if (first != null) {
           double untilS = beganAtS + Math.min(roundS, LONGEST_CATCH_UP_S);
-          batch.add(first);
-          do {
-            events.drainTo(batch, BATCH - batch.size());
-            batch.forEach(Runnable::run);
-            batch.clear();
-          } while (events.size() >= BATCH && clockS.getAsDouble() < untilS);
+          first.run();
+          runEvents(BATCH - 1, beganAtS + LONGEST_CATCH_UP_S);
+          while (events.size() >= BATCH && clockS.getAsDouble() < untilS) {
+            runEvents(BATCH, untilS);
+          }
         }
         double nowS = clockS.getAsDouble();
         boolean due = nowS >= wakeAtS;
@@ -150,6 +146,13 @@ final class Loop implements AutoCloseable {
     } catch (Throwable e) {
       close();
       failed.accept(e);
+    }
+  }
+
+  private void runEvents(int most, double untilS) {
+    int due = Math.min(events.size(), most);
+    for (; due > 0 && clockS.getAsDouble() < untilS; due--) {
+      events.remove().run();
     }
   }
 

@@ -53,6 +53,12 @@ public final class SiteCheck {
     var problems = new Problems();
     MissingParts.report(site, "site", problems);
     problems.throwIfAny();
+    return requireSound(site);
+  }
+
+  /** The same for a site that cannot lack a part, which spares a large one half of the time. */
+  public static Site requireSound(Site site) {
+    var problems = new Problems();
     report(site, List.of(), List.of(), problems);
     problems.throwIfAny();
     return site;

@@ -60,6 +60,17 @@ final class LoopTest {
   }
 
   @Test
+  void aRoundWaitsForOneSlowEventAndNotForAllThatAreQueued() {
+    for (int i = 0; i < 100; i++) {
+      loop.post(clockS::incrementAndGet);
+    }
+    var firstRoundAtS = new CompletableFuture<Double>();
+    loop.wakeAt(0);
+    loop.start(firstRoundAtS::complete);
+    assertEquals(1.0, firstRoundAtS.join());
+  }
+
+  @Test
   void aHostThatSaysTooMuchIsHeldBackUntilItIsHeard() throws InterruptedException {
     var inbox = new Inbox(loop);
     var posted = new AtomicInteger();

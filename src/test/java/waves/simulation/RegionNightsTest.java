@@ -2,6 +2,7 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,7 +16,9 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.Evacuate;
+import waves.planner.api.ClusterView;
 import waves.scheduler.api.DrainStatus;
+import waves.site.Flow;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Units;
@@ -79,6 +82,40 @@ class RegionNightsTest {
         .hasSize(4)
         .allMatch(one -> one.state() == DrainStatus.State.DONE);
     drill.finish();
+  }
+
+  @Test
+  void theQuietestVmsOfALargeEvacuationBeginWhileItsMainPlanIsBeingMade() {
+    Site site = Drill.hall(1_050).site();
+    List<Flow> talkers =
+        IntStream.range(0, 500)
+            .mapToObj(i -> new Flow("vm" + 2 * i, "vm" + (2 * i + 1), Units.GBPS))
+            .toList();
+    var slow = new AtomicBoolean();
+    Parts waves = Policies.waves(Order.GRAPH);
+    Drill drill =
+        surveyed(
+            site.withTraffic(talkers),
+            15_000,
+            cluster -> waves.dispatcher(withNoMainPlanWhile(slow, cluster)));
+    slow.set(true);
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+
+    assertThat(drill.pass(1).ledger().attempts().all())
+        .isNotEmpty()
+        .allMatch(attempt -> Integer.parseInt(attempt.getVm().substring(2)) >= 1_000);
+  }
+
+  /** The work of a main plan is the only one that a {@code Replanner} hands over. */
+  private static ClusterView withNoMainPlanWhile(AtomicBoolean slow, ClusterView cluster) {
+    return Reflection.newProxy(
+        ClusterView.class,
+        (_, method, arguments) ->
+            slow.get()
+                    && method.getName().equals("background")
+                    && arguments[0].getClass().getName().contains("Replanner")
+                ? null
+                : method.invoke(cluster, arguments));
   }
 
   @Test

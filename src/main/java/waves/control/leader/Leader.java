@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
@@ -54,6 +53,7 @@ import waves.control.leader.poweroff.RackCheck;
 import waves.control.leader.seeds.Seeder;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
@@ -97,10 +97,7 @@ public final class Leader {
   private static final double STEER_GAP_PER_MOVE_S = 0.000_4;
   private static final double LONGEST_STEER_GAP_S = 0.04;
 
-  /** A command that is longer, or touches a whole hall, would hold up a commit behind it. */
-  private static final int MOST_LIGHT_BYTES = 4_096;
-
-  /** How long such a command waits for a switchover that a fault has hit. */
+  /** How long a heavy command waits for a switchover that a fault has hit. */
   private static final double COMMAND_PATIENCE_S = 1;
 
   private final long term;
@@ -147,12 +144,11 @@ public final class Leader {
 
   /**
    * @param ledger has what the log has committed
-   * @param draft decides an entry that this leader proposes, and returns what must be logged
    */
   public Leader(
       long term,
       Ledger ledger,
-      UnaryOperator<Entry> draft,
+      Outbox.Log log,
       Tuning tuning,
       Function<ClusterView, Dispatcher> dispatchers,
       SchedulerEffects effects,
@@ -162,7 +158,7 @@ public final class Leader {
     this.ledger = ledger;
     this.effects = effects;
     var inherited = new InheritedMoves();
-    outbox = new Outbox(term, draft, effects, inherited::unconfirmed);
+    outbox = new Outbox(term, log, effects, inherited::unconfirmed);
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
@@ -459,7 +455,7 @@ public final class Leader {
             && flights.undecided().stream()
                 .anyMatch(flight ->
                     flight.staged() && !ledger.fleet().isSplit(flight.vm.affinityGroup()));
-    if (!judged && !isHeavy(entry.getCommand())) {
+    if (!judged && !LedgerReplica.isHeavy(entry.getCommand())) {
       submitJudged(entry, answer, nowS);
       return;
     }
@@ -490,16 +486,9 @@ public final class Leader {
     return ledger.hasInventory() ? Restrictions.of(entry.getCommand(), ledger.fleet()) : null;
   }
 
-  private static boolean isHeavy(Command command) {
-    return command.hasSurvey()
-        || command.hasEvacuate()
-        || command.getCancel().getEverything()
-        || command.getSerializedSize() > MOST_LIGHT_BYTES;
-  }
-
   public void read(Consumer<Optional<LeaderView>> reader, double nowS) {
     DoubleConsumer answer = answer(reader, RackCheck.ANY_LISTING);
-    prover.read(provedAtS -> outsidePauses(answer, provedAtS), nowS);
+    prover.readCommitted(provedAtS -> outsidePauses(answer, provedAtS), nowS);
   }
 
   /** A read that first has the hosts of empty racks list their guests. */
@@ -630,6 +619,11 @@ public final class Leader {
     }
     if (tick) {
       tick(nowS);
+    } else if (registry.hasChecksLeft() && !gate.isDecisionAwaited(nowS)) {
+      registry.checkSome();
+    }
+    if (registry.hasChecksLeft() && !gate.isDecisionAwaited(nowS)) {
+      dueAtS = Math.min(dueAtS, nextRoundAtS);
     }
     // Clearing the set would cost as much as it ever held, which is every host.
     while (!toGrant.isEmpty()) {

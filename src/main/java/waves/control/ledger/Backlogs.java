@@ -8,7 +8,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
+import waves.control.ledger.rows.VmTable;
 import waves.control.proto.Scope;
 import waves.control.proto.SplitState;
 import waves.control.proto.Transfer;
@@ -63,7 +63,7 @@ public final class Backlogs {
     Fleet fleet = ledger.fleet();
     List<VmState> movers =
         fleet.withMates(names.stream().map(fleet::find).filter(Objects::nonNull).toList());
-    Set<String> hosts = new TreeSet<>();
+    Set<String> hosts = new HashSet<>();
     Set<String> halls = new TreeSet<>();
     Set<Target> racks = new HashSet<>();
     for (VmState vm : movers) {
@@ -119,10 +119,14 @@ public final class Backlogs {
       Iterables.concat(roomiest, fastest).forEach(free -> hosts.add(free.getKey().name()));
     }
     hosts.removeIf(host -> fleet.findHost(host) == null);
+    VmTable all = fleet.copyOfAll();
     return of(
         ledger,
-        fleet.site().withHosts(hosts.stream().map(fleet::host).toList()).withTraffic(List.of()),
-        hosts.stream().flatMap(host -> fleet.allOn(host).stream()).toList(),
+        fleet
+            .site()
+            .withHosts(hosts.stream().sorted().map(fleet::host).toList())
+            .withTraffic(List.of()),
+        Iterables.filter(all, vm -> hosts.contains(vm.host().name())),
         moving::contains,
         false,
         epochMs);
@@ -131,7 +135,7 @@ public final class Backlogs {
   private static Supplier<Backlog> of(
       Ledger ledger,
       Site listed,
-      Collection<VmState> all,
+      Iterable<VmState> all,
       Predicate<String> moving,
       boolean withPrepared,
       long epochMs) {

@@ -2,6 +2,7 @@ package waves.control.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,6 +21,7 @@ import waves.control.proto.Decision;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
+import waves.planner.work.Goal;
 
 /**
  * One scheduler's two ledgers. The committed one has what the log has committed, and is the only
@@ -39,6 +41,9 @@ public final class LedgerReplica {
    */
   private static final int MOST_UNHELD_BYTES = 64 << 10;
 
+  /** A longer command names so many VMs or hosts that it is {@link #isHeavy heavy}. */
+  private static final int MOST_LIGHT_BYTES = 4_096;
+
   /** Runs the rules. Only a test has other rules than {@link LedgerRules#decide}. */
   interface Decider {
     Decided decide(Ledger draft, Entry entry, @Nullable Intake intake);
@@ -55,6 +60,9 @@ public final class LedgerReplica {
 
   private record Pending(Entry proposed, Decided decided) {}
 
+  /** A decision that has changed the draft, and has yet to get its place in the log. */
+  private record Drafted(Pending pending, Entry.Builder logged) {}
+
   private final Decider rules;
   private final Ledger committed;
   private final Ledger draft;
@@ -66,6 +74,9 @@ public final class LedgerReplica {
   private final Map<Long, Held> held = new TreeMap<>();
 
   private long lastDecision;
+
+  /** The decision for which another thread has the draft. Nothing else may touch that meanwhile. */
+  private @Nullable Supplier<Drafted> lent;
 
   public LedgerReplica() {
     this(new Ledger(), LedgerRules::decide);
@@ -92,7 +103,7 @@ public final class LedgerReplica {
   }
 
   boolean isDraftAhead() {
-    return !pending.isEmpty();
+    return !pending.isEmpty() || isDraftLent();
   }
 
   /** The committed state now, for any thread to gather later. */
@@ -109,8 +120,22 @@ public final class LedgerReplica {
    * overtake: once it has committed, {@link #hold} it and then {@link #decideHeld}.
    */
   public Entry propose(Entry entry) {
-    boolean isLarge = entry.hasEdit() || entry.getCommand().getSerializedSize() > MOST_UNHELD_BYTES;
-    return isLarge ? entry : decide(entry, null, false);
+    return isLarge(entry) ? entry : place(decide(entry, null, false));
+  }
+
+  /** Whether a proposed entry must be logged undecided first. */
+  public static boolean isLarge(Entry entry) {
+    return entry.hasEdit() || entry.getCommand().getSerializedSize() > MOST_UNHELD_BYTES;
+  }
+
+  /** Whether a command may concern a whole hall, so that a commit behind it would be late. */
+  public static boolean isHeavy(Command command) {
+    return command.hasSurvey()
+        || command.hasEvacuate()
+        || command.getCancel().getEverything()
+        || !command.getDrain().getHall().isEmpty()
+        || command.getSteerDrain().getName().equals(Goal.EVACUATION)
+        || command.getSerializedSize() > MOST_LIGHT_BYTES;
   }
 
   /** Whether a committed entry is a command that is only to be held. */
@@ -131,10 +156,52 @@ public final class LedgerReplica {
 
   /** Returns what the leader must log next for a command of its own that is now held. */
   public Entry decideHeld(Entry entry) {
-    return decide(entry, requireNonNull(held.get(entry.getSeq())).intake(), true);
+    return place(decide(entry, intakeOfHeld(entry), true));
   }
 
-  private Entry decide(Entry entry, @Nullable Intake intake, boolean isHeld) {
+  private @Nullable Intake intakeOfHeld(Entry entry) {
+    return requireNonNull(held.get(entry.getSeq())).intake();
+  }
+
+  /**
+   * Returns the work of deciding an entry, for any thread to run. Until {@link #takeDraftBack},
+   * earlier decisions may be stored, but no other may be made except by {@link #decideNothing}.
+   */
+  public Runnable lendDraft(Entry entry, boolean isHeld) {
+    Intake intake = isHeld ? intakeOfHeld(entry) : null;
+    Supplier<Drafted> work = Suppliers.memoize(() -> decide(entry, intake, isHeld));
+    lent = work;
+    return () -> {
+      var _ = work.get();
+    };
+  }
+
+  public boolean isDraftLent() {
+    return lent != null;
+  }
+
+  /** Returns what must be logged for the entry of {@link #lendDraft}, and waits for that. */
+  public Entry takeDraftBack() {
+    // The work is done once: here if the other thread has not begun it, and otherwise there.
+    Drafted drafted = requireNonNull(lent).get();
+    lent = null;
+    return place(drafted);
+  }
+
+  /** Returns the entry as one that changes no row. That needs no draft, and runs no rule. */
+  public Entry decideNothing(Entry entry) {
+    var nothing = new Decided(Applied.elsewhere(List.of(), List.of()), Changes.NONE, null);
+    return place(new Drafted(new Pending(entry, nothing), entry.toBuilder()));
+  }
+
+  private Entry place(Drafted next) {
+    pending.add(next.pending());
+    next.logged().getDecisionBuilder().setNumber(lastDecision + pending.size());
+    return next.logged().build();
+  }
+
+  /** It reads and writes only the draft. */
+  private Drafted decide(Entry entry, @Nullable Intake intake, boolean isHeld) {
     Decided decided = rules.decide(draft, entry, intake);
     Entry.Builder logged = entry.toBuilder();
     if (isHeld) {
@@ -143,20 +210,17 @@ public final class LedgerReplica {
     draft.fleet().filesCodec().expect(decided::intake);
     logged
         .getDecisionBuilder()
-        .setNumber(lastDecision + pending.size() + 1)
         .setOfHeld(isHeld)
         .addAllAnnounced(
             decided.applied().attempts().stream().map(Attempt::getId).distinct().toList())
         .addAllTables(decided.changes().encode());
     draft.fleet().filesCodec().expect(() -> null);
-    Entry whole = logged.build();
-    pending.add(new Pending(entry, decided));
-    if (whole.getSerializedSize() > MOST_ENTRY_BYTES && entry.getVeto().isEmpty()) {
-      undoLatest();
+    if (logged.build().getSerializedSize() > MOST_ENTRY_BYTES && entry.getVeto().isEmpty()) {
+      undo(decided);
       String why = "it would change more than the log can take at once; give it for fewer VMs";
       return decide(entry.toBuilder().setVeto(why).build(), intake, isHeld);
     }
-    return whole;
+    return new Drafted(new Pending(entry, decided), logged);
   }
 
   /** A command's id, user and kind. */
@@ -227,6 +291,9 @@ public final class LedgerReplica {
    * Undoes the decisions that have not committed. Any that commits later is stored as any other.
    */
   public void discardDraft() {
+    if (isDraftLent()) {
+      takeDraftBack();
+    }
     while (isDraftAhead()) {
       undoLatest();
     }
@@ -234,7 +301,10 @@ public final class LedgerReplica {
 
   /** Returns what that decision would have done. */
   Applied undoLatest() {
-    Decided decided = pending.removeLast().decided();
+    return undo(pending.removeLast().decided());
+  }
+
+  private Applied undo(Decided decided) {
     decided.changes().undo();
     draft.forgetNotes();
     return decided.applied();

@@ -45,6 +45,8 @@ public final class SchedulerCore {
   /** The term in which that leader began. */
   private long leadership;
 
+  private @Nullable DecisionQueue decisions;
+
   public SchedulerCore(
       Tuning tuning, Function<ClusterView, Dispatcher> dispatchers, SchedulerEffects effects) {
     this.tuning = tuning;
@@ -92,8 +94,8 @@ public final class SchedulerCore {
   public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
     if (LedgerReplica.isToHold(entry)) {
       stored.hold(entry, intake);
-      if (leader != null && term == leadership) {
-        effects.submit(term, stored.takeOver().decideHeld(entry));
+      if (decisions != null && term == leadership) {
+        decisions.decideHeld(entry);
       }
       return;
     }
@@ -110,16 +112,10 @@ public final class SchedulerCore {
     lostLeadership();
     leadership = term;
     LedgerReplica replica = stored.takeOver();
+    decisions = new DecisionQueue(term, replica, effects);
     leader =
         new Leader(
-            term,
-            replica.committed(),
-            replica::propose,
-            tuning,
-            dispatchers,
-            effects,
-            connected,
-            nowS);
+            term, replica.committed(), decisions, tuning, dispatchers, effects, connected, nowS);
   }
 
   /**
@@ -141,6 +137,10 @@ public final class SchedulerCore {
   public void lostLeadership() {
     Leader former = leader;
     leader = null;
+    if (decisions != null) {
+      decisions.close();
+      decisions = null;
+    }
     stored.discardDraft();
     if (former != null) {
       former.resign();

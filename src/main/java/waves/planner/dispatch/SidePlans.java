@@ -9,7 +9,6 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,8 +40,8 @@ import waves.site.SwitchWindow;
 /**
  * Plans new work in a very large cluster at once, one drain at a time, beside a main plan that
  * takes seconds to make. Each side plan knows only its own VMs and some hosts with room. Of a large
- * request it plans the first VMs, which keep the links busy meanwhile. A failover forgets all of
- * them. A side plan may place a VM, but only the main plan may block one.
+ * request it plans the VMs that talk least, which keep the links busy meanwhile. A failover forgets
+ * all of them. A side plan may place a VM, but only the main plan may block one.
  */
 final class SidePlans {
   private static final int MOST_VMS = 1_000;
@@ -76,6 +75,14 @@ final class SidePlans {
   private final Set<String> blocked = new HashSet<>();
 
   private @Nullable Part arrived;
+
+  /** The VMs of a large request that have been chosen for the next side plan. */
+  private List<String> chosen = List.of();
+
+  /** A VM of the large request that is being planned for, until a main plan has that request. */
+  private @Nullable String awaitsMain;
+
+  private boolean isSuperseded;
   private boolean running;
 
   /** The VMs of the plan that is being made, if it has all that its drain lacked. */
@@ -114,6 +121,14 @@ final class SidePlans {
 
   /** Begins a plan for the most urgent drain that lacks one, unless one is being made. */
   void begin(Supplier<Map<Hop, LinkState>> states) {
+    if (!chosen.isEmpty()) {
+      List<String> vms = chosen;
+      chosen = List.of();
+      running = !isSuperseded;
+      if (running) {
+        plan(vms, states);
+      }
+    }
     if (running || unplanned.isEmpty()) {
       return;
     }
@@ -122,15 +137,53 @@ final class SidePlans {
             unplanned.keySet(),
             Comparator.comparingInt(name -> cluster.controls().termsOf(name).priority()));
     Set<String> asked = unplanned.removeAll(drain);
-    overflowed |= asked.size() > MOST_VMS;
-    planning = asked.size() > MOST_VMS ? Set.of() : asked;
-    Supplier<Backlog> near = cluster.backlogOf(asked.stream().limit(MOST_VMS).toList());
-    var writes = sampler.measured(Iterables.limit(asked, MOST_VMS));
-    Map<Hop, LinkState> links = states.get();
-    List<Flow> listed = cluster.inventory().traffic();
-    Supplier<List<Flow>> flows =
-        cluster.sampledTraffic() instanceof SampledTraffic sampled ? sampled::likely : () -> listed;
     running = true;
+    isSuperseded = false;
+    if (asked.size() <= MOST_VMS) {
+      awaitsMain = null;
+      planning = asked;
+      plan(List.copyOf(asked), states);
+      return;
+    }
+    overflowed = true;
+    awaitsMain = asked.iterator().next();
+    // The samples are slow to work out, and the plan is checked against them in any case.
+    List<Flow> listed = cluster.inventory().traffic();
+    Supplier<List<Flow>> flows = listed.isEmpty() ? likelyFlows() : () -> listed;
+    cluster.background(() -> quietest(asked, flows.get()), vms -> chosen = vms);
+  }
+
+  /** Of any others, too few may go ahead of the main plan's order to fill the links. */
+  private static List<String> quietest(Set<String> vms, List<Flow> flows) {
+    return talk(vms, flows).entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .limit(MOST_VMS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** By VM, in their order, all that it sends and receives. */
+  private static Map<String, Double> talk(Set<String> vms, List<Flow> flows) {
+    Map<String, Double> talk = new LinkedHashMap<>(Maps.asMap(vms, _ -> 0.0));
+    for (Flow flow : flows) {
+      talk.computeIfPresent(flow.from(), (_, sum) -> sum + flow.bytesPerS());
+      talk.computeIfPresent(flow.to(), (_, sum) -> sum + flow.bytesPerS());
+    }
+    return talk;
+  }
+
+  private Supplier<List<Flow>> likelyFlows() {
+    List<Flow> listed = cluster.inventory().traffic();
+    return cluster.sampledTraffic() instanceof SampledTraffic sampled
+        ? sampled::likely
+        : () -> listed;
+  }
+
+  private void plan(List<String> vms, Supplier<Map<Hop, LinkState>> states) {
+    Supplier<Backlog> near = cluster.backlogOf(vms);
+    var writes = sampler.measured(vms);
+    Map<Hop, LinkState> links = states.get();
+    Supplier<List<Flow>> flows = likelyFlows();
     cluster.background(
         () -> {
           Plan plan =
@@ -152,11 +205,7 @@ final class SidePlans {
       return plan.units();
     }
     Map<String, Goal> goals = plan.backlog().goals();
-    Map<String, Double> talk = new HashMap<>(Maps.transformValues(goals, _ -> 0.0));
-    for (Flow flow : flows.get()) {
-      talk.computeIfPresent(flow.from(), (_, sum) -> sum + flow.bytesPerS());
-      talk.computeIfPresent(flow.to(), (_, sum) -> sum + flow.bytesPerS());
-    }
+    Map<String, Double> talk = talk(goals.keySet(), flows.get());
     List<Unit> quiet = new ArrayList<>();
     double allBytesPerS = 0;
     for (Unit unit : plan.units()) {
@@ -196,6 +245,9 @@ final class SidePlans {
     arrived = null;
     planning = Set.of();
     running = false;
+    if (isSuperseded) {
+      return List.of();
+    }
 
     Set<String> stuck = part.plan.blocked().stream().map(Blocked::vm).collect(Collectors.toSet());
     List<Planned> units =
@@ -249,6 +301,7 @@ final class SidePlans {
 
   /** Hands over to a new main plan, and returns the units that it lacks. */
   List<Planned> lackedBy(Plan main, PlannedQueue draft) {
+    isSuperseded |= awaitsMain != null && main.backlog().goals().containsKey(awaitsMain);
     dropDone();
     planned
         .values()

@@ -65,7 +65,7 @@ final class CommandReader {
     check(Intake.inventoryOf(signed));
     Intake intake = Intake.of(signed);
     if (intake != null) {
-      SiteCheck.require(intake.site());
+      SiteCheck.requireSound(intake.site());
     }
     checkOptions(signed);
     return new Checked(signed, intake);

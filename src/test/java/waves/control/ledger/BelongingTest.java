@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import waves.control.SchedulerEffects;
@@ -63,7 +62,7 @@ final class BelongingTest {
         new Leader(
             1,
             log.ledger,
-            UnaryOperator.identity(),
+            out::add,
             Tuning.forScale(1),
             _ -> fail("no plan is needed"),
             effects,

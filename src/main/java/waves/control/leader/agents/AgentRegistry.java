@@ -51,6 +51,7 @@ public final class AgentRegistry {
 
   private static final int MOST_GUESTS_A_TICK = 8_000;
   private static final int MOST_GUESTS_AMONG_MOVES = 2_500;
+  private static final long LONGEST_CHECKING_MS = 10;
 
   /** More listings at once would wait so long that their agents sent them all again. */
   private static final int MOST_ASKED = 1_000;
@@ -92,6 +93,8 @@ public final class AgentRegistry {
   private Set<String> changedForRacks = new HashSet<>();
   private Set<String> changedForTroubles = new HashSet<>();
   private long lastRequest;
+  private int hostsToCheck;
+  private int guestsToCheck;
   private double announceAtS = Session.LONG_AGO;
   private Set<String> watchedHalls = Set.of();
 
@@ -466,18 +469,36 @@ public final class AgentRegistry {
         effects.checkFit();
       }
       flows.review(ledger.fleet().site(), nowS);
-      int mostGuests =
+      guestsToCheck =
           ledger.attempts().all().isEmpty() ? MOST_GUESTS_A_TICK : MOST_GUESTS_AMONG_MOVES;
-      int guests = 0;
-      for (int hosts = 0;
-          hosts < MOST_CHECKS_A_TICK && guests < mostGuests && toCheck.size() + toSweep.size() > 0;
-          hosts++) {
-        Session next = (toCheck.isEmpty() ? toSweep : toCheck).removeFirst();
-        toSweep.remove(next);
-        guests += next.listing == null ? 0 : next.listing.getGuestsCount();
-        reconcile(next);
+      hostsToCheck = MOST_CHECKS_A_TICK;
+      checkSome();
+    }
+  }
+
+  /** Whether this tick's share of the listings has yet to be compared with the ledger. */
+  public boolean hasChecksLeft() {
+    return hostsToCheck > 0;
+  }
+
+  /** Goes on with that share, for so short a time that no commit waits long behind it. */
+  public void checkSome() {
+    long beganMs = effects.epochMs();
+    // Their records would pile up behind a heavy command, and then be decided all at once.
+    while (!outbox.isBusy()
+        && hostsToCheck > 0
+        && guestsToCheck > 0
+        && toCheck.size() + toSweep.size() > 0) {
+      Session next = (toCheck.isEmpty() ? toSweep : toCheck).removeFirst();
+      toSweep.remove(next);
+      hostsToCheck--;
+      guestsToCheck -= next.listing == null ? 0 : next.listing.getGuestsCount();
+      reconcile(next);
+      if (Math.abs(effects.epochMs() - beganMs) >= LONGEST_CHECKING_MS) {
+        return;
       }
     }
+    hostsToCheck = 0;
   }
 
   /** Asks for the listings that are missing, a share of the hosts at a time. */

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjDoubleConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
@@ -128,10 +127,7 @@ public final class WallClockCheck {
       return true;
     }
     // A command's inventory may be an edit, which keeps rows that it does not hold.
-    return ledger.hasInventory()
-        && ledger.fleet().site().vms().stream()
-            .flatMap(vm -> Stream.of(vm.rules().notBefore(), vm.rules().notAfter()))
-            .anyMatch(moment -> moment != null && moment.afterS() != null);
+    return ledger.fleet().files().hasWindowsInSeconds();
   }
 
   /** The agent read its clock at some time between the question and now. */

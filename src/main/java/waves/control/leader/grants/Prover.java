@@ -28,6 +28,7 @@ public final class Prover {
   private final Runnable onProved;
   private final List<Session> asking = new ArrayList<>();
   private final List<DoubleConsumer> readers = new ArrayList<>();
+  private final List<DoubleConsumer> orderedReaders = new ArrayList<>();
   private boolean inFlight;
   private boolean urgent;
   private double costedAtS = Session.LONG_AGO;
@@ -50,7 +51,14 @@ public final class Prover {
     }
   }
 
+  /** The reader runs once all that this leader has submitted so far has committed. */
   public void read(DoubleConsumer reader, double nowS) {
+    (outbox.isBusy() ? orderedReaders : readers).add(reader);
+    hurry(nowS);
+  }
+
+  /** The reader needs only what had committed before the call, so no heavy command delays it. */
+  public void readCommitted(DoubleConsumer reader, double nowS) {
     readers.add(reader);
     hurry(nowS);
   }
@@ -72,8 +80,14 @@ public final class Prover {
     urgent = false;
     Proof.Builder proof = Proof.newBuilder();
     List<LaneLease> lanes = new ArrayList<>();
+    // Beside a heavy command the proof holds nothing, so that the leases in force are renewed.
+    boolean bare = outbox.isBusy();
+    if (!bare) {
+      readers.addAll(orderedReaders);
+      orderedReaders.clear();
+    }
     for (Flight flight : leases.flights()) {
-      if (!flight.lease.unlogged) {
+      if (bare || !flight.lease.unlogged) {
         continue;
       }
       flight.lease.unlogged = false;
@@ -92,7 +106,7 @@ public final class Prover {
     if (lanes.isEmpty() && asking.isEmpty() && readers.isEmpty()) {
       return;
     }
-    if (nowS - costedAtS >= COSTS_EVERY_S) {
+    if (!bare && nowS - costedAtS >= COSTS_EVERY_S) {
       costedAtS = nowS;
       leases.flights().stream()
           .filter(flight -> flight.undecided() && flight.sentBytes() > 0)

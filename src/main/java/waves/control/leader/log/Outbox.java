@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
@@ -19,25 +18,33 @@ public final class Outbox {
     void run(Ledger.Applied applied, double nowS);
   }
 
+  /** Decides the leader's entries, and appends them to the log. */
+  public interface Log {
+    void propose(Entry entry);
+
+    /**
+     * Whether a heavy command is being decided. Other entries then wait for it, but for a proof
+     * that holds nothing, which overtakes them all.
+     */
+    default boolean isBusy() {
+      return false;
+    }
+  }
+
   private final long term;
-  private final UnaryOperator<Entry> draft;
+  private final Log log;
   private final SchedulerEffects effects;
   private final Supplier<List<Long>> unconfirmed;
   private final Map<Long, Then> waiting = new HashMap<>();
   private long seq;
 
   /**
-   * @param draft decides an entry, and returns what must be logged
    * @param unconfirmed gives each entry its field of that name
    */
-  public Outbox(
-      long term,
-      UnaryOperator<Entry> draft,
-      SchedulerEffects effects,
-      Supplier<List<Long>> unconfirmed) {
+  public Outbox(long term, Log log, SchedulerEffects effects, Supplier<List<Long>> unconfirmed) {
     this.unconfirmed = unconfirmed;
     this.term = term;
-    this.draft = draft;
+    this.log = log;
     this.effects = effects;
   }
 
@@ -48,7 +55,12 @@ public final class Outbox {
         .setLeadership(term)
         .setSeq(seq)
         .setEpochMs(effects.epochMs());
-    effects.submit(term, draft.apply(entry.addAllUnconfirmed(unconfirmed.get()).build()));
+    log.propose(entry.addAllUnconfirmed(unconfirmed.get()).build());
+  }
+
+  /** See {@link Log#isBusy}. */
+  public boolean isBusy() {
+    return log.isBusy();
   }
 
   public @Nullable Then take(long entryTerm, Entry entry) {

@@ -115,12 +115,16 @@ final class StorageUsers {
   private void follow(@Nullable VmState old, @Nullable VmState next) {
     if (old != null) {
       uses(old).forEach(use -> logged.remove(use, old.name()));
-      untold.remove(old.host().name(), isUntold(old) ? 1 : 0);
+      if (isUntold(old)) {
+        untold.remove(old.host().name());
+      }
     }
     if (next != null) {
       pastServers.addAll(next.diskServers());
       uses(next).forEach(use -> logged.put(use, next.name()));
-      untold.add(next.host().name(), isUntold(next) ? 1 : 0);
+      if (isUntold(next)) {
+        untold.add(next.host().name());
+      }
     }
   }
 

@@ -7,11 +7,13 @@ import com.google.common.collect.Multimaps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Inventory;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
+import waves.site.VmRules;
 
 /** One inventory, decoded and indexed. It never changes, so any thread may read it. */
 public final class SiteIndex {
@@ -26,6 +28,7 @@ public final class SiteIndex {
   private final ListMultimap<String, Host> racksToEmpty;
   private final ListMultimap<String, Host> halls;
   private final ListMultimap<HallRack, Host> racks;
+  private final boolean hasWindowsInSeconds;
 
   public SiteIndex(Site site, long number) {
     this.number = number;
@@ -36,6 +39,17 @@ public final class SiteIndex {
     halls = Multimaps.index(site.hosts(), Host::hall);
     racks = Multimaps.index(site.hosts(), HallRack::of);
     racksToEmpty = Multimaps.index(halls.get(fromHall()), Host::rack);
+    hasWindowsInSeconds =
+        site.vms().stream()
+            .map(Vm::rules)
+            .filter(VmRules::hasWindow)
+            .flatMap(rules -> Stream.of(rules.notBefore(), rules.notAfter()))
+            .anyMatch(moment -> moment != null && moment.afterS() != null);
+  }
+
+  /** Whether some VM's window counts from the command that moves it. */
+  public boolean hasWindowsInSeconds() {
+    return hasWindowsInSeconds;
   }
 
   /** The files after these, with these ones' objects for the hosts and rows that are equal. */

@@ -3,7 +3,6 @@ package waves.control.ledger.rows;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
@@ -113,25 +112,57 @@ public final class VmTable extends AbstractCollection<VmState> {
   /** Tells of each VM whose record is not the one in the other table, in the order of their ids. */
   @SuppressWarnings("ReferenceEquality")
   public void changesFrom(VmTable other, Change change) {
-    PeekingIterator<VmState> old = other.onPagesNotIn(this);
-    PeekingIterator<VmState> next = onPagesNotIn(other);
-    while (old.hasNext() && next.hasNext()) {
-      if (old.peek() == next.peek()) {
-        old.next();
-        next.next();
+    var old = new Cursor(other.pages);
+    var next = new Cursor(pages);
+    while (old.hasVm() || next.hasVm()) {
+      if (!old.hasVm() || !next.hasVm()) {
+        change.of(old.hasVm() ? old.take() : null, next.hasVm() ? next.take() : null);
+      } else if (old.page() == next.page()) {
+        old.skipPage();
+        next.skipPage();
+      } else if (old.vm() == next.vm()) {
+        old.take();
+        next.take();
       } else {
-        int order = BY_ID.compare(old.peek(), next.peek());
-        change.of(order <= 0 ? old.next() : null, order >= 0 ? next.next() : null);
+        int order = BY_ID.compare(old.vm(), next.vm());
+        change.of(order <= 0 ? old.take() : null, order >= 0 ? next.take() : null);
       }
     }
-    old.forEachRemaining(vm -> change.of(vm, null));
-    next.forEachRemaining(vm -> change.of(null, vm));
   }
 
-  private PeekingIterator<VmState> onPagesNotIn(VmTable other) {
-    Set<List<VmState>> shared = Sets.newIdentityHashSet();
-    shared.addAll(other.pages);
-    return Iterators.peekingIterator(
-        Iterables.concat(Iterables.filter(pages, page -> !shared.contains(page))).iterator());
+  /** A place among a table's VMs. */
+  private static final class Cursor {
+    private final List<List<VmState>> pages;
+    private int page;
+    private int place;
+
+    Cursor(List<List<VmState>> pages) {
+      this.pages = pages;
+    }
+
+    boolean hasVm() {
+      return page < pages.size();
+    }
+
+    List<VmState> page() {
+      return pages.get(page);
+    }
+
+    VmState vm() {
+      return page().get(place);
+    }
+
+    VmState take() {
+      VmState vm = vm();
+      if (++place == page().size()) {
+        skipPage();
+      }
+      return vm;
+    }
+
+    void skipPage() {
+      page++;
+      place = 0;
+    }
   }
 }

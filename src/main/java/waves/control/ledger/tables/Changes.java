@@ -6,6 +6,8 @@ import waves.control.proto.TableRows;
 
 /** All that one entry has changed in a ledger's tables, whether they are logged or derived. */
 public final class Changes {
+  public static final Changes NONE = new Changes(List.of());
+
   /** In the order of the tables, so that an index may read the tables that precede its own. */
   private final List<TableChanges<?, ?>> tables;
 
