@@ -28,6 +28,9 @@ final class Log {
   /** What a commit takes on average. */
   double commitS = Delays.COMMIT_S;
 
+  /** What each sync takes besides. Entries that arrive during one share the next. */
+  double syncS;
+
   /** The generations of the disks. A night that is never restored needs none. */
   Map<String, Long> disks = Map.of();
 
@@ -40,6 +43,7 @@ final class Log {
   private long term;
   private boolean electing;
   private boolean followersDue;
+  private double lastSyncBeginsS = Double.NEGATIVE_INFINITY;
 
   Log(Halls halls, Tuning tuning, int size) {
     scene = halls.scene;
@@ -78,9 +82,16 @@ final class Log {
       double takesS =
           commitS * scene.random.nextDouble(0.6, 1.4)
               + (hasMajorityNearby(from) ? 0 : network.roundTripS);
-      open.add(new Open(entry, scene.nowS() + takesS));
+      open.add(new Open(entry, syncedAtS() + takesS));
       commitAlarm.set(open.element().dueS());
     }
+  }
+
+  private double syncedAtS() {
+    if (scene.nowS() >= lastSyncBeginsS) {
+      lastSyncBeginsS = Math.max(scene.nowS(), lastSyncBeginsS + syncS);
+    }
+    return lastSyncBeginsS + syncS;
   }
 
   /** Follows a change to a replica or to the network. */

@@ -121,6 +121,19 @@ class HeadlineTest {
   }
 
   @Test
+  void aVmThatWaitsLongForASilentAgentIsBlockedThoughCommandsKeepComingAndMovesOnceItAnswers() {
+    Drill drill = new Drill(Drill.hall(3)).pass(5).fault(Fault.Action.KILL, "a0", 400).evacuate();
+    for (int minute = 0; minute < 6; minute++) {
+      assertThat(drill.lookAtRacks().status().blocked()).isEmpty();
+      drill.pass(55).ask(Command.newBuilder().setSetPaused(false));
+    }
+    assertThat(drill.pass(5).lookAtRacks().status().blocked())
+        .singleElement()
+        .satisfies(vm -> assertThat(vm.reason()).contains("over 5 minutes", "the agent of a0"));
+    assertThat(drill.finish().moved()).isEqualTo(3);
+  }
+
+  @Test
   void aPauseSaysWhatItHasStopped() {
     Drill drill = drainHostOf(new Drill(Drill.ofLargeGuests(3)).evacuate().pass(3), "vm0");
     assertThat(drill.ask(Command.newBuilder().setSetPaused(true)).getMessage())

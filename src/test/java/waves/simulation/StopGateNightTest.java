@@ -89,7 +89,6 @@ class StopGateNightTest {
   }
 
   @Test
-  @KnownBug(value = "overload-stops-the-night", failsWith = "guests that landed")
   void aLogThatTurnsRatherSlowDoesNotStopTheNight() {
     var drill = new Drill(Drill.hall(30)).evacuate().pass(5);
     drill.simulation.log.commitS = 0.1;
@@ -100,6 +99,17 @@ class StopGateNightTest {
           .as("guests that landed")
           .isPositive();
     }
+  }
+
+  @Test
+  void guestsGoOnLandingWithinTheirLimitsWhenEverySyncTurnsSlow() {
+    var drill = new Drill(Drill.hall(60)).evacuate().pass(5);
+    drill.simulation.log.syncS = 0.14;
+    int before = drill.pass(4).ledger().fleet().vmsLeft();
+    assertThat(drill.pass(8).ledger().fleet().vmsLeft()).isLessThan(before - 1);
+    Summary summary = drill.finish();
+    assertThat(summary.moved()).isEqualTo(60);
+    assertThat(summary.longestPauseMs()).isLessThan(300);
   }
 
   @Test

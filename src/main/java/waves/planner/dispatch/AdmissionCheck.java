@@ -31,6 +31,9 @@ final class AdmissionCheck {
   /** A VM that no destination has taken for so long is blocked, since the wait may never end. */
   private static final double STRANDED_S = 60;
 
+  /** So is one that has waited this long for an agent, which is more than most hosts take to boot. */
+  private static final double LASTING_S = 300;
+
   /** The members that can start, each with its destination. */
   record Start(List<Member> members, boolean staged) {}
 
@@ -102,7 +105,12 @@ final class AdmissionCheck {
         obstacle = obstacle(entry, vm, book, nowS);
       }
     }
+    entry.hinderedSinceS =
+        obstacle == null ? Double.POSITIVE_INFINITY : Math.min(entry.hinderedSinceS, nowS);
     if (obstacle != null && (!split || members.isEmpty())) {
+      if (entry.blocked == null && nowS - entry.hinderedSinceS > LASTING_S) {
+        entry.blocked = new Obstacle("it has waited for over 5 minutes: " + obstacle, null);
+      }
       queue.setAside(entry, obstacle, nowS + LOOK_AGAIN_S);
       return null;
     } else if (members.isEmpty()) {

@@ -38,6 +38,8 @@ final class Explainer {
 
   private final InterruptedCopies interruptedCopies;
 
+  final Standstill standstill = new Standstill();
+
   Explainer(
       ClusterView cluster,
       Replanner replanner,
@@ -116,14 +118,21 @@ final class Explainer {
         break;
       }
     }
-    String stall = cluster.stall(nowS) instanceof String cause ? cause : awaitedUpgrade();
+    double lastEndS = endsS.values().stream().reduce(leftS, Math::max);
+    boolean working =
+        groups.all().stream()
+            .anyMatch(group ->
+                group.isActive() && !group.isPaused() && !blocked.containsKey(group.first().vm().name()));
+    String stuck = standstill.review(working, lastEndS, nowS);
+    String known = cluster.stall(nowS) instanceof String cause ? cause : awaitedUpgrade();
+    String stall = known != null ? known : stuck;
     if (stall != null) {
       warnings.add("there is no forecast, as " + stall);
     }
 
     int waves = current == null ? 0 : current.plan().waves().size();
     return new Outlook(
-        stall != null ? Double.POSITIVE_INFINITY : endsS.values().stream().reduce(leftS, Math::max),
+        stall != null ? Double.POSITIVE_INFINITY : lastEndS,
         stall != null ? Map.of() : endsS,
         Math.min(waves, Math.max(1, wave)),
         waves,

@@ -113,6 +113,7 @@ final class MoveQueue {
     entry.retries = changed ? old.retries.reprieved() : old.retries;
     entry.failedOn.addAll(old.failedOn);
     entry.homelessSinceS = old.homelessSinceS;
+    entry.hinderedSinceS = old.hinderedSinceS;
     entry.meanRoom = old.meanRoom;
     entry.struggled = old.struggled;
     entry.noisySinceS = old.noisySinceS;

@@ -92,6 +92,10 @@ final class QueueEntry {
   final SequencedSet<String> failedOn = new LinkedHashSet<>();
 
   double homelessSinceS = Double.NaN;
+
+  /** Since when a silent agent, an uncleared attempt or a lack of hosts has kept it from starting. */
+  double hinderedSinceS = Double.POSITIVE_INFINITY;
+
   double noisySinceS = Double.NaN;
 
   // Looked up once, since a unit that waits is weighed again and again.

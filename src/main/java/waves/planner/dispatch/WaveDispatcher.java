@@ -400,6 +400,7 @@ public final class WaveDispatcher implements Dispatcher {
     }
     if (ending == Ending.COMMITTED) {
       admissions.committed(nowS);
+      explainer.standstill.landed();
       queue.crossed(name, member -> cluster.goal(member.name()) == null);
     }
     if (ending == Ending.REVERTED) {

@@ -31,6 +31,14 @@ public final class LogSpeed {
 
   private static final double USUAL_MARGIN = 1.25;
 
+  /** A steady log is used if a lone commit takes up to this share of a limit. */
+  private static final double STEADY_SHARE = 0.55;
+
+  /** A commit can wait for a sync on the leader and for one on a follower. Any more is a stall. */
+  private static final double MOST_SYNCS = 3.25;
+
+  public final SteadyLog steady = new SteadyLog();
+
   private final Peak slowest = new Peak(MEMORY_S);
   private final Stalls stalls = new Stalls();
   private double openSinceS = Flight.NEVER;
@@ -73,10 +81,32 @@ public final class LogSpeed {
     return Math.max(commitS(nowS), stalls.habitS(HOPELESS_SHARE * limitS, nowS));
   }
 
+  /** Whether it is slow, but so steady that a guest with this limit can be stopped in a lull. */
+  public boolean isSteadyFor(double limitS, double nowS) {
+    double loneS = steady.loneS(nowS);
+    return loneS > CALM_SHARE * limitS
+        && loneS <= STEADY_SHARE * limitS
+        && fearedS(limitS, nowS)
+            <= (steady.needsLull(limitS, nowS) ? MOST_SYNCS : USUAL_MARGIN) * loneS;
+  }
+
+  /** Whether a guest with this limit is to stop only in a lull of the log. */
+  public boolean needsLull(double limitS, double nowS) {
+    return steady.needsLull(limitS, nowS) && isSteadyFor(limitS, nowS);
+  }
+
+  /** What the commit in a pause with this limit should be expected to take. */
+  public double commitInPauseS(double limitS, double nowS) {
+    if (!isSteadyFor(limitS, nowS)) {
+      return commitS(nowS);
+    }
+    return Math.max(steady.loneS(nowS), steady.needsLull(limitS, nowS) ? 0 : commitS(nowS));
+  }
+
   /** With {@code calm}, its commits must also be alike, as they are when no core is short. */
   public boolean isQuickEnoughFor(double limitS, boolean calm, double nowS) {
     double easyS = Math.min(EASY_SHARE * limitS, calm ? floorS + CALM_SHARE * limitS : limitS);
     double usualS = USUAL_MARGIN * Doubles.min(quickestS, earlierQuickestS, earliestQuickestS);
-    return fearedS(limitS, nowS) <= Math.clamp(usualS, easyS, HOPELESS_SHARE * limitS);
+    return fearedS(limitS, nowS) <= Math.clamp(usualS, easyS, HOPELESS_SHARE * limitS) || isSteadyFor(limitS, nowS);
   }
 }

@@ -71,7 +71,7 @@ public final class Prover {
 
   /** Submits a proof if anything is waiting for one. */
   public void tick(double nowS) {
-    if (!inFlight) {
+    if (!inFlight && !speed.steady.holdsProofs(nowS)) {
       submit(nowS);
     }
   }
@@ -123,8 +123,13 @@ public final class Prover {
     readers.clear();
     inFlight = true;
     speed.submitted(nowS);
+    boolean alone = outbox.isIdle();
     outbox.submit(
-        Entry.newBuilder().setProof(proof), (_, atS) -> proved(requests, lanes, reads, atS));
+        Entry.newBuilder().setProof(proof),
+        (_, atS) -> {
+          speed.steady.committed(atS - nowS, alone, atS);
+          proved(requests, lanes, reads, atS);
+        });
   }
 
   private void proved(

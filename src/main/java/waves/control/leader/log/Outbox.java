@@ -66,4 +66,9 @@ public final class Outbox {
   public @Nullable Then take(long entryTerm, Entry entry) {
     return entryTerm == term ? waiting.remove(entry.getSeq()) : null;
   }
+
+  /** Whether every entry that was submitted has been applied. */
+  public boolean isIdle() {
+    return waiting.isEmpty();
+  }
 }

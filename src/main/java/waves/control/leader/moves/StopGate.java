@@ -1,5 +1,6 @@
 package waves.control.leader.moves;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -53,6 +54,9 @@ public final class StopGate {
   /** A slow log that has kept every guest from stopping for this long has stalled the work. */
   private static final double STALLED_AFTER_S = 10;
 
+  /** A unit that waits for a lull asks again well within this time. */
+  private static final double LULL_ASKED_S = 0.05;
+
   /** What a hold was taken for. It releases the hold once it is through. */
   public interface Work {
     void run(Hold hold, double nowS);
@@ -80,6 +84,7 @@ public final class StopGate {
 
   private final Collection<Flight> undecided;
   private final LogSpeed log;
+  private final BooleanSupplier logIsIdle;
   private final Peak slowestLanding = new Peak(LANDING_MEMORY_S);
   private final Map<Flight, Turn> turns = new LinkedHashMap<>();
   private final List<Hold> holds = new ArrayList<>();
@@ -90,7 +95,8 @@ public final class StopGate {
   private double usualLandingS;
 
   /** {@code undecided} is a live view. */
-  StopGate(Collection<Flight> undecided, LogSpeed log) {
+  StopGate(Collection<Flight> undecided, LogSpeed log, BooleanSupplier logIsIdle) {
+    this.logIsIdle = logIsIdle;
     this.undecided = undecided;
     this.log = log;
   }
@@ -105,11 +111,28 @@ public final class StopGate {
       return false;
     } else if (!holds.isEmpty() || turns.size() >= window) {
       return false;
+    } else if (log.needsLull(limitS, nowS) && !takeLull(limitS, nowS)) {
+      return false;
     }
     deferral = null;
     var turn = new Turn(nowS, limitS, copyS, turns.size() + unit.size() >= window);
     unit.forEach(flight -> turns.put(flight, turn));
     return true;
+  }
+
+  /** Holds proofs back until the log is idle, and then for as long as the switchover may take. */
+  private boolean takeLull(double limitS, double nowS) {
+    if (!turns.isEmpty()) {
+      return false;
+    }
+    boolean idle = logIsIdle.getAsBoolean();
+    double forS = idle ? Math.min(lastChanceS(limitS, nowS), STUCK_S / 2) : LULL_ASKED_S;
+    return log.steady.holdProofs(forS, nowS) && idle;
+  }
+
+  /** The outcome of a switchover has been submitted to the log. */
+  void decided() {
+    log.steady.endLull();
   }
 
   private static boolean isOver(Flight flight, Turn turn, double nowS) {
@@ -170,12 +193,12 @@ public final class StopGate {
 
   /** The latest that a guest can be ready and keep its limit, if the log stays as it is. */
   double lastChanceS(double limitS, double nowS) {
-    return (1 - RESUME_SHARE) * limitS - log.commitS(nowS);
+    return (1 - RESUME_SHARE) * limitS - log.commitInPauseS(limitS, nowS);
   }
 
   /** As {@link PauseBudget#giveUpS}, or sooner while commits or resumes are slow. */
   double giveUpS(double limitS, double nowS) {
-    double landingS = Math.max(slowestLanding.at(nowS), log.commitS(nowS));
+    double landingS = Math.max(slowestLanding.at(nowS), log.commitInPauseS(limitS, nowS));
     return giveUpLeavingS(limitS, Math.max(LANDING_MARGIN * landingS, usualLandingS));
   }
 
@@ -184,7 +207,7 @@ public final class StopGate {
    * among other streams say little of hosts that have been cleared.
    */
   double giveUpLargeS(double limitS, double nowS) {
-    return giveUpLeavingS(limitS, log.commitS(nowS));
+    return giveUpLeavingS(limitS, log.commitInPauseS(limitS, nowS));
   }
 
   private static double giveUpLeavingS(double limitS, double keptS) {

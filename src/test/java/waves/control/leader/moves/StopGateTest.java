@@ -12,7 +12,7 @@ import waves.control.leader.leases.FlightTest;
 
 class StopGateTest {
   private final LogSpeed log = new LogSpeed();
-  private final StopGate gate = new StopGate(List.of(), log);
+  private final StopGate gate = new StopGate(List.of(), log, () -> true);
 
   private void landed(double spanS, double nowS) {
     gate.landed(FlightTest.flight(), nowS - spanS, nowS, nowS);

@@ -1,0 +1,87 @@
+package waves.control.leader.grants;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
+import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.Session;
+
+/**
+ * Recognises a log that is slow but steady, as when every scheduler's disk takes long to sync. Such
+ * a log commits an entry in a known time if that entry is alone. An entry that arrives during a
+ * sync waits for it first, and takes twice as long or more.
+ *
+ * <p>So a guest can keep its downtime limit if it stops in a <i>lull</i>: while no entry is on its
+ * way, and with the leader's proofs held back until the switchover has been decided. See
+ * journal/steadily-slow-log.md.
+ */
+public final class SteadyLog {
+  /** So many lone commits, all this recent and within this factor of each other, are steady. */
+  private static final int SAMPLES = 12;
+
+  private static final double RECENT_S = 8;
+  private static final double ALIKE = 2.5;
+
+  /** Commits behind other entries are rarer than lone ones, so they are remembered for longer. */
+  private static final double QUEUED_MEMORY_S = 60;
+
+  /** Entries queue for the disk if one behind another takes this many times a lone one's time. */
+  private static final double QUEUEING = 1.25;
+
+  /** A commit within this share of a downtime limit needs no lull, even behind another. */
+  private static final double HARMLESS_SHARE = 0.5;
+
+  /** Leases rest on proofs, so no lull holds one back once the last has been through this long. */
+  private static final double LONGEST_HOLD_S = 0.5;
+
+  private record Commit(double spanS, double atS) {}
+
+  private final Queue<Commit> lone = EvictingQueue.create(SAMPLES);
+  private final Peak queued = new Peak(QUEUED_MEMORY_S);
+  private double provedAtS = Session.LONG_AGO;
+  private double lullUntilS = Session.LONG_AGO;
+
+  /** {@code alone} if no other entry was on its way when this proof was submitted. */
+  public void committed(double spanS, boolean alone, double nowS) {
+    provedAtS = nowS;
+    if (alone) {
+      lone.add(new Commit(spanS, nowS));
+    } else {
+      queued.note(spanS, nowS);
+    }
+  }
+
+  /** The longest that a lone commit takes, or infinity if the log is not steady. */
+  public double loneS(double nowS) {
+    if (lone.size() < SAMPLES || nowS - lone.element().atS > RECENT_S) {
+      return Flight.NEVER;
+    }
+    double leastS = Flight.NEVER;
+    double mostS = 0;
+    for (Commit commit : lone) {
+      leastS = Math.min(leastS, commit.spanS);
+      mostS = Math.max(mostS, commit.spanS);
+    }
+    return mostS <= ALIKE * leastS ? mostS : Flight.NEVER;
+  }
+
+  /** Whether the log is steady, and a commit behind another entry would endanger this limit. */
+  public boolean needsLull(double limitS, double nowS) {
+    return queued.at(nowS) > Math.max(HARMLESS_SHARE * limitS, QUEUEING * loneS(nowS));
+  }
+
+  /** Holds proofs back for this long, and says whether the leases can bear that. */
+  public boolean holdProofs(double forS, double nowS) {
+    boolean bearable = nowS + forS <= provedAtS + LONGEST_HOLD_S;
+    lullUntilS = bearable ? nowS + forS : lullUntilS;
+    return bearable;
+  }
+
+  /** The switchover's outcome is in the log's queue, so a proof can no longer delay it. */
+  public void endLull() {
+    lullUntilS = Session.LONG_AGO;
+  }
+
+  boolean holdsProofs(double nowS) {
+    return nowS < lullUntilS;
+  }
+}
