@@ -1,6 +1,6 @@
 # Overload stops the night
 
-**Open. Found by** `bench/lab-night` on machines whose processors were stolen. Nothing landed for 16 to 45 s ([the trace](../admission-window.md)).
+**Open in part. Found by** `bench/lab-night` on machines whose processors were stolen. Nothing landed for 16 to 45 s ([the trace](../admission-window.md)).
 
 **Cause.** A log that turns slow shuts the stop gate until that counts as usual, and the open moves go on copying meanwhile.
 
@@ -15,4 +15,4 @@
 No run stopped for more than its first seconds, since the window had let only 12 to 29 moves open. So parking had next to nothing to park, and was not kept. Resting shortens pauses,
 but only where agents share the schedulers' cores. Elsewhere it would idle the links for nothing. To open the gate sooner would trade the stall for pauses past their limits, which is worse.
 
-**Test.** `StopGateNightTest.aLogThatTurnsRatherSlowDoesNotStopTheNight` is expected to fail.
+**Test.** `StopGateNightTest.aLogThatTurnsRatherSlowDoesNotStopTheNight` passes since a log that is [slow but steady](../steadily-slow-log.md) is used at once. One whose commits vary widely, as on stolen processors, is still waited for.

@@ -7,4 +7,6 @@ The machine was crowded in all of these runs, which may account for part of it. 
 
 **Likely cause.** `LogSpeed` accepts a steady log whose commits take up to 0.7 of the limit. But a commit that arrives during a sync waits for two, so a log that has lately committed in 110 ms can take 220 ms for the one that a pause holds. This was not traced.
 
-**Status.** Open, and no fix was tried. A stricter gate would keep the limit, but would then move no such guest until the disks are mended.
+**Fix.** A guest stops only in a lull of such a log. [The decision](../steadily-slow-log.md) has the figures.
+
+**Test.** `StopGateNightTest.guestsGoOnLandingWithinTheirLimitsWhenEverySyncTurnsSlow`.

@@ -80,6 +80,8 @@ public final class Main {
           "status.EventsCommand",
           "status.ReportCommand",
           "status.ReplicasCommand",
+          "servers.BackupCommand",
+          "servers.RestoreCommand",
           "install.TokenCommand",
           "install.RevokeCommand",
           "rehearse.GenerateCommand",

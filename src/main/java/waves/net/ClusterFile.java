@@ -24,9 +24,33 @@ import waves.site.BadInput;
  */
 public record ClusterFile(List<Scheduler> schedulers, Path credentials) {
 
-  /** A scheduler, and the addresses at which its peers, the agents and API clients reach it. */
-  public record Scheduler(String id, Address raft, Address agent, Address api) {
+  /**
+   * Where a scheduler's machine stands: it is a host of the inventory, or is in a hall and perhaps
+   * a rack. What is not known is empty.
+   */
+  public record Place(String host, String hall, String rack) {
+    public static final Place UNKNOWN = new Place("", "", "");
+
+    /** Refuses a rack with no hall, since halls may share the names of racks. */
+    public Place {
+      expect(rack.isEmpty() || !hall.isEmpty(), "a scheduler with a 'rack' also needs its 'hall'");
+      expect(
+          host.isEmpty() || hall.isEmpty(),
+          "give a scheduler either a 'host', or a 'hall' and a 'rack'");
+    }
+  }
+
+  /**
+   * A scheduler, and the addresses at which its peers, the agents and API clients reach it.
+   *
+   * @param place as far as the file declares it
+   */
+  public record Scheduler(String id, Address raft, Address agent, Address api, Place place) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+    public Scheduler(String id, Address raft, Address agent, Address api) {
+      this(id, raft, agent, api, Place.UNKNOWN);
+    }
 
     static boolean isId(String text) {
       return ID.matcher(text).matches();
@@ -93,6 +117,10 @@ public record ClusterFile(List<Scheduler> schedulers, Path credentials) {
       entry.put("raft", scheduler.raft().toString());
       entry.put("agent", scheduler.agent().toString());
       entry.put("api", scheduler.api().toString());
+      entry.put("host", scheduler.place().host());
+      entry.put("hall", scheduler.place().hall());
+      entry.put("rack", scheduler.place().rack());
+      entry.values().removeIf(String::isEmpty);
       entries.add(entry);
     }
     Map<String, Object> json = new LinkedHashMap<>();
@@ -137,7 +165,11 @@ public record ClusterFile(List<Scheduler> schedulers, Path credentials) {
         field(fields, "id"),
         Address.parse(field(fields, "raft")),
         Address.parse(field(fields, "agent")),
-        Address.parse(field(fields, "api")));
+        Address.parse(field(fields, "api")),
+        new Place(
+            fields.getOrDefault("host", ""),
+            fields.getOrDefault("hall", ""),
+            fields.getOrDefault("rack", "")));
   }
 
   private static String field(Map<String, String> fields, String key) {

@@ -1,5 +1,6 @@
 package waves.net;
 
+import java.net.InetAddress;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.Closeable;
@@ -103,6 +104,11 @@ public final class Connection<O extends MessageLite> implements Closeable {
   /** Whom the peer's certificate names. */
   public Identity peer() {
     return socket.peer();
+  }
+
+  /** The address from which the peer connected. */
+  public InetAddress peerAddress() {
+    return socket.peerAddress();
   }
 
   /** What the peer showed, its own certificate first. */

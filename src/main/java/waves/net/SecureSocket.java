@@ -169,6 +169,10 @@ public final class SecureSocket implements Closeable {
     return out;
   }
 
+  InetAddress peerAddress() {
+    return tcp.getInetAddress();
+  }
+
   /** Makes a read fail after this long without a byte; 0 waits for ever. */
   public void readTimeoutMs(int timeoutMs) throws IOException {
     tcp.setSoTimeout(timeoutMs);

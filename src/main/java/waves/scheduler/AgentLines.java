@@ -31,6 +31,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private final Loop loop;
   private final Listener listener;
   private final Renewals renewals;
+  private final SchedulerPlaces places;
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
   private final MemberNews news = new MemberNews();
   private final Map<String, Inbox> inboxes = new ConcurrentHashMap<>();
@@ -38,7 +39,8 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private boolean speaking;
   private Revocations revoked = Revocations.NONE;
 
-  AgentLines(Loop loop, Listener listener, Renewals renewals) {
+  AgentLines(Loop loop, Listener listener, Renewals renewals, SchedulerPlaces places) {
+    this.places = places;
     this.renewals = renewals;
     this.loop = loop;
     this.listener = listener;
@@ -65,6 +67,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     Map<String, String> addresses = new HashMap<>();
     schedulers.forEach(each -> addresses.put(each.id(), each.agent().toString()));
     tell(news.change(members -> members.clearAddresses().putAllAddresses(addresses)));
+    places.membersAre(schedulers);
     renewals.setMembers(schedulers.stream().map(ClusterFile.Scheduler::id).toList());
   }
 
@@ -116,6 +119,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
               // Before any attempt, so that no stream is expected by an agent that lacks the news.
               news.whole().forEach(connection::sendUncounted);
               renewals.connected(connection);
+              places.agentConnected(host, connection.peerAddress());
               listener.connected(host);
             });
   }

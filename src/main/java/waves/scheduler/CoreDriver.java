@@ -133,13 +133,15 @@ final class CoreDriver implements Backend, AutoCloseable {
     opening = new Opening(clock::nowS);
     agentAuthority = AgentAuthority.load(config.replica().cluster().credentials(), id);
     renewals = new Renewals(agentAuthority, meters);
-    agents = new AgentLines(loop, new FromAgents(), renewals);
+    var places = new SchedulerPlaces(config.replica().cluster().schedulers());
+    agents = new AgentLines(loop, new FromAgents(), renewals, places);
     paths = new PathCheck(agents::send, loop::post);
     cpus = new FitCheck(agents::send, loop::post, clock::nowS);
     statusCache = new StatusCache(id);
     definitions =
         new DefinitionStore(
             config.replica().dataFolder().resolve(id + "-definitions"), storing, clock::epochMs);
+    statusCache.findSchedulersBy(places::places);
     feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
     int halfOfTheCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     handshakes =

@@ -22,7 +22,7 @@ const DATE = new Intl.DateTimeFormat("en-GB", {
   timeZoneName: "short",
 });
 const COMMAND =
-  /(\bwaves (?:budget|cordon|drain|exclude|limits|move|resolve|resume|schedule|staging|survey)(?: (?!for |measures )(?:'[^']*'|\\'|[^\s;,)'])+)*)/;
+  /`?(\bwaves (?:backup|budget|cordon|definition|drain|exclude|limits|move|resolve|resume|schedule|staging|survey)(?: (?!for |measures )(?:'[^']*'|\\'|[^\s;,)'`])+)*)`?/;
 
 export const byName = new Intl.Collator("en", { numeric: true }).compare;
 export const number = (value, places = 0) => NUMBERS[places].format(value);

@@ -129,7 +129,7 @@ class OperatorIT {
       connect(host);
     }
     assertThat(ok("status"))
-        .containsPattern("^DEADLINE (AT RISK|MISSED)")
+        .startsWith("3 HOSTS SILENT").containsPattern("\nDEADLINE (AT RISK|MISSED)")
         .contains("AFTER the deadline");
     ok("evacuate", tight.toString());
     assertThat(json("status").get("deadline_epoch_ms")).isEqualTo(first.get("deadline_epoch_ms"));
@@ -179,7 +179,7 @@ class OperatorIT {
     connect("a-3");
     assertThat(ok("why", "shop-db"))
         .contains("which holds part of the same group, does not answer");
-    assertThat(ok("status")).startsWith("DEADLINE AT RISK").contains("answer; if they do now");
+    assertThat(ok("status")).startsWith("5 HOSTS SILENT").contains("\nDEADLINE AT RISK", "answer; if they do now");
     assertThat(json("status").get("finish_epoch_ms").isNull()).isTrue();
     assertThat(json("status").get("earliest_finish_epoch_ms").isNumber()).isTrue();
     connect("a-1");
@@ -529,7 +529,7 @@ class OperatorIT {
     assertThat(run("evacuate", files.toString()).exit()).isEqualTo(Exit.BAD_INPUT);
     assertThat(run("racks").text()).contains("waves drains");
     assertThat(ok("drain", "--host", "a-1")).contains("for 5 VMs");
-    assertThat(ok("status")).startsWith("Draining");
+    assertThat(ok("status")).startsWith("6 HOSTS SILENT").contains("\nDraining");
     assertThat(ok("why", "wiki")).contains("Drain a-1 is to move it");
     assertThat(json("drains").at("/0/left").asInt()).isEqualTo(5);
     assertThat(json("report").at("/drains/0/name").asText()).isEqualTo("a-1");

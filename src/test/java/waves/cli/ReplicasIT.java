@@ -308,7 +308,7 @@ class ReplicasIT {
     }
   }
 
-  private static void until(Callable<Boolean> condition) {
+  static void until(Callable<Boolean> condition) {
     await().atMost(Duration.ofSeconds(60)).ignoreExceptions().until(condition);
   }
 
@@ -316,7 +316,7 @@ class ReplicasIT {
     return waves(of, "replicas " + options);
   }
 
-  private static String waves(LocalCluster of, String words) {
+  static String waves(LocalCluster of, String words) {
     String[] line = (words + " --cluster=").split(" +");
     line[line.length - 1] += of.path;
     var text = new StringWriter();

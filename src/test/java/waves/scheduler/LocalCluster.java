@@ -87,6 +87,17 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(this, new ClusterFile(next, file.credentials()));
   }
 
+  /** The cluster by a new file, which declares where the first schedulers stand. */
+  public LocalCluster placing(ClusterFile.Place... places) throws IOException {
+    List<ClusterFile.Scheduler> next = new ArrayList<>(file.schedulers());
+    for (int i = 0; i < places.length; i++) {
+      ClusterFile.Scheduler one = next.get(i);
+      next.set(i, new ClusterFile.Scheduler(one.id(), one.raft(), one.agent(), one.api(), places[i]));
+    }
+    var placed = new LocalCluster(this, new ClusterFile(next, file.credentials()));
+    return new LocalCluster(placed, ClusterFile.read(placed.path));
+  }
+
   /** Empties the disk of a scheduler that is stopped. */
   public void wipe(String id) throws IOException {
     MoreFiles.deleteRecursively(folder.resolve(id), RecursiveDeleteOption.ALLOW_INSECURE);

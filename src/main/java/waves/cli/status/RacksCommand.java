@@ -1,5 +1,7 @@
 package waves.cli.status;
 
+import java.util.stream.Collectors;
+import waves.site.Problems;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Comparator;
@@ -63,7 +65,13 @@ final class RacksCommand extends ClientCommand {
     int width = racks.stream().mapToInt(rack -> rack.rack().length()).reduce(1, Math::max);
     out.printf("In %s:%n", hall);
     racks.forEach(
-        rack -> out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack) + shutOff(rack)));
+        rack -> out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack) + schedulers(rack) + shutOff(rack)));
+  }
+
+  private static String schedulers(RackStatus rack) {
+    return rack.schedulers().stream()
+        .map(id -> "; it holds SCHEDULER " + Problems.quote(id))
+        .collect(Collectors.joining());
   }
 
   private static String shutOff(RackStatus rack) {

@@ -1,5 +1,6 @@
 package waves.cli.status;
 
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -80,6 +81,7 @@ final class ReplicasCommand extends ClientCommand {
         out -> {
           probes.forEach(probe -> describe(probe, out));
           noteNewMembers(probes, listed.keySet(), out);
+          noteLostMajority(probes, out);
         });
     boolean led =
         probes.stream()
@@ -151,6 +153,18 @@ final class ReplicasCommand extends ClientCommand {
     }
     unlisted.removeAll(listed);
     unlisted.forEach(id -> out.println(id + ": a member that this cluster file lacks"));
+  }
+
+  private static void noteLostMajority(List<Probe> probes, PrintWriter out) {
+    List<Replica> running = probes.stream().map(Probe::replica).filter(Objects::nonNull).toList();
+    if (2 * running.size() <= probes.size()
+        && running.stream().noneMatch(one -> one.state() == ReplicaHealth.State.LEADER)) {
+      out.printf(
+          "Only %d of %d schedulers answer, which is no majority, so nothing moves. Start the"
+              + " others. If they are lost for good, follow \"When most schedulers are lost\" in the"
+              + " runbook.%n",
+          running.size(), probes.size());
+    }
   }
 
   private static void describe(Probe probe, PrintWriter out) {

@@ -44,8 +44,7 @@ public final class StatusText {
     }
     for (Verdict.Caveat caveat : status.verdict().caveats()) {
       if (!caveat.details().isEmpty()) {
-        String label = caveat.doubt() ? "DOUBT" : "WARNING";
-        out.printf("  %-9s %s: %s%n", label, caveat.words(), names(caveat.details()));
+        out.printf("  %-9s %s%n", caveat.doubt() ? "DOUBT" : "WARNING", detailed(caveat));
       }
     }
     status.warnings().forEach(warning -> out.println("  WARNING   " + warning));
@@ -66,6 +65,15 @@ public final class StatusText {
     }
     out.println();
     printHosts(status, out);
+  }
+
+  /** A caveat with the names behind it. */
+  public static String detailed(Verdict.Caveat caveat) {
+    return "%s: %s%s"
+        .formatted(
+            caveat.words(),
+            names(caveat.details()),
+            caveat.kind() == Verdict.Kind.SCHEDULERS ? ". " + Verdict.Caveat.SCHEDULERS_ADVICE : "");
   }
 
   private static void printTrouble(Trouble trouble, Status status, PrintWriter out) {
@@ -335,6 +343,9 @@ public final class StatusText {
           racks.total(),
           status.fromHall(),
           racks.safe().isEmpty() ? "" : ": " + names(racks.safe()));
+    }
+    if (!status.schedulersInHall().isEmpty()) {
+      out.println("    Schedulers in that hall: " + names(status.schedulersInHall()));
     }
     if (!racks.safeOnWord().isEmpty()) {
       out.println(

@@ -1,5 +1,6 @@
 package waves.cli.survey;
 
+import waves.scheduler.api.Verdict;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -111,6 +112,7 @@ final class SurveyCommand extends SteeringCommand {
   /** What a survey found. {@code lab} is where the measurements were written. */
   record Survey(
       List<String> problems,
+      List<String> warnings,
       List<VmStatus> coldMoves,
       Paths paths,
       Cpus cpus,
@@ -245,6 +247,10 @@ final class SurveyCommand extends SteeringCommand {
     var survey =
         new Survey(
             problems,
+            known.get().status().verdict().caveats().stream()
+                .filter(caveat -> caveat.kind() == Verdict.Kind.SCHEDULERS)
+                .map(StatusText::detailed)
+                .toList(),
             cold,
             paths,
             cpus,
@@ -501,6 +507,7 @@ final class SurveyCommand extends SteeringCommand {
       out.println("Every agent and hypervisor answers.");
     }
     survey.problems().forEach(problem -> out.println("PROBLEM  " + problem));
+    survey.warnings().forEach(warning -> out.println("WARNING  " + warning));
     FitText.notes(survey.cpus()).forEach(out::println);
     survey.traffic().print(out);
     StatusText.printLinks(measured.links(), out);

@@ -287,6 +287,13 @@ public final class ApiClient implements AutoCloseable {
         transport.to(id, api, "/v1/replica/vouch", request, REPLICA_TIMEOUT), Replica.class);
   }
 
+  /** The content of a backup file, made by the leader. */
+  public byte[] backup() throws IOException {
+    var response = transport.toLeader("/v1/backup", post("application/json", new byte[0]));
+    requireServed(response);
+    return Transport.body(response).readAllBytes();
+  }
+
   /** Swaps a dead member for a new one, and returns the members. */
   public List<String> replace(String deadId, String newId, Address raft) throws IOException {
     byte[] body =
@@ -310,12 +317,17 @@ public final class ApiClient implements AutoCloseable {
   }
 
   private static <T> T read(HttpResponse<byte[]> response, Class<T> type) throws IOException {
-    return switch (response.statusCode()) {
-      case 200 -> parse(response, type);
+    requireServed(response);
+    return parse(response, type);
+  }
+
+  private static void requireServed(HttpResponse<byte[]> response) throws IOException {
+    switch (response.statusCode()) {
+      case 200 -> {}
       case 400, 404, 413 -> throw new BadInput(Transport.problem(response).error());
       case 401, 403, 409 -> throw new Refused(Transport.problem(response).error());
       default -> throw new IOException(Transport.problem(response).error());
-    };
+    }
   }
 
   private static <T> T parse(HttpResponse<byte[]> response, Class<T> type) throws IOException {

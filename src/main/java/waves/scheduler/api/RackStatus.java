@@ -13,8 +13,25 @@ import waves.scheduler.api.HostStatus.State;
  *
  * @param state {@code EMPTY} if it is safe to power off, and never {@code OFF}
  * @param reasons what keeps it from being safe
+ * @param schedulers the ids of those that stand in it. They do not keep it from being safe
  */
-public record RackStatus(String rack, State state, List<HostStatus> hosts, List<String> reasons) {
+public record RackStatus(String rack, State state, List<HostStatus> hosts, List<String> reasons, List<String> schedulers) {
+  /** An earlier scheduler does not say where the schedulers stand. */
+  public RackStatus {
+    schedulers = Objects.requireNonNullElse(schedulers, List.of());
+  }
+
+  /** The same rack, with those of these schedulers that stand in it. */
+  public RackStatus with(List<SchedulerPlace> places) {
+    String hall = hosts.getFirst().hall();
+    List<String> ids =
+        places.stream()
+            .filter(place -> hall.equals(place.hall()) && rack.equals(place.rack()))
+            .map(SchedulerPlace::id)
+            .toList();
+    return new RackStatus(rack, state, hosts, reasons, ids);
+  }
+
   /** The racks of one hall, by name. */
   public static List<RackStatus> ofHall(String hall, List<HostStatus> hosts) {
     return hosts.stream()
@@ -58,6 +75,6 @@ public record RackStatus(String rack, State state, List<HostStatus> hosts, List<
     } else {
       state = reasons.isEmpty() ? State.EMPTY : State.RESERVED;
     }
-    return new RackStatus(hosts.getFirst().rack(), state, hosts, reasons);
+    return new RackStatus(hosts.getFirst().rack(), state, hosts, reasons, List.of());
   }
 }

@@ -34,6 +34,7 @@ import waves.site.Units;
  * @param failedPrograms the first of the guests for which an agent's resume program failed
  * @param warnings what holds up the whole evacuation, each with the way out
  * @param drains the open drains of hosts. The other counts and times are those of the evacuation
+ * @param schedulers where each scheduler stands, as far as that is known
  */
 public record Status(
     State state,
@@ -78,7 +79,8 @@ public record Status(
     Hosts hosts,
     Racks racks,
     List<DrainStatus> drains,
-    DiskStatus disks) {
+    DiskStatus disks,
+    List<SchedulerPlace> schedulers) {
 
   /** Begins the warning that the inventory may be out of date. */
   public static final String CLOUD_TROUBLE = "the cloud's inventory cannot be followed: ";
@@ -89,6 +91,7 @@ public record Status(
   public Status {
     verdict = Objects.requireNonNullElse(verdict, Verdict.NONE);
     drains = Objects.requireNonNullElse(drains, List.of());
+    schedulers = Objects.requireNonNullElse(schedulers, List.of());
     disks = Objects.requireNonNullElse(disks, DiskStatus.NONE);
     chatter = Objects.requireNonNullElse(chatter, Outlook.Chatter.NONE);
   }
@@ -121,6 +124,14 @@ public record Status(
                     evacuation))
         .findAny()
         .orElse(null);
+  }
+
+  /** The schedulers that stand in the hall which is being emptied, each with its place. */
+  public List<String> schedulersInHall() {
+    return schedulers.stream()
+        .filter(place -> fromHall.equals(place.hall()))
+        .map(SchedulerPlace::words)
+        .toList();
   }
 
   /** Where the evacuation stands. */

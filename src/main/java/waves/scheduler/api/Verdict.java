@@ -99,6 +99,8 @@ public record Verdict(
     UNPREPARED,
     /** VMs whose moves are held up with no end in sight. The status's warnings give the cause. */
     STALLED,
+    /** Schedulers in what is being emptied, without which the others would be no majority. */
+    SCHEDULERS,
     /** Never sent. A client reads as this any value of a later release. */
     @JsonEnumDefaultValue
     UNRECOGNIZED;
@@ -124,7 +126,13 @@ public record Verdict(
    *     choice, a tenant's, or outside the hosts that were to be emptied
    * @param details the first of the names or reasons behind it
    */
-  public record Caveat(Kind kind, int count, String words, boolean doubt, List<String> details) {}
+  public record Caveat(Kind kind, int count, String words, boolean doubt, List<String> details) {
+    /** What to do about {@link Kind#SCHEDULERS}. */
+    public static final String SCHEDULERS_ADVICE =
+        "Without them no majority of schedulers is left, and every move stops. Move them before you"
+            + " power off: see \"Replacing a scheduler\" in the runbook. First run `waves backup"
+            + " FILE`.";
+  }
 
   /** Each trouble in a few words, the worst first. */
   public String troubleWords() {

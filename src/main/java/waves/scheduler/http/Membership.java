@@ -1,5 +1,6 @@
 package waves.scheduler.http;
 
+import io.javalin.http.ContentType;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
@@ -14,7 +15,7 @@ import waves.scheduler.raft.ReplicatedLog;
 import waves.site.BadInput;
 import waves.site.Json;
 
-/** Changes which schedulers take part in the log. */
+/** Changes which schedulers take part in the log, and backs that log up. */
 final class Membership {
   private static final Duration REPLACE_WAIT = Duration.ofMinutes(5);
   private static final Duration POLL_WAIT = Duration.ofSeconds(3);
@@ -44,6 +45,23 @@ final class Membership {
     EventLog.warn("vouched", "user", Gate.caller(context).name());
     backend.log().vouch();
     return backend.replica();
+  }
+
+  /** The first read proves that this scheduler leads, and so has every acknowledged command. */
+  Route.Streamed backUp(Context context) throws IOException {
+    Bodies.requireJson(context);
+    leader.lastEvent();
+    byte[] backup;
+    try {
+      backup = backend.log().backUp(leader::lastEvent);
+    } catch (IOException e) {
+      throw new Refusal(
+          HttpStatus.SERVICE_UNAVAILABLE, "No backup was made, so repeat it: " + e.getMessage());
+    }
+    gate.refuseIfRevoked(context);
+    EventLog.info("backed_up", "user", Gate.caller(context).name(), "bytes", backup.length);
+    context.contentType(ContentType.APPLICATION_ZIP).result(backup);
+    return new Route.Streamed();
   }
 
   Replica.Members replace(Context context) throws IOException {

@@ -72,6 +72,10 @@ final class OpenApi {
   }
 
   private void content(ObjectNode holder, Class<?> type) {
+    if (type == byte[].class) {
+      holder.putObject("content").putObject("application/zip");
+      return;
+    }
     holder
         .putObject("content")
         .putObject(

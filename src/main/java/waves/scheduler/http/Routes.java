@@ -243,6 +243,16 @@ final class Routes {
             membership::replace),
         new Route(
             POST,
+            "/v1/backup",
+            "A backup of the cluster, with every command that has been acknowledged.",
+            Access.STEER,
+            new Quota(1, "backups"),
+            List.of(),
+            null,
+            byte[].class,
+            membership::backUp),
+        new Route(
+            POST,
             "/v1/join",
             "Certifies a host's key, by a token from `waves invite`.",
             Access.ANYONE,

@@ -56,6 +56,7 @@ final class Machine extends BaseStateMachine {
   private TermIndex announced = Positions.EMPTY;
 
   private volatile long entriesBetweenSnapshots;
+  private volatile long snapshotWantedAt = RaftLog.INVALID_LOG_INDEX;
   private volatile boolean snapshotting;
   private volatile Snapshots.@Nullable Draft draft;
   private volatile boolean installing;
@@ -81,6 +82,13 @@ final class Machine extends BaseStateMachine {
   /** Whether a snapshot waits for Ratis to call {@link #takeSnapshot}. */
   boolean hasDraft() {
     return draft != null;
+  }
+
+  /** Has a snapshot made after the next entry, and returns the index that it will reach. */
+  long askForSnapshot() {
+    long applied = getLastAppliedTermIndex().getIndex();
+    snapshotWantedAt = applied;
+    return applied;
   }
 
   /** Whether a snapshot from the leader has arrived, and is not loaded yet. */
@@ -255,6 +263,11 @@ final class Machine extends BaseStateMachine {
     aside.clear();
   }
 
+  private boolean isSnapshotWanted() {
+    SnapshotInfo latest = snapshots.getLatestSnapshot();
+    return snapshotWantedAt > (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+  }
+
   /** A snapshot holds no pieces, so it waits for an entry that is part way. */
   private void snapshotIfDue(int entryBytes) {
     entriesSinceSnapshot++;
@@ -262,7 +275,8 @@ final class Machine extends BaseStateMachine {
     if (snapshotting
         || !aside.isEmpty()
         || (entriesSinceSnapshot < entriesBetweenSnapshots
-            && bytesSinceSnapshot < SNAPSHOT_EVERY_BYTES)) {
+            && bytesSinceSnapshot < SNAPSHOT_EVERY_BYTES
+            && !isSnapshotWanted())) {
       return;
     }
     snapshotting = true;

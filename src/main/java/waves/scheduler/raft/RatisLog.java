@@ -37,6 +37,7 @@ import waves.scheduler.raft.ReplicaHealth.State;
 /** A replica on Apache Ratis. This class puts the parts together, and starts and stops them. */
 public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final long BACKUP_PATIENCE_MS = 20_000;
   private static final long LEAST_FREE_BYTES = 1 << 20;
 
   private final String id;
@@ -257,6 +258,20 @@ public final class RatisLog implements ReplicatedLog {
     Set<String> members = guard.members().keySet();
     return members.stream().filter(one -> one.equals(id) || others.contains(one)).count()
         > members.size() / 2;
+  }
+
+  @Override
+  public byte[] backUp(Runnable commitAnEntry) throws IOException {
+    long wanted = machine.askForSnapshot();
+    long giveUpMs = PeerHealth.nowMs() + BACKUP_PATIENCE_MS;
+    while (raft.snapshotEnd().getIndex() < wanted) {
+      if (PeerHealth.nowMs() > giveUpMs) {
+        throw new IOException("its snapshot is still being written");
+      }
+      commitAnEntry.run();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Tenure.TICK_MS));
+    }
+    return Backups.pack(folder, machine.getLatestSnapshot().getFiles().getFirst().getPath());
   }
 
   @Override

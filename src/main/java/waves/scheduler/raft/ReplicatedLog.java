@@ -54,6 +54,13 @@ public interface ReplicatedLog extends AutoCloseable {
   /** An operator's word that this replica's disk is intact, so that it stops waiting for others. */
   void vouch();
 
+  /**
+   * Makes a {@linkplain Backups backup} of at least all that has been applied. It blocks.
+   *
+   * @param commitAnEntry has any entry committed, since a snapshot is only begun after one
+   */
+  byte[] backUp(Runnable commitAnEntry) throws IOException;
+
   /** A replacement that has changed nothing, and will not. */
   final class NotReplaced extends IOException {
     NotReplaced(String reason) {

@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import waves.scheduler.api.SchedulerPlace;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -79,6 +80,7 @@ final class Caveats {
     List<String> brokenSpreads = index.brokenSpreads(facts.vms());
     add(Kind.BROKEN_SPREADS, brokenSpreads.size(), "spread rule", "broken", false, brokenSpreads);
     ofHosts();
+    ofSchedulers(drains);
     // The record of an earlier evacuation calls no rack safe, so its racks say nothing.
     if (!facts.powerOff().closed() && found.stream().noneMatch(Caveat::doubt)) {
       ofRacks();
@@ -111,6 +113,13 @@ final class Caveats {
     add(Kind.LOST, vms.lost(), "VM", "lost", true, List.of());
     add(Kind.GONE, vms.gone() - vms.lost(), "VM", "gone", false, List.of());
     add(Kind.ON_SILENT_HOSTS, vms.onSilentHosts(), "VM", "on silent hosts", true, List.of());
+  }
+
+  private void ofSchedulers(List<DrainStatus> drains) {
+    List<String> atRisk =
+        SchedulersAtRisk.ifMajority(facts, drains).stream().map(SchedulerPlace::words).toList();
+    String rest = "of %d in what is being emptied".formatted(facts.schedulers().size());
+    add(Kind.SCHEDULERS, atRisk.size(), "scheduler", rest, false, atRisk);
   }
 
   private void ofHosts() {

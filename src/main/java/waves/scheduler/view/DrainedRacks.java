@@ -48,7 +48,7 @@ final class DrainedRacks {
             .map(host -> host + " was given back, and takes guests")
             .toList();
     return rack.state() == HostStatus.State.EMPTY && !reasons.isEmpty()
-        ? new RackStatus(rack.rack(), HostStatus.State.RESERVED, rack.hosts(), reasons)
+        ? new RackStatus(rack.rack(), HostStatus.State.RESERVED, rack.hosts(), reasons, rack.schedulers())
         : rack;
   }
 }

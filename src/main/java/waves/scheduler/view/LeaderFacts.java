@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import waves.scheduler.api.SchedulerPlace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ record LeaderFacts(
     Map<Store, Finding> stores,
     List<HostFacts> withholding,
     Set<String> silent,
-    List<String> unlisted) {
+    List<String> unlisted,
+    List<SchedulerPlace> schedulers) {
   static final LeaderFacts NONE =
       new LeaderFacts(
           new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), Map.of(), List.of()),
@@ -39,12 +41,12 @@ record LeaderFacts(
           Map.of(),
           List.of(),
           Set.of(),
-          List.of());
+          List.of(), List.of());
 
   /** With no forecast, and no agent silent. */
   static LeaderFacts of(List<HostFacts> hosts) {
     return new LeaderFacts(
-        NONE.outlook, Waits.NONE, hosts, Map.of(), Map.of(), hosts, Set.of(), List.of());
+        NONE.outlook, Waits.NONE, hosts, Map.of(), Map.of(), hosts, Set.of(), List.of(), List.of());
   }
 
   /** A copy, for any thread. */

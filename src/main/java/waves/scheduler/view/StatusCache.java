@@ -1,5 +1,7 @@
 package waves.scheduler.view;
 
+import waves.net.ClusterFile.Place;
+import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ public final class StatusCache {
   private List<String> cloudWarnings = List.of();
   private List<String> cloudTrouble = List.of();
 
+  private Supplier<Map<String, Place>> schedulers = Map::of;
+
   public StatusCache(String id) {
     this.id = id;
   }
@@ -37,6 +41,11 @@ public final class StatusCache {
     if (!reading.inward()) {
       readings.put(reading.link(), new LatestReading(reading, nowS));
     }
+  }
+
+  /** Takes what says, by id, where each scheduler stands. */
+  public void findSchedulersBy(Supplier<Map<String, Place>> places) {
+    schedulers = places;
   }
 
   public void cloudWarnings(List<String> warnings) {
@@ -93,6 +102,7 @@ public final class StatusCache {
         view.stores(),
         hosts.withholding(),
         hosts.silent(),
-        hosts.unlisted());
+        hosts.unlisted(),
+        SchedulersAtRisk.locate(schedulers.get(), fleet));
   }
 }

@@ -206,6 +206,7 @@ final class StatusNotices {
   private void racks(Status status) {
     Status.Racks racks = status.racks();
     caveat(status, Verdict.Kind.UNSAFE_RACKS, "not safe");
+    schedulers(status);
     if (!racks.safeOnWord().isEmpty()) {
       String text =
           "A host there was declared off, which no listing bears out. Check its power first.";
@@ -230,6 +231,20 @@ final class StatusNotices {
           "Empty, but not safe to power off: %s. To free a rack now, cancel any such move, or cordon its hosts."
               .formatted(Notice.names(racks.reservedFor()));
       warn("reserved", Notice.names(racks.reserved()), text, null);
+    }
+  }
+
+  private void schedulers(Status status) {
+    for (Verdict.Caveat caveat : status.verdict().caveats()) {
+      if (caveat.kind() == Verdict.Kind.SCHEDULERS) {
+        warn("schedulers", Notice.names(caveat.details()), Verdict.Caveat.SCHEDULERS_ADVICE, null);
+        return;
+      }
+    }
+    if (!status.schedulersInHall().isEmpty()) {
+      String text = "Powering off its rack leaves the other schedulers with less to spare.";
+      notices.add(
+          new Notice(Tone.PLAIN, "schedulers", Notice.names(status.schedulersInHall()), text, null));
     }
   }
 

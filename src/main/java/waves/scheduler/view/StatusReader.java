@@ -118,6 +118,7 @@ public final class StatusReader {
         leaderFacts.evidence(),
         leaderFacts.stores(),
         leaderFacts.unlisted(),
+        leaderFacts.schedulers(),
         Maps.toMap(
             Iterables.transform(ledger.outsiders(), AgentState::getHost),
             host -> new Definitions(ledger).staying(host, null)),

@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import waves.scheduler.api.SchedulerPlace;
 import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
@@ -68,6 +69,7 @@ public final class StatusSnapshot {
       Map<String, Evidence> evidence,
       Map<Store, Finding> stores,
       List<String> unlisted,
+      List<SchedulerPlace> schedulers,
       Map<String, List<String>> shutOffOnOutsiders,
       List<VmState> programsFailed,
       Map<String, String> failedChecks,
@@ -185,16 +187,20 @@ public final class StatusSnapshot {
 
   /** Those of the evacuation's hall. A site that has none has those of its last drain of a hall. */
   public List<RackStatus> racks() {
-    return facts.rows().fromHall().isEmpty()
+    return withSchedulers(facts.rows().fromHall().isEmpty()
         ? DrainedRacks.ofLast(status().drains(), hosts())
-        : hosts.get().racks();
+        : hosts.get().racks());
   }
 
   /** Those of a hall that the evacuation or an open drain empties, or else none. */
   public List<RackStatus> racks(String hall) {
-    return hall.equals(facts.rows().fromHall())
+    return withSchedulers(hall.equals(facts.rows().fromHall())
         ? hosts.get().racks()
-        : DrainedRacks.of(hall, status().drains(), hosts());
+        : DrainedRacks.of(hall, status().drains(), hosts()));
+  }
+
+  private List<RackStatus> withSchedulers(List<RackStatus> racks) {
+    return racks.stream().map(rack -> rack.with(facts.schedulers())).toList();
   }
 
   public List<VmStatus> vms() {
@@ -384,7 +390,8 @@ public final class StatusSnapshot {
         hostSummary(tally),
         hosts.get().summary(),
         drains,
-        disks);
+        disks,
+        facts.schedulers());
   }
 
   private State state(Status.Counts counts) {

@@ -163,11 +163,10 @@ final class Troubles {
         names,
         "%,d host%s silent".formatted(names.size(), names.size() == 1 ? "" : "s"),
         ("No agent answers on %s%s. Start the agent. If the host is dead, make sure that its power"
-                + " is off, and only then run `%s`.")
+                + " is off, and only then run `waves resolve --host-off HOST`.")
             .formatted(
                 quoted(names, names.size()),
-                vms == 0 ? "" : ", so %s there may be down".formatted(Figures.count(vms)),
-                Shell.option("waves resolve --host-off", names.getFirst())),
+                vms == 0 ? "" : ", so %s there may be down".formatted(Figures.count(vms))),
         null);
   }
 
