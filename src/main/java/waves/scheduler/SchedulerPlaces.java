@@ -58,7 +58,10 @@ final class SchedulerPlaces {
     for (ClusterFile.Scheduler member : members) {
       Place place = declared.getOrDefault(member.id(), Place.UNKNOWN);
       if (place.equals(Place.UNKNOWN)) {
-        Set<String> hosts = addressOfScheduler.get(member.id()) instanceof InetAddress at ? hostsAt.get(at) : Set.of();
+        Set<String> hosts =
+            addressOfScheduler.get(member.id()) instanceof InetAddress at
+                ? hostsAt.get(at)
+                : Set.of();
         place =
             new Place(hosts.size() == 1 ? hosts.iterator().next() : member.agent().host(), "", "");
       }

@@ -1,6 +1,5 @@
 package waves.cli;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static waves.cli.ReplicasIT.until;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.net.ClusterFile.Place;
@@ -30,7 +30,9 @@ import waves.site.Host;
 import waves.site.Site;
 import waves.site.SiteReader;
 
-/** The runbook's "When most schedulers are lost", step by step, and the warnings that precede it. */
+/**
+ * The runbook's "When most schedulers are lost", step by step, and the warnings that precede it.
+ */
 class LostMajorityIT {
   private static final StillDispatcher STILL = new StillDispatcher(60, Map.of());
 
@@ -119,7 +121,8 @@ class LostMajorityIT {
             .startAll(_ -> STILL)) {
       String warning = "2 schedulers of 3 in what is being emptied: \"s0\" on host \"a-1\"";
       assertThat(waves(cluster, "survey examples/demo --for 1s")).contains("WARNING  " + warning);
-      assertThat(waves(cluster, "status")).contains(warning, "\"s1\" in rack \"own\"", "waves backup");
+      assertThat(waves(cluster, "status"))
+          .contains(warning, "\"s1\" in rack \"own\"", "waves backup");
       assertThat(waves(cluster, "racks").lines())
           .filteredOn(line -> line.contains("holds SCHEDULER \"s0\""))
           .singleElement()

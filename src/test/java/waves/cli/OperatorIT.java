@@ -129,7 +129,8 @@ class OperatorIT {
       connect(host);
     }
     assertThat(ok("status"))
-        .startsWith("3 HOSTS SILENT").containsPattern("\nDEADLINE (AT RISK|MISSED)")
+        .startsWith("3 HOSTS SILENT")
+        .containsPattern("\nDEADLINE (AT RISK|MISSED)")
         .contains("AFTER the deadline");
     ok("evacuate", tight.toString());
     assertThat(json("status").get("deadline_epoch_ms")).isEqualTo(first.get("deadline_epoch_ms"));
@@ -179,7 +180,9 @@ class OperatorIT {
     connect("a-3");
     assertThat(ok("why", "shop-db"))
         .contains("which holds part of the same group, does not answer");
-    assertThat(ok("status")).startsWith("5 HOSTS SILENT").contains("\nDEADLINE AT RISK", "answer; if they do now");
+    assertThat(ok("status"))
+        .startsWith("5 HOSTS SILENT")
+        .contains("\nDEADLINE AT RISK", "answer; if they do now");
     assertThat(json("status").get("finish_epoch_ms").isNull()).isTrue();
     assertThat(json("status").get("earliest_finish_epoch_ms").isNumber()).isTrue();
     connect("a-1");

@@ -168,7 +168,11 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
   private void withAgent(Path folder, Steps steps) throws Exception {
     var loop = new Loop(() -> 0, _ -> {}, connected::completeExceptionally);
     var lines =
-        new AgentLines(loop, this, new Renewals(Optional.empty(), new SimpleMeterRegistry()), new SchedulerPlaces(List.of()));
+        new AgentLines(
+            loop,
+            this,
+            new Renewals(Optional.empty(), new SimpleMeterRegistry()),
+            new SchedulerPlaces(List.of()));
     lines.shutOut(new Revocations(revokedAtFirst));
     loop.start(_ -> {});
     try (var port = new Acceptor(new Address("127.0.0.1", 0), 1);

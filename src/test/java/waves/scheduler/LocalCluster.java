@@ -92,7 +92,8 @@ public final class LocalCluster implements AutoCloseable {
     List<ClusterFile.Scheduler> next = new ArrayList<>(file.schedulers());
     for (int i = 0; i < places.length; i++) {
       ClusterFile.Scheduler one = next.get(i);
-      next.set(i, new ClusterFile.Scheduler(one.id(), one.raft(), one.agent(), one.api(), places[i]));
+      next.set(
+          i, new ClusterFile.Scheduler(one.id(), one.raft(), one.agent(), one.api(), places[i]));
     }
     var placed = new LocalCluster(this, new ClusterFile(next, file.credentials()));
     return new LocalCluster(placed, ClusterFile.read(placed.path));

@@ -29,7 +29,7 @@ final class BackupCommand extends ClientCommand {
   public int run(ApiClient client) throws IOException {
     if (Files.exists(file)) {
       throw new BadInput(file + " exists already. Name a new file, so that no backup is lost.");
-    } else if (!Files.isDirectory(file.toAbsolutePath().getParent())) {
+    } else if (!Files.isDirectory(file.toAbsolutePath().resolveSibling("."))) {
       throw new BadInput("The folder of " + file + " does not exist. Make it first.");
     }
     byte[] backup = client.backup();
@@ -50,9 +50,7 @@ final class BackupCommand extends ClientCommand {
                 "Wrote %s, with every command that has been acknowledged. It holds no keys, so"
                     + " also keep the credentials folder and the cluster file.%nIf every scheduler"
                     + " is lost, run on the new %s: %s%n",
-                file,
-                quote(written.scheduler()),
-                Shell.command("waves restore", file.toString())));
+                file, quote(written.scheduler()), Shell.command("waves restore", file.toString())));
     return Exit.OK;
   }
 }

@@ -10,8 +10,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import waves.cli.common.Output;
 import waves.cli.common.Exit;
+import waves.cli.common.Output;
 import waves.scheduler.raft.Backups;
 import waves.site.BadInput;
 
@@ -40,11 +40,14 @@ final class RestoreCommand implements Callable<Integer> {
       throw new BadInput(file + ": no such file");
     }
     String id = Backups.restore(file, data);
-    output.print(new Restored(id, data.resolve(id).toString()), out -> out.printf(
-            "Restored scheduler %s in %s. Start it on this machine, and all the others on empty"
-                + " disks.%nThe cluster then goes on with the backup's requests at once. To hold"
-                + " them, run: waves pause%n",
-            quote(id), data.resolve(id)));
+    output.print(
+        new Restored(id, data.resolve(id).toString()),
+        out ->
+            out.printf(
+                "Restored scheduler %s in %s. Start it on this machine, and all the others on empty"
+                    + " disks.%nThe cluster then goes on with the backup's requests at once. To"
+                    + " hold them, run: waves pause%n",
+                quote(id), data.resolve(id)));
     return Exit.OK;
   }
 }

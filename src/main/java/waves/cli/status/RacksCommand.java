@@ -1,7 +1,5 @@
 package waves.cli.status;
 
-import java.util.stream.Collectors;
-import waves.site.Problems;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Comparator;
@@ -9,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +19,7 @@ import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.site.BadInput;
+import waves.site.Problems;
 import waves.site.Shell;
 
 @Command(
@@ -64,8 +64,9 @@ final class RacksCommand extends ClientCommand {
   private static void list(String hall, List<RackStatus> racks, PrintWriter out) {
     int width = racks.stream().mapToInt(rack -> rack.rack().length()).reduce(1, Math::max);
     out.printf("In %s:%n", hall);
-    racks.forEach(
-        rack -> out.printf("%-" + width + "s  %s%n", rack.rack(), words(rack) + schedulers(rack) + shutOff(rack)));
+    racks.forEach(rack ->
+        out.printf(
+            "%-" + width + "s  %s%n", rack.rack(), words(rack) + schedulers(rack) + shutOff(rack)));
   }
 
   private static String schedulers(RackStatus rack) {

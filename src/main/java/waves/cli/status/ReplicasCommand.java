@@ -1,6 +1,5 @@
 package waves.cli.status;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -161,8 +161,8 @@ final class ReplicasCommand extends ClientCommand {
         && running.stream().noneMatch(one -> one.state() == ReplicaHealth.State.LEADER)) {
       out.printf(
           "Only %d of %d schedulers answer, which is no majority, so nothing moves. Start the"
-              + " others. If they are lost for good, follow \"When most schedulers are lost\" in the"
-              + " runbook.%n",
+              + " others. If they are lost for good, follow \"When most schedulers are lost\" in"
+              + " the runbook.%n",
           running.size(), probes.size());
     }
   }

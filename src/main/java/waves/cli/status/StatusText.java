@@ -73,7 +73,9 @@ public final class StatusText {
         .formatted(
             caveat.words(),
             names(caveat.details()),
-            caveat.kind() == Verdict.Kind.SCHEDULERS ? ". " + Verdict.Caveat.SCHEDULERS_ADVICE : "");
+            caveat.kind() == Verdict.Kind.SCHEDULERS
+                ? ". " + Verdict.Caveat.SCHEDULERS_ADVICE
+                : "");
   }
 
   private static void printTrouble(Trouble trouble, Status status, PrintWriter out) {

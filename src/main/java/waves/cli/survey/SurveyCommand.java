@@ -1,6 +1,5 @@
 package waves.cli.survey;
 
-import waves.scheduler.api.Verdict;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -45,6 +44,7 @@ import waves.scheduler.api.Measurements;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.SampledFlows;
 import waves.scheduler.api.Status;
+import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.WhatIf;
 import waves.site.BadInput;

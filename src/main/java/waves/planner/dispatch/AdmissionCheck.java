@@ -31,7 +31,9 @@ final class AdmissionCheck {
   /** A VM that no destination has taken for so long is blocked, since the wait may never end. */
   private static final double STRANDED_S = 60;
 
-  /** So is one that has waited this long for an agent, which is more than most hosts take to boot. */
+  /**
+   * So is one that has waited this long for an agent, which is more than most hosts take to boot.
+   */
   private static final double LASTING_S = 300;
 
   /** The members that can start, each with its destination. */

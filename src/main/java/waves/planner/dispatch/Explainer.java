@@ -122,7 +122,9 @@ final class Explainer {
     boolean working =
         groups.all().stream()
             .anyMatch(group ->
-                group.isActive() && !group.isPaused() && !blocked.containsKey(group.first().vm().name()));
+                group.isActive()
+                    && !group.isPaused()
+                    && !blocked.containsKey(group.first().vm().name()));
     String stuck = standstill.review(working, lastEndS, nowS);
     String known = cluster.stall(nowS) instanceof String cause ? cause : awaitedUpgrade();
     String stall = known != null ? known : stuck;

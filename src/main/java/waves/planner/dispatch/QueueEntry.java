@@ -93,7 +93,9 @@ final class QueueEntry {
 
   double homelessSinceS = Double.NaN;
 
-  /** Since when a silent agent, an uncleared attempt or a lack of hosts has kept it from starting. */
+  /**
+   * Since when a silent agent, an uncleared attempt or a lack of hosts has kept it from starting.
+   */
   double hinderedSinceS = Double.POSITIVE_INFINITY;
 
   double noisySinceS = Double.NaN;

@@ -15,7 +15,12 @@ import waves.scheduler.api.HostStatus.State;
  * @param reasons what keeps it from being safe
  * @param schedulers the ids of those that stand in it. They do not keep it from being safe
  */
-public record RackStatus(String rack, State state, List<HostStatus> hosts, List<String> reasons, List<String> schedulers) {
+public record RackStatus(
+    String rack,
+    State state,
+    List<HostStatus> hosts,
+    List<String> reasons,
+    List<String> schedulers) {
   /** An earlier scheduler does not say where the schedulers stand. */
   public RackStatus {
     schedulers = Objects.requireNonNullElse(schedulers, List.of());

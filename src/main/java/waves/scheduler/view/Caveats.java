@@ -1,6 +1,5 @@
 package waves.scheduler.view;
 
-import waves.scheduler.api.SchedulerPlace;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +13,7 @@ import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
+import waves.scheduler.api.SchedulerPlace;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.Verdict.Caveat;

@@ -48,7 +48,8 @@ final class DrainedRacks {
             .map(host -> host + " was given back, and takes guests")
             .toList();
     return rack.state() == HostStatus.State.EMPTY && !reasons.isEmpty()
-        ? new RackStatus(rack.rack(), HostStatus.State.RESERVED, rack.hosts(), reasons, rack.schedulers())
+        ? new RackStatus(
+            rack.rack(), HostStatus.State.RESERVED, rack.hosts(), reasons, rack.schedulers())
         : rack;
   }
 }

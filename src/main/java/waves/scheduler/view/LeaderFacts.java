@@ -1,6 +1,5 @@
 package waves.scheduler.view;
 
-import waves.scheduler.api.SchedulerPlace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import waves.control.leader.storage.Finding;
 import waves.planner.api.Dispatcher;
 import waves.planner.api.Outlook;
 import waves.planner.api.Waits;
+import waves.scheduler.api.SchedulerPlace;
 import waves.site.Store;
 
 /**
@@ -41,7 +41,8 @@ record LeaderFacts(
           Map.of(),
           List.of(),
           Set.of(),
-          List.of(), List.of());
+          List.of(),
+          List.of());
 
   /** With no forecast, and no agent silent. */
   static LeaderFacts of(List<HostFacts> hosts) {

@@ -72,7 +72,8 @@ final class SchedulersAtRisk {
   }
 
   /** A machine of its own is at risk once all the hosts of its rack are being emptied. */
-  private static boolean isAmong(SchedulerPlace place, Set<String> hosts, StatusSnapshot.Facts facts) {
+  private static boolean isAmong(
+      SchedulerPlace place, Set<String> hosts, StatusSnapshot.Facts facts) {
     if (place.host() != null || hosts.isEmpty()) {
       return hosts.contains(place.host());
     }

@@ -1,14 +1,14 @@
 package waves.scheduler.view;
 
-import waves.net.ClusterFile.Place;
-import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Fleet;
+import waves.net.ClusterFile.Place;
 import waves.planner.api.Dispatcher;
 import waves.planner.api.Outlook;
 import waves.planner.api.Waits;

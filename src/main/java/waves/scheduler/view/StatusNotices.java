@@ -244,7 +244,8 @@ final class StatusNotices {
     if (!status.schedulersInHall().isEmpty()) {
       String text = "Powering off its rack leaves the other schedulers with less to spare.";
       notices.add(
-          new Notice(Tone.PLAIN, "schedulers", Notice.names(status.schedulersInHall()), text, null));
+          new Notice(
+              Tone.PLAIN, "schedulers", Notice.names(status.schedulersInHall()), text, null));
     }
   }
 

@@ -1,6 +1,5 @@
 package waves.scheduler.view;
 
-import waves.scheduler.api.SchedulerPlace;
 import static waves.scheduler.view.VmRows.orNull;
 
 import com.google.common.base.Suppliers;
@@ -37,6 +36,7 @@ import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.RackStatus;
+import waves.scheduler.api.SchedulerPlace;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
 import waves.scheduler.api.VmStatus;
@@ -187,16 +187,18 @@ public final class StatusSnapshot {
 
   /** Those of the evacuation's hall. A site that has none has those of its last drain of a hall. */
   public List<RackStatus> racks() {
-    return withSchedulers(facts.rows().fromHall().isEmpty()
-        ? DrainedRacks.ofLast(status().drains(), hosts())
-        : hosts.get().racks());
+    return withSchedulers(
+        facts.rows().fromHall().isEmpty()
+            ? DrainedRacks.ofLast(status().drains(), hosts())
+            : hosts.get().racks());
   }
 
   /** Those of a hall that the evacuation or an open drain empties, or else none. */
   public List<RackStatus> racks(String hall) {
-    return withSchedulers(hall.equals(facts.rows().fromHall())
-        ? hosts.get().racks()
-        : DrainedRacks.of(hall, status().drains(), hosts()));
+    return withSchedulers(
+        hall.equals(facts.rows().fromHall())
+            ? hosts.get().racks()
+            : DrainedRacks.of(hall, status().drains(), hosts()));
   }
 
   private List<RackStatus> withSchedulers(List<RackStatus> racks) {

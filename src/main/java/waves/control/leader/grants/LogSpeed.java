@@ -107,6 +107,7 @@ public final class LogSpeed {
   public boolean isQuickEnoughFor(double limitS, boolean calm, double nowS) {
     double easyS = Math.min(EASY_SHARE * limitS, calm ? floorS + CALM_SHARE * limitS : limitS);
     double usualS = USUAL_MARGIN * Doubles.min(quickestS, earlierQuickestS, earliestQuickestS);
-    return fearedS(limitS, nowS) <= Math.clamp(usualS, easyS, HOPELESS_SHARE * limitS) || isSteadyFor(limitS, nowS);
+    return fearedS(limitS, nowS) <= Math.clamp(usualS, easyS, HOPELESS_SHARE * limitS)
+        || isSteadyFor(limitS, nowS);
   }
 }

@@ -79,7 +79,10 @@ public final class Flights {
       Set<Session> toGrant,
       SchedulerEffects effects) {
     gate =
-        new StopGate(Collections2.filter(undecided, flight -> !flight.attempt.getShutOff()), speed, outbox::isIdle);
+        new StopGate(
+            Collections2.filter(undecided, flight -> !flight.attempt.getShutOff()),
+            speed,
+            outbox::isIdle);
     rightOfWay =
         new RightOfWay(
             Collections2.filter(leases.flights(), Flight::undecided),

@@ -1,11 +1,11 @@
 package waves.control.leader.moves;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.grants.LogSpeed;
 import waves.control.leader.grants.Peak;

@@ -213,7 +213,7 @@ public final class Switchovers {
     List<Flight> timed = running.stream().anyMatch(Flight::isSwitching) ? running : shutOff(unit);
     for (Flight flight : timed) {
       beganAtS =
- Math.min(beganAtS, unit.size() == 1 ? pausedSinceS(flight) : flight.switchover.sinceS());
+          Math.min(beganAtS, unit.size() == 1 ? pausedSinceS(flight) : flight.switchover.sinceS());
       arrived &=
           flight.reports.sourceStep() == Step.READY || flight.reports.source().getConfirmed();
       orderedS = Math.min(orderedS, flight.switchover.giveUpS());
