@@ -32,8 +32,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
       return goBack(request);
     }
     boolean turns = ledger.fleet().returnsUnswapped() && isAtRest();
-    Intake files =
-        intake == null && turns ? new Intake(ledger.fleet().files().inventory()) : intake;
+    Intake files = intake == null && turns ? new Intake(ledger.fleet().site()) : intake;
     InventoryChange stock =
         files == null ? null : new InventoryChange(ledger, files, turns, epochMs);
     SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();

@@ -30,6 +30,7 @@ import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmTable;
 import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Changes;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowChange;
 import waves.control.ledger.tables.RowCodec;
@@ -56,6 +57,8 @@ import waves.site.Vm;
  * VM's state again, and no other's.
  */
 public final class Fleet {
+  private static final double LEAST_ADOPTED_SHARE = 0.25;
+
   private final FilesCodec filesCodec = new FilesCodec();
   private final Cell<SiteIndex> files;
   private final CloudRows cloud;
@@ -70,10 +73,10 @@ public final class Fleet {
   private final Cell<List<String>> closedTargets;
 
   @NotLogged(INDEX)
-  private final FleetIndex index = new FleetIndex(vm -> get(vm).id());
+  private FleetIndex index = new FleetIndex(vm -> get(vm).id());
 
   @NotLogged(INDEX)
-  private final VmTable vms = new VmTable();
+  private VmTable vms = new VmTable();
 
   /** The VMs' table follows the files' and the cloud's, since its codec and its index read them. */
   Fleet(Tables tables) {
@@ -631,6 +634,30 @@ public final class Fleet {
   /** Takes these VMs out of all three tables. Then have {@link Splits} review their groups. */
   public void remove(List<VmState> leaving) {
     leaving.forEach(vm -> splits.noteChanged(requireNonNull(byName.remove(vm.name()))));
+  }
+
+  /**
+   * Returns what makes an entry's changes, which this fleet's ledger has just taken, in the
+   * other's. If they concern a large share of the VMs, it indexes all VMs afresh now, on the
+   * caller's thread, and the other fleet later takes that copy over in one step.
+   */
+  Runnable prepareCopy(Changes changes, Fleet other, Tables otherTables) {
+    if (changes.countIn(byName) <= LEAST_ADOPTED_SHARE * vms.size()) {
+      return () -> changes.copyTo(otherTables);
+    }
+    Map<String, VmState> rows = new HashMap<>(byName.asMap());
+    var indexed = new FleetIndex(vm -> requireNonNull(rows.get(vm)).id());
+    vms.forEach(vm -> indexed.follow(null, vm, files().fromHall()));
+    VmTable table = vms.copy();
+    Runnable members = requests.copyMembersFor(other.requests);
+    Changes rest = changes.without(byName);
+    return () -> {
+      other.byName.adopt(rows);
+      other.index = indexed;
+      other.vms = table;
+      members.run();
+      rest.copyTo(otherTables);
+    };
   }
 
   private void follow(@Nullable VmState old, @Nullable VmState next) {

@@ -165,7 +165,7 @@ final class InventoryChange {
   private void redeclare(VmState known, Vm row) {
     Source source = known.inFiles() ? Source.EARLIER_FILES : known.declared().getSource();
     ObservedVm.Builder observed = known.observed().toBuilder().setId(known.id());
-    RequestedVm.Builder request = known.request().toBuilder().setId(known.id());
+    RequestedVm.Builder request = known.request().toBuilder();
     boolean hasHost = next.findHost(known.host().name()) != null;
     boolean listed = next.row(known.name()) != null;
     observed.setHost(known.host().name());
@@ -184,7 +184,12 @@ final class InventoryChange {
       request.clearMaxDowntimeS().clearMaxThrottle();
     }
     if (!goesOn) {
-      observed.setJourney(nextJourney(known, observed.getHost())).clearUnlanded();
+      // The rows of the VMs that took no part stay as they are, and so out of the log.
+      Journey journey = nextJourney(known, observed.getHost());
+      if (!journey.equals(known.journey())) {
+        observed.setJourney(journey);
+      }
+      observed.clearUnlanded();
       request.clearEvacuation();
     } else if (next.findHost(observed.getHost()) == null && known.standing() == Standing.MET) {
       // Without its host, nothing would show that its request was met.

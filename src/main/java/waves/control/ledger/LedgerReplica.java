@@ -58,7 +58,8 @@ public final class LedgerReplica {
 
   private record Held(Entry entry, @Nullable Intake intake) {}
 
-  private record Pending(Entry proposed, Decided decided) {}
+  /** {@code commit} makes the decision's changes in the committed ledger. */
+  private record Pending(Entry proposed, Decided decided, Runnable commit) {}
 
   /** A decision that has changed the draft, and has yet to get its place in the log. */
   private record Drafted(Pending pending, Entry.Builder logged) {}
@@ -191,7 +192,7 @@ public final class LedgerReplica {
   /** Returns the entry as one that changes no row. That needs no draft, and runs no rule. */
   public Entry decideNothing(Entry entry) {
     var nothing = new Decided(Applied.elsewhere(List.of(), List.of()), Changes.NONE, null);
-    return place(new Drafted(new Pending(entry, nothing), entry.toBuilder()));
+    return place(new Drafted(new Pending(entry, nothing, () -> {}), entry.toBuilder()));
   }
 
   private Entry place(Drafted next) {
@@ -220,7 +221,9 @@ public final class LedgerReplica {
       String why = "it would change more than the log can take at once; give it for fewer VMs";
       return decide(entry.toBuilder().setVeto(why).build(), intake, isHeld);
     }
-    return new Drafted(new Pending(entry, decided), logged);
+    Runnable commit =
+        draft.fleet().prepareCopy(decided.changes(), committed.fleet(), committed.tables());
+    return new Drafted(new Pending(entry, decided, commit), logged);
   }
 
   /** A command's id, user and kind. */
@@ -245,7 +248,8 @@ public final class LedgerReplica {
         && own.proposed().getLeadership() == entry.getLeadership()
         && own.proposed().getSeq() == entry.getSeq()) {
       pending.remove();
-      copy(own.decided().changes(), committed);
+      own.commit().run();
+      committed.forgetNotes();
       return new Stored(own.proposed(), own.decided().applied());
     }
     discardDraft();
@@ -269,7 +273,8 @@ public final class LedgerReplica {
     new Derivations(committed).run();
     fleet.filesCodec().expect(() -> null);
     committed.forgetNotes();
-    copy(committed.tables().end(), draft);
+    committed.tables().end().copyTo(draft.tables());
+    draft.forgetNotes();
     return attempts;
   }
 
@@ -308,10 +313,5 @@ public final class LedgerReplica {
     decided.changes().undo();
     draft.forgetNotes();
     return decided.applied();
-  }
-
-  private static void copy(Changes changes, Ledger to) {
-    changes.copyTo(to.tables());
-    to.forgetNotes();
   }
 }

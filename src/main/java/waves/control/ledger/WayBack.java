@@ -3,17 +3,18 @@ package waves.control.ledger;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationClock;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.Inventory;
-import waves.control.proto.VmSpec;
 import waves.site.Evacuation;
+import waves.site.Host;
 import waves.site.Site;
+import waves.site.Vm;
 
 /**
  * The evacuation that undoes the present one.
@@ -23,33 +24,32 @@ import waves.site.Site;
  *     goes with its group
  * @param moving those of them that run in the other hall and are not excluded
  */
-public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String> moving) {
+public record WayBack(Site inventory, Map<String, String> hosts, Set<String> moving) {
   /**
    * A VM that began in the other hall, or was first booted there, stays unless its group returns.
    */
   public static WayBack of(Ledger ledger, long epochMs) {
-    Inventory out = ledger.fleet().files().inventory();
+    SiteIndex out = ledger.fleet().files();
     Collection<VmState> vms = ledger.fleet().all();
-    Map<String, String> halls = new HashMap<>();
-    out.getHostsList().forEach(host -> halls.put(host.getName(), host.getHall()));
+
     Map<String, String> hosts = new LinkedHashMap<>();
     Set<String> groups = new HashSet<>();
     for (VmState vm : vms) {
-      String began = halls.get(vm.home());
+      Host began = out.findHost(vm.home());
       // Later files may have dropped the hosts that were emptied, and a cancel the request.
       boolean left =
           began == null
-              ? vm.goalHall().equals(out.getToHall())
+              ? vm.goalHall().equals(out.toHall())
                   || vm.journey().getSwitchedEpochMs() > 0
                   || vm.journey().getOwedHome()
-                  || ledger.agent(vm.home()).getLastHall().equals(out.getFromHall())
-              : began.equals(out.getFromHall());
+                  || ledger.agent(vm.home()).getLastHall().equals(out.fromHall())
+              : began.hall().equals(out.fromHall());
       // They may also have put such a host in another hall.
       boolean movedOut =
           vm.hasLeftAHost()
               && vm.journey().getSwitchedEpochMs() > 0
               && vm.leftHost().equals(vm.home())
-              && vm.host().hall().equals(out.getToHall());
+              && vm.host().hall().equals(out.toHall());
       // One that the last return asked for belongs where that took it.
       if ((left || movedOut) && !vm.evacuation().hasHome()) {
         hosts.put(vm.name(), vm.home());
@@ -70,7 +70,7 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
       }
     }
     return new WayBack(
-        swapped(out, vms, EvacuationClock.of(ledger.settings()), epochMs), hosts, moving);
+        swapped(out.site(), vms, EvacuationClock.of(ledger.settings()), epochMs), hosts, moving);
   }
 
   /** The inventory with the halls of the way out, which is how the links' counters stay. */
@@ -88,27 +88,28 @@ public record WayBack(Inventory inventory, Map<String, String> hosts, Set<String
    * The deadline was for the way out, as were windows that have closed. The way back gets as long
    * as that had.
    */
-  private static Inventory swapped(
-      Inventory out, Collection<VmState> vms, EvacuationClock clock, long epochMs) {
-    Inventory.Builder back = out.toBuilder();
-    if (out.getMoreToHallsCount() == 0) {
-      back.setFromHall(out.getToHall()).setToHall(out.getFromHall());
-    }
-    if (out.hasByEpochMs()) {
+  private static Site swapped(
+      Site out, Collection<VmState> vms, EvacuationClock clock, long epochMs) {
+    Evacuation night = out.evacuation();
+    Double withinS = night.withinS();
+    if (night.byEpochMs() instanceof Long byMs) {
       long beganMs = Math.max(clock.acknowledgedEpochMs(), clock.startEpochMs());
-      back.setWithinS(Math.max(1, Math.abs(out.getByEpochMs() - beganMs) / 1e3));
+      withinS = Math.max(1, Math.abs(byMs - beganMs) / 1e3);
     }
+    Evacuation back =
+        night.targets().size() == 1
+            ? new Evacuation(night.targets().getFirst(), night.from(), withinS, null)
+            : new Evacuation(night.from(), night.targets(), withinS, null);
     Set<String> closed =
         vms.stream()
             .filter(vm -> vm.listed().rules().closedBefore(epochMs))
             .map(VmState::name)
             .collect(toSet());
-    for (int place = 0; place < out.getVmsCount(); place++) {
-      VmSpec vm = out.getVms(place);
-      if (closed.contains(vm.getName())) {
-        back.setVms(place, vm.toBuilder().clearNotBefore().clearNotAfter());
-      }
-    }
-    return back.build();
+    List<Vm> rows =
+        out.vms().stream()
+            .map(vm ->
+                closed.contains(vm.name()) ? vm.withRules(vm.rules().withWindow(null, null)) : vm)
+            .toList();
+    return out.withEvacuation(back).withVms(rows);
   }
 }

@@ -40,7 +40,7 @@ public final class FilesCodec implements RowCodec<SiteIndex> {
     SiteIndex old = requireNonNullElse(replaced, SiteIndex.NONE);
     return brought.get() instanceof Intake intake && intake.hasMade(next, old)
         ? ByteString.EMPTY
-        : Intake.edit(old, next.site(), next.inventory()).toByteString();
+        : Intake.edit(old, next).toByteString();
   }
 
   @Override

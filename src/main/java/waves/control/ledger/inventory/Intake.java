@@ -1,7 +1,9 @@
 package waves.control.ledger.inventory;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
@@ -48,7 +50,8 @@ public final class Intake {
     this(Inventories.decode(inventory));
   }
 
-  private Intake(Site site) {
+  /** The site must be one that its inventory decodes to, such as the ledger's own. */
+  public Intake(Site site) {
     this.site = site;
   }
 
@@ -96,7 +99,7 @@ public final class Intake {
     if (files.equals(SiteIndex.NONE) || site.vms().size() < LEAST_EDITED_VMS) {
       return entry.build();
     }
-    FilesRow edited = edit(files, site, inventoryOf(command));
+    FilesRow edited = edit(files, site, inventoryOf(command), () -> inventoryOf(command));
     if (command.hasSurvey()) {
       entry.getCommandBuilder().setSurvey(edited.getInventory());
     } else {
@@ -105,24 +108,31 @@ public final class Intake {
     return entry.setEdit(edited.getEdit()).build();
   }
 
-  /** A site, which {@code whole} encodes, as an edit of these files. */
-  static FilesRow edit(SiteIndex files, Site site, Inventory whole) {
+  /** The next files as an edit of these. It encodes all of them only if some row is new. */
+  static FilesRow edit(SiteIndex files, SiteIndex next) {
+    Site frame = next.site().withHosts(List.of()).withVms(List.of()).withTraffic(List.of());
+    return edit(files, next.site(), Inventories.encode(frame), Suppliers.memoize(next::inventory));
+  }
+
+  /** {@code whole} encodes the site, and {@code frame} at least all of it but those three lists. */
+  private static FilesRow edit(
+      SiteIndex files, Site site, Inventory frame, Supplier<Inventory> whole) {
     Splice<Host> hosts = Splice.between(files.site().hosts(), site.hosts());
     Splice<Vm> vms = Splice.between(files.site().vms(), site.vms());
     Splice<Flow> flows = Splice.between(files.site().traffic(), site.traffic());
     Inventory.Builder part =
-        whole.toBuilder()
+        frame.toBuilder()
             .clearHosts()
             .clearVms()
             .clearFlowFrom()
             .clearFlowTo()
             .clearFlowBytesPerS();
-    hosts.forEachFresh(place -> part.addHosts(whole.getHosts(place)));
-    vms.forEachFresh(place -> part.addVms(whole.getVms(place)));
+    hosts.forEachFresh(place -> part.addHosts(whole.get().getHosts(place)));
+    vms.forEachFresh(place -> part.addVms(whole.get().getVms(place)));
     flows.forEachFresh(place ->
-        part.addFlowFrom(whole.getFlowFrom(place))
-            .addFlowTo(whole.getFlowTo(place))
-            .addFlowBytesPerS(whole.getFlowBytesPerS(place)));
+        part.addFlowFrom(whole.get().getFlowFrom(place))
+            .addFlowTo(whole.get().getFlowTo(place))
+            .addFlowBytesPerS(whole.get().getFlowBytesPerS(place)));
     FilesRow.Builder row = FilesRow.newBuilder().setInventory(part);
     row.getEditBuilder()
         .setFilesNumber(files.number())

@@ -115,6 +115,15 @@ public final class Requests {
     }
   }
 
+  /** Returns what gives another ledger's requests the counts of members that these have now. */
+  public Runnable copyMembersFor(Requests other) {
+    Multiset<Long> counts = HashMultiset.create(members);
+    return () -> {
+      other.members.clear();
+      other.members.addAll(counts);
+    };
+  }
+
   public boolean hasMembers(long id) {
     return members.contains(id);
   }

@@ -28,6 +28,16 @@ public final class Changes {
     tables.forEach(changed -> changed.copyTo(other));
   }
 
+  /** How many rows of this table have changed. */
+  public int countIn(RowTable<?, ?> table) {
+    return tables.stream().filter(one -> one.table == table).mapToInt(TableChanges::size).sum();
+  }
+
+  /** The changes of all the other tables. */
+  public Changes without(RowTable<?, ?> table) {
+    return new Changes(tables.stream().filter(one -> one.table != table).toList());
+  }
+
   /** The changes of the logged tables, for {@link Tables#store}. */
   public List<TableRows> encode() {
     return tables.stream().map(TableChanges::encode).filter(Objects::nonNull).toList();

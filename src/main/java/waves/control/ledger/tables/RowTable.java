@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable rows by key. {@link #put} is the only way to change one, whether a rule does it, a
- * logged entry or an undo, so no change escapes the log or the indexes.
+ * logged entry or an undo, so no change escapes the log or the indexes. Only {@link #adopt} goes
+ * around it, for rows that another ledger has already put.
  */
 public final class RowTable<K, V> {
   /** Keeps the ways to look rows up other than by key. It must not write to any table. */
@@ -24,10 +25,10 @@ public final class RowTable<K, V> {
   /** Where it stands among its ledger's tables. */
   final int place;
 
-  final Map<K, V> rows;
+  Map<K, V> rows;
   final Tables.@Nullable Logging<K, V> logging;
   private final Tables tables;
-  private final Map<K, V> view;
+  private Map<K, V> view;
   private Index<V> index = (_, _) -> {};
 
   /** What the entry at hand has changed here, if it has changed anything. */
@@ -95,6 +96,12 @@ public final class RowTable<K, V> {
 
   public @Nullable V remove(K key) {
     return put(key, null);
+  }
+
+  /** Takes these rows in place of all its own. The caller must give it indexes that fit them. */
+  public void adopt(Map<K, V> others) {
+    rows = others;
+    view = Collections.unmodifiableMap(others);
   }
 
   /** What the entry at hand has changed here so far. */

@@ -47,6 +47,10 @@ final class TableChanges<K, V> {
     return new ArrayList<>(table.keepsOrder() ? writes : byKey.values());
   }
 
+  int size() {
+    return writes.size() + byKey.size();
+  }
+
   void undo() {
     list().reversed().forEach(change -> table.put(change.key(), change.old()));
     for (K key : order) {
