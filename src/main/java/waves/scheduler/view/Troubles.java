@@ -111,7 +111,7 @@ final class Troubles {
             count,
             Figures.count(count) + " lost",
             ("%s ended with a host or around a move, and %s nowhere: %s. Start each again on any"
-                    + " host, or confirm that it is meant to be gone.")
+                    + " host, with the XML from `waves definition VM`, or confirm that it is meant to be gone.")
                 .formatted(Figures.count(count), count == 1 ? "runs" : "run", quoted(names, count)),
             Shell.option("waves resolve --gone", names.getFirst()),
             List.copyOf(names)));
@@ -163,7 +163,9 @@ final class Troubles {
         names,
         "%,d host%s silent".formatted(names.size(), names.size() == 1 ? "" : "s"),
         ("No agent answers on %s%s. Start the agent. If the host is dead, make sure that its power"
-                + " is off, and only then run `waves resolve --host-off HOST`.")
+                + " is off, and only then run `waves resolve --host-off HOST`. To start its guests"
+                + " elsewhere, list them with `waves vms --host HOST`, and take each one's XML from"
+                + " `waves definition VM`.")
             .formatted(
                 quoted(names, names.size()),
                 vms == 0 ? "" : ", so %s there may be down".formatted(Figures.count(vms))),
