@@ -157,7 +157,7 @@ final class CoreDriver implements Backend, AutoCloseable {
     }
     feed.logIsInHand();
     DryRun dryRun = statusCache.dryRun();
-    warmReads = new WarmReads(() -> leads() ? Optional.empty() : drySnapshot(dryRun));
+    warmReads = new WarmReads(this::leads, this::glance, () -> drySnapshot(dryRun));
     gauge(
         meters,
         "leader",
@@ -386,6 +386,12 @@ final class CoreDriver implements Backend, AutoCloseable {
     loop.close();
     planning.shutdownNow();
     storing.shutdownNow();
+  }
+
+  private Optional<StatusSnapshot> glance() {
+    return loop.call(() -> DryRun.isLarge(core.ledger()))
+        ? read(SchedulerCore::glance, view -> reader(view).snapshot()).join()
+        : Optional.empty();
   }
 
   private Optional<StatusSnapshot> drySnapshot(DryRun dryRun) {

@@ -4,25 +4,32 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import waves.scheduler.logging.EventLog;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Json;
 
 /**
- * Makes a status for nobody a few hundred times, so that its code is compiled before this replica
- * leads or is asked. It waits for a hall in which that matters.
+ * Makes statuses for nobody, in a large cluster. A read costs as much as has changed since the last
+ * one, so a leader makes a few each second: no client's read then has a backlog of changes to take
+ * in on the decision loop. A follower makes a few hundred, so that the code is compiled before it
+ * leads.
  */
 final class WarmReads implements AutoCloseable {
-  private static final int READS = 300;
-  private static final Duration BETWEEN_READS = Duration.ofMillis(25);
-  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+  private static final int DRY_RUNS = 300;
+  private static final Duration BETWEEN_DRY_RUNS = Duration.ofMillis(25);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
   private final Thread thread;
 
-  /** {@code onLoop} has a dry run take its snapshot of the ledger. */
-  WarmReads(Supplier<Optional<StatusSnapshot>> onLoop) {
-    thread = Thread.ofVirtual().name("warm-reads").start(() -> run(onLoop));
+  /** Either supplier gives nothing while the cluster is too small for this to matter. */
+  WarmReads(
+      BooleanSupplier leads,
+      Supplier<Optional<StatusSnapshot>> asLeader,
+      Supplier<Optional<StatusSnapshot>> dryRun) {
+    thread =
+        Thread.ofPlatform().name("warm-reads").daemon().start(() -> run(leads, asLeader, dryRun));
   }
 
   @Override
@@ -30,16 +37,20 @@ final class WarmReads implements AutoCloseable {
     thread.interrupt();
   }
 
-  private static void run(Supplier<Optional<StatusSnapshot>> onLoop) {
-
+  private static void run(
+      BooleanSupplier leads,
+      Supplier<Optional<StatusSnapshot>> asLeader,
+      Supplier<Optional<StatusSnapshot>> dryRun) {
     try {
-      for (int done = 0; done < READS; ) {
-        Optional<StatusSnapshot> snapshot = onLoop.get();
-        if (snapshot.isPresent()) {
-          Json.MAPPER.writeValue(OutputStream.nullOutputStream(), snapshot.get().status());
-          done++;
+      for (int dryRuns = 0; ; ) {
+        Duration rest = BETWEEN_LOOKS;
+        if (leads.getAsBoolean()) {
+          var _ = write(asLeader.get());
+        } else if (dryRuns < DRY_RUNS && write(dryRun.get())) {
+          dryRuns++;
+          rest = BETWEEN_DRY_RUNS;
         }
-        Thread.sleep(snapshot.isPresent() ? BETWEEN_READS : BETWEEN_LOOKS);
+        Thread.sleep(rest);
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
@@ -48,5 +59,13 @@ final class WarmReads implements AutoCloseable {
         EventLog.error("warm_up_failed", e);
       }
     }
+  }
+
+  /** Returns whether there was a snapshot to write. */
+  private static boolean write(Optional<StatusSnapshot> snapshot) throws IOException {
+    if (snapshot.isPresent()) {
+      Json.MAPPER.writeValue(OutputStream.nullOutputStream(), snapshot.get().status());
+    }
+    return snapshot.isPresent();
   }
 }

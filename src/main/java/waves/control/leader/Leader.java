@@ -491,6 +491,11 @@ public final class Leader {
     prover.readCommitted(provedAtS -> outsidePauses(answer, provedAtS), nowS);
   }
 
+  /** Shows this leader's state with no proof that it still leads, so never for a client. */
+  public void glance(Consumer<Optional<LeaderView>> reader, double nowS) {
+    outsidePauses(answer(reader, RackCheck.ANY_LISTING), nowS);
+  }
+
   /** A read that first has the hosts of empty racks list their guests. */
   public void readRacks(Consumer<Optional<LeaderView>> reader, double nowS) {
     afterRound(round -> answer(reader, round), nowS);

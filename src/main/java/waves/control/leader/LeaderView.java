@@ -231,8 +231,8 @@ public final class LeaderView {
   }
 
   /**
-   * By host, what the witnesses say for this read of each that is to be emptied. The ledger must
-   * have an inventory.
+   * By host, what the witnesses say for this read of those that are to be emptied, unless they
+   * merely hold VMs. The ledger must have an inventory.
    */
   public Map<String, Evidence> evidence() {
     return witnesses.get().ofHosts();

@@ -223,6 +223,15 @@ public final class SchedulerCore {
     }
   }
 
+  /** As {@link #read}, but it logs nothing and may be out of date. It is only for caches. */
+  public void glance(Consumer<Optional<LeaderView>> reader, double nowS) {
+    if (leader == null) {
+      reader.accept(Optional.empty());
+    } else {
+      leader.glance(reader, nowS);
+    }
+  }
+
   /** As {@link #read}, and a rack is safe in it only on listings that were made meanwhile. */
   public void readRacks(Consumer<Optional<LeaderView>> reader, double nowS) {
     if (leader == null) {

@@ -21,11 +21,14 @@ public final class DryRun {
     this.index = index;
   }
 
+  /** Whether a read would be slow if nothing had prepared for it. */
+  public static boolean isLarge(Ledger ledger) {
+    return ledger.hasInventory() && ledger.fleet().all().size() >= LEAST_VMS;
+  }
+
   /** On the decision loop. Empty unless a large hall has moves under way. */
   public Optional<StatusSnapshot> snapshot(Ledger ledger, long epochMs) {
-    if (!ledger.hasInventory()
-        || ledger.attempts().all().isEmpty()
-        || ledger.fleet().all().size() < LEAST_VMS) {
+    if (!isLarge(ledger) || ledger.attempts().all().isEmpty()) {
       return Optional.empty();
     }
     if (!ledger.fleet().files().equals(factsOf)) {

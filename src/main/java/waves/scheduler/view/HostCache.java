@@ -3,6 +3,7 @@ package waves.scheduler.view;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,14 +44,15 @@ final class HostCache {
   /** {@code earlier} are this term's facts for the inventory before, and serve where they fit. */
   HostCache(LeaderView view, List<HostFacts> earlier) {
     hosts = view.ledger().fleet().site().hosts();
+    Map<String, HostFacts> byName = Maps.uniqueIndex(earlier, known -> known.host().name());
     for (Host host : hosts) {
-      int place = facts.size();
-      places.put(host.name(), place);
-      boolean known =
-          place < earlier.size()
-              && earlier.get(place).host().equals(host)
-              && !earlier.get(place).agent().getOff();
-      facts.add(known ? earlier.get(place) : read(view, host));
+      places.put(host.name(), facts.size());
+      facts.add(
+          byName.get(host.name()) instanceof HostFacts known
+                  && known.host().equals(host)
+                  && !known.agent().getOff()
+              ? known
+              : read(view, host));
       watchIfNeeded(facts.getLast());
       if (!facts.getLast().connected()) {
         silent.add(host.name());
@@ -90,7 +92,7 @@ final class HostCache {
     List<Host> listed = view.ledger().fleet().site().hosts();
     if (listed != hosts) {
       for (int place = 0; place < listed.size(); place++) {
-        if (listed.get(place) != hosts.get(place)) {
+        if (!listed.get(place).equals(hosts.get(place))) {
           changed.add(listed.get(place).name());
         }
       }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import waves.control.leader.poweroff.Evidence;
 import waves.control.leader.storage.Finding;
@@ -16,8 +17,9 @@ import waves.site.Store;
 /**
  * What the leader has heard and forecast, as opposed to what the log holds.
  *
- * @param evidence by host, on those that are to be emptied
- * @param stores on those of the hall that is being emptied
+ * @param evidence by host, on those that are to be emptied. Few reads need it, so it is gathered on
+ *     demand, which only the decision loop may do
+ * @param stores the same on those of the hall that is being emptied
  * @param withholding at least those hosts on which some VM's autostart is left off
  * @param silent hosts whose agent the leader does not hear
  * @param unlisted hosts that the inventory lacks, and that it hears or that may hold a guest
@@ -26,8 +28,8 @@ record LeaderFacts(
     Outlook outlook,
     Waits waits,
     List<HostFacts> hosts,
-    Map<String, Evidence> evidence,
-    Map<Store, Finding> stores,
+    Supplier<Map<String, Evidence>> evidence,
+    Supplier<Map<Store, Finding>> stores,
     List<HostFacts> withholding,
     Set<String> silent,
     List<String> unlisted,
@@ -37,8 +39,8 @@ record LeaderFacts(
           new Outlook(Double.POSITIVE_INFINITY, 0, 0, List.of(), Map.of(), Map.of(), List.of()),
           Waits.NONE,
           List.of(),
-          Map.of(),
-          Map.of(),
+          Map::of,
+          Map::of,
           List.of(),
           Set.of(),
           List.of(),
@@ -47,7 +49,7 @@ record LeaderFacts(
   /** With no forecast, and no agent silent. */
   static LeaderFacts of(List<HostFacts> hosts) {
     return new LeaderFacts(
-        NONE.outlook, Waits.NONE, hosts, Map.of(), Map.of(), hosts, Set.of(), List.of(), List.of());
+        NONE.outlook, Waits.NONE, hosts, Map::of, Map::of, hosts, Set.of(), List.of(), List.of());
   }
 
   /** A copy, for any thread. */

@@ -115,8 +115,8 @@ public final class StatusReader {
         vms,
         rows(flights(_ -> true), () -> index.involved(vms, hall)),
         leaderFacts.hosts(),
-        leaderFacts.evidence(),
-        leaderFacts.stores(),
+        leaderFacts.evidence().get(),
+        leaderFacts.stores().get(),
         leaderFacts.unlisted(),
         leaderFacts.schedulers(),
         Maps.toMap(

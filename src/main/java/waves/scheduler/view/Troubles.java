@@ -111,7 +111,8 @@ final class Troubles {
             count,
             Figures.count(count) + " lost",
             ("%s ended with a host or around a move, and %s nowhere: %s. Start each again on any"
-                    + " host, with the XML from `waves definition VM`, or confirm that it is meant to be gone.")
+                 + " host, with the XML from `waves definition VM`, or confirm that it is meant to"
+                 + " be gone.")
                 .formatted(Figures.count(count), count == 1 ? "runs" : "run", quoted(names, count)),
             Shell.option("waves resolve --gone", names.getFirst()),
             List.copyOf(names)));

@@ -19,14 +19,36 @@ record BigHall(int vms, int shrink) {
   /** The VMs and hosts of a region around the hall, with a comma between, or empty for none. */
   static final String REGION = System.getenv().getOrDefault("REGION", "");
 
+  /** How many hosts of a region's hall are empty, as they are late in an evacuation. */
+  private static final int EMPTY_HOSTS =
+      Integer.parseInt(System.getenv().getOrDefault("EMPTY_HOSTS", "0"));
+
   private static final int VMS_A_HOST = 9;
   private static final int HOSTS_A_RACK = 4;
+
+  private static World withEmptyRacks(World world) {
+    Site site = world.site();
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    Host like = hosts.getFirst();
+    for (int i = 0; i < EMPTY_HOSTS; i++) {
+      hosts.add(
+          new Host(
+              "emptied-" + i,
+              site.evacuation().from(),
+              "emptied-rack-" + i / HOSTS_A_RACK,
+              like.memoryBytes(),
+              like.cores(),
+              like.migrationBytesPerS()));
+    }
+    return EMPTY_HOSTS == 0 ? world : world.withSite(site.withHosts(hosts));
+  }
 
   World world() {
     if (!REGION.isEmpty()) {
       List<String> sizes = Splitter.on(',').splitToList(REGION);
-      return new Region(Integer.parseInt(sizes.getFirst()), Integer.parseInt(sizes.getLast()))
-          .around(new Recipe(vms, 1, Set.of()));
+      return withEmptyRacks(
+          new Region(Integer.parseInt(sizes.getFirst()), Integer.parseInt(sizes.getLast()))
+              .around(new Recipe(vms, 1, Set.of())));
     }
     World world = Generator.generate(new Recipe(vms, 1, Set.of())).shrink(shrink);
     Site site = world.site();

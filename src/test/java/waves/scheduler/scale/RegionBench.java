@@ -168,6 +168,7 @@ public final class RegionBench {
     cores("the night's start", this::reads);
     cores("the night", this::reads);
     show("longest turn of the loop", ScaleBench.metric(raw, "waves_loop_turns_seconds_max"), "s");
+    lists();
     page();
     urgentDrains();
     laterSurveys();
@@ -336,6 +337,17 @@ public final class RegionBench {
         "%%; %.0f VMs come or go a s".formatted((crowds.churned() - churned) / spanS));
     showLinks();
     return true;
+  }
+
+  private void lists() throws Exception {
+    for (String path : List.of("/v1/racks", "/v1/fleet/hosts", "/v1/fleet/vms")) {
+      List<Double> tookS = new ArrayList<>();
+      for (int i = 0; i < 3 && sleep(0.5); i++) {
+        tookS.add(timeS(() -> ScaleBench.get(raw, path)));
+      }
+      show(path, tookS);
+    }
+    show("racks that status calls safe", client.status().racks().safe().size(), "");
   }
 
   private void page() throws Exception {

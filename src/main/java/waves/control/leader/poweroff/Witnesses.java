@@ -108,13 +108,29 @@ public final class Witnesses {
     }
   }
 
-  /** By name, on the hosts of the hall that is being emptied, and on those that drains have out. */
+  /**
+   * By name, on the hosts that drains have out, and on those of the hall that is being emptied of
+   * which there is more to say than that they hold VMs.
+   */
   public Map<String, Evidence> ofHosts() {
     Fleet fleet = ledger.fleet();
     Map<String, Evidence> all = new HashMap<>();
-    fleet.racksToEmpty().values().forEach(host -> all.put(host.name(), of(host)));
+    for (Host host : fleet.racksToEmpty().values()) {
+      if (fleet.residents(host.name()).isEmpty() || mayServeDisks(host)) {
+        all.put(host.name(), of(host));
+      }
+    }
     ledger.controls().emptied().forEach(name -> all.computeIfAbsent(name, this::of));
     return all;
+  }
+
+  private boolean mayServeDisks(Host host) {
+    for (Store store : ledger.fleet().site().stores()) {
+      if (store.standsIn(host.hall(), host.rack())) {
+        return true;
+      }
+    }
+    return disks.ofHost(host.name()).kind() == Finding.Kind.OCCUPIED;
   }
 
   /** On the stores of the hall that is being emptied. */
