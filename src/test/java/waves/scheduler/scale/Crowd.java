@@ -1,5 +1,6 @@
 package waves.scheduler.scale;
 
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -144,20 +145,32 @@ public final class Crowd implements AutoCloseable {
     out.accept(step + " " + subject + " " + System.nanoTime());
   }
 
-  private void start(World world, ClusterFile cluster, int index, int crowds) throws IOException {
+  private void start(World world, ClusterFile cluster, int index, int crowds) {
     Map<String, List<Vm>> byHost = world.site().vms().stream().collect(groupingBy(Vm::host));
     List<Host> hosts = world.site().hosts();
-    for (int i = index; i < hosts.size(); i += crowds) {
-      String name = hosts.get(i).name();
-
-      SSLContext tls =
-          Credentials.load(cluster.credentials(), Identity.agent(name)).context(_ -> true);
+    List<Host> own =
+        IntStream.iterate(index, i -> i < hosts.size(), i -> i + crowds)
+            .mapToObj(hosts::get)
+            .toList();
+    List<SSLContext> contexts = own.parallelStream().map(host -> tls(cluster, host)).toList();
+    for (int i = 0; i < own.size(); i++) {
+      String name = own.get(i).name();
       var host =
-          new PaperHost(this, hosts.get(i), byHost.getOrDefault(name, List.of()), tls, cluster);
+          new PaperHost(
+              this, own.get(i), byHost.getOrDefault(name, List.of()), contexts.get(i), cluster);
       byName.put(name, host);
       dialling.acquireUninterruptibly(cluster.schedulers().size());
       host.dial();
       host.start();
+    }
+  }
+
+  private static SSLContext tls(ClusterFile cluster, Host host) {
+    try {
+      return Credentials.load(cluster.credentials(), Identity.agent(host.name()))
+          .context(_ -> true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
