@@ -2,6 +2,7 @@ package waves.planner.dispatch;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import waves.site.Vm;
 
 /**
@@ -43,5 +44,10 @@ final class EmptyPages {
     return own == null
         ? filledShare() * unvisitedBytes
         : unvisitedBytes - Math.clamp(own - emptyBytes, 0, unvisitedBytes);
+  }
+
+  /** Forgets the other VMs' own figures. What they showed still counts in the share of all. */
+  void keepOnly(Set<String> vms) {
+    emptyBytesByVm.keySet().retainAll(vms);
   }
 }

@@ -50,6 +50,9 @@ final class Sampler {
   /** How many VMs are looked at in one tick, to find those that should be watched. */
   private static final int MOST_SORTED = 4_000;
 
+  /** Guests that have ended are looked for once so many are known, and whenever that has doubled. */
+  private static final int LEAST_KEPT = 10_000;
+
   final EmptyPages emptyPages = new EmptyPages();
 
   private final ClusterView cluster;
@@ -70,6 +73,7 @@ final class Sampler {
   /** Those that were measured before the latest survey, and not since. */
   private final Deque<DirtyRateEstimator> resurveyed = new ArrayDeque<>();
 
+  private int mostKept = LEAST_KEPT;
   private double surveyedAtS;
   private final List<Sampling> orders = new ArrayList<>();
   private final List<String> compressionOrders = new ArrayList<>();
@@ -262,6 +266,7 @@ final class Sampler {
     double spanS = Math.min(1, nowS - tickedAtS);
     if (spanS >= 0.25) {
       tickedAtS = nowS;
+      forgetEnded();
       sortSome();
       int all = strangers.size() + round.size();
       double perS = Math.max(LEAST_PER_S, all / FIRST_ROUND_S);
@@ -286,6 +291,19 @@ final class Sampler {
       into.addAll(orders);
       orders.clear();
     }
+  }
+
+  /** Tenants keep making VMs under new names, so a leader of months cannot remember them all. */
+  private void forgetEnded() {
+    if (estimators.size() + shutOff.size() <= mostKept) {
+      return;
+    }
+    estimators.values().removeIf(one -> !one.watched && cluster.vm(one.vm) == null);
+    everyone.removeIf(one -> !estimators.containsKey(one.vm));
+    shutOff.keySet().removeIf(vm -> cluster.vm(vm) == null);
+    diskBytesPerS.keySet().removeIf(vm -> cluster.vm(vm) == null);
+    emptyPages.keepOnly(estimators.keySet());
+    mostKept = Math.max(LEAST_KEPT, 2 * (estimators.size() + shutOff.size()));
   }
 
   /** Hands over the VMs whose compression is to be sampled. */
