@@ -65,7 +65,7 @@ simulator, which has no queues, checked 18,000 hosts in 10 s.
 
 - Where 500 VMs or more are left, a change to under a quarter of them is fitted into the plan (`Amendment`), unless they have
   windows or find no room.
-- In a cluster of 15,000 VMs or more, each drain's new work gets a **side plan** at once: up to 1,000 VMs, onto the roomiest hosts, with no
-  regard to traffic. The main plan follows at once if VMs are left over, have windows or found no room. Other changes take effect at once,
+- In a cluster of 15,000 VMs or more, each drain's new work gets a **side plan** at once: up to 1,000 VMs, those that talk least, onto the
+  roomiest hosts. The main plan follows at once if VMs are left over, have windows or found no room. Other changes take effect at once,
   but are planned for later: by 1 ms for each VM of the main plan, a fifth of that while a VM is blocked, and 5 s at least.
 - Above 100,000 VMs, flow samples are gathered only in the halls that VMs are to leave or enter.
