@@ -289,3 +289,8 @@ These are as strict as before, or stricter:
 
 `Format5ConversionTest` demands that each VM keeps its goal. It now allows a member of a split group to have none while the evacuation is paused and a member's restarted agent has yet to list it,
 because the rule changed so on purpose ([`untraced-seeds`](bugs/untraced-seeds.md)). The request is kept, and the goal comes back with that listing. The test is looser by that case, and the change has had no second reader.
+
+## The cost of a first survey
+
+`IntakeTest.aFirstSurveyCostsTheDecidingThreadLittleMoreForALargerSite` was a known bug, and measured the rules, which no longer run on the decision thread. It now measures all that this thread
+does to the ledger: holding the command, lending the draft, taking it back and committing. Its bound is the same, and it must now pass.

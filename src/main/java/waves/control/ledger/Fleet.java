@@ -57,8 +57,6 @@ import waves.site.Vm;
  * VM's state again, and no other's.
  */
 public final class Fleet {
-  private static final double LEAST_ADOPTED_SHARE = 0.25;
-
   private final FilesCodec filesCodec = new FilesCodec();
   private final Cell<SiteIndex> files;
   private final CloudRows cloud;
@@ -636,28 +634,22 @@ public final class Fleet {
     leaving.forEach(vm -> splits.noteChanged(requireNonNull(byName.remove(vm.name()))));
   }
 
-  /**
-   * Returns what makes an entry's changes, which this fleet's ledger has just taken, in the
-   * other's. If they concern a large share of the VMs, it indexes all VMs afresh now, on the
-   * caller's thread, and the other fleet later takes that copy over in one step.
-   */
-  Runnable prepareCopy(Changes changes, Fleet other, Tables otherTables) {
-    if (changes.countIn(byName) <= LEAST_ADOPTED_SHARE * vms.size()) {
-      return () -> changes.copyTo(otherTables);
+  /** See {@link Ledger#prepareCopy}. Returns the changes that the added step does not make. */
+  Changes prepareCopy(Changes changes, Fleet other, List<Runnable> steps) {
+    if (!changes.rewrite(byName)) {
+      return changes;
     }
     Map<String, VmState> rows = new HashMap<>(byName.asMap());
     var indexed = new FleetIndex(vm -> requireNonNull(rows.get(vm)).id());
     vms.forEach(vm -> indexed.follow(null, vm, files().fromHall()));
     VmTable table = vms.copy();
-    Runnable members = requests.copyMembersFor(other.requests);
-    Changes rest = changes.without(byName);
-    return () -> {
+    steps.add(requests.copyMembersFor(other.requests));
+    steps.add(() -> {
       other.byName.adopt(rows);
       other.index = indexed;
       other.vms = table;
-      members.run();
-      rest.copyTo(otherTables);
-    };
+    });
+    return changes.without(byName);
   }
 
   private void follow(@Nullable VmState old, @Nullable VmState next) {

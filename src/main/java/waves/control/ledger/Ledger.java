@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static waves.control.ledger.tables.NotLogged.Reason.INDEX;
 import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import waves.control.ledger.rows.HostKeys;
 import waves.control.ledger.rows.Transfers;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Changes;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
@@ -156,6 +158,21 @@ public final class Ledger {
     tables.copyTo(copy.tables);
     copy.forgetNotes();
     return copy;
+  }
+
+  /**
+   * Returns what makes the changes that this ledger has just taken in the other. A table that they
+   * rewrite is copied and indexed now, on the caller's thread, and later taken over in one step.
+   */
+  Runnable prepareCopy(Changes changes, Ledger other) {
+    List<Runnable> steps = new ArrayList<>(0);
+    Changes rest =
+        events.prepareCopy(fleet.prepareCopy(changes, other.fleet, steps), other.events, steps);
+    return () -> {
+      steps.forEach(Runnable::run);
+      rest.copyTo(other.tables);
+      other.forgetNotes();
+    };
   }
 
   /** Drops the notes that rules leave for the end of an entry, after changes that no rule made. */

@@ -221,8 +221,7 @@ public final class LedgerReplica {
       String why = "it would change more than the log can take at once; give it for fewer VMs";
       return decide(entry.toBuilder().setVeto(why).build(), intake, isHeld);
     }
-    Runnable commit =
-        draft.fleet().prepareCopy(decided.changes(), committed.fleet(), committed.tables());
+    Runnable commit = draft.prepareCopy(decided.changes(), committed);
     return new Drafted(new Pending(entry, decided, commit), logged);
   }
 
@@ -249,7 +248,6 @@ public final class LedgerReplica {
         && own.proposed().getSeq() == entry.getSeq()) {
       pending.remove();
       own.commit().run();
-      committed.forgetNotes();
       return new Stored(own.proposed(), own.decided().applied());
     }
     discardDraft();

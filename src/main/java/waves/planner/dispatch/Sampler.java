@@ -50,7 +50,9 @@ final class Sampler {
   /** How many VMs are looked at in one tick, to find those that should be watched. */
   private static final int MOST_SORTED = 4_000;
 
-  /** Guests that have ended are looked for once so many are known, and whenever that has doubled. */
+  /**
+   * Guests that have ended are looked for once so many are known, and whenever that has doubled.
+   */
   private static final int LEAST_KEPT = 10_000;
 
   final EmptyPages emptyPages = new EmptyPages();

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.tables.Cell;
+import waves.control.ledger.tables.Changes;
 import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;
@@ -52,6 +53,19 @@ public final class EventHistory {
     offsets =
         tables.logged(
             TableName.EVENT_OFFSETS, new TreeMap<>(reverseOrder()), RowCodec.LONG, RowCodec.LONG);
+  }
+
+  /**
+   * If the changes rewrite the events, as a first survey does, it adds a step that gives the other
+   * history a copy of them. Returns the changes that remain to be made there.
+   */
+  public Changes prepareCopy(Changes changes, EventHistory other, List<Runnable> steps) {
+    if (!changes.rewrite(events)) {
+      return changes;
+    }
+    Map<Long, EventRecord> copy = new TreeMap<>(events.asMap());
+    steps.add(() -> other.events.adopt(copy));
+    return changes.without(events);
   }
 
   public long lastIndex() {

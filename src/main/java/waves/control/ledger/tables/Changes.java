@@ -28,9 +28,9 @@ public final class Changes {
     tables.forEach(changed -> changed.copyTo(other));
   }
 
-  /** How many rows of this table have changed. */
-  public int countIn(RowTable<?, ?> table) {
-    return tables.stream().filter(one -> one.table == table).mapToInt(TableChanges::size).sum();
+  /** Whether they concern so much of the table that a copy of all its rows costs little more. */
+  public boolean rewrite(RowTable<?, ?> table) {
+    return tables.stream().anyMatch(one -> one.table == table && 4L * one.size() > table.size());
   }
 
   /** The changes of all the other tables. */

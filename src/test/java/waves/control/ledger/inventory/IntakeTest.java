@@ -3,6 +3,7 @@ package waves.control.ledger.inventory;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -10,8 +11,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.Snapshots;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -63,7 +64,6 @@ class IntakeTest {
   }
 
   @Test
-  @KnownBug(value = "first-survey-stalls-a-region", failsWith = "the deciding thread's work")
   void aFirstSurveyCostsTheDecidingThreadLittleMoreForALargerSite() {
     Site small = SITE.withVms(SITE.vms().subList(0, 12)).withTraffic(List.of());
     allocatedByFirstSurvey(SITE);
@@ -75,15 +75,20 @@ class IntakeTest {
   }
 
   private static long allocatedByFirstSurvey(Site site) {
-    var ledger = new Ledger();
+    var leader = new LedgerReplica();
     Command command = survey("first", site);
     Entry entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(command).build();
     Intake intake = requireNonNull(Intake.of(command));
-    intake.compareWith(ledger.fleet().files());
+    intake.compareWith(leader.committed().fleet().files());
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long before = threads.getCurrentThreadAllocatedBytes();
-    ledger.apply(entry, intake);
-    return threads.getCurrentThreadAllocatedBytes() - before;
+    leader.hold(entry, intake);
+    Thread aside = Thread.ofPlatform().start(leader.lendDraft(entry, true));
+    Uninterruptibles.joinUninterruptibly(aside);
+    leader.store(leader.takeDraftBack());
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+    assertThat(leader.committed().fleet().all()).hasSameSizeAs(site.vms());
+    return bytes;
   }
 
   @Test
