@@ -57,6 +57,7 @@ public final class Main {
           "drain.DrainCommand",
           "status.DrainsCommand",
           "steer.MoveCommand",
+          "steer.RebalanceCommand",
           "steer.ReturnCommand",
           "status.StatusCommand",
           "status.WhyCommand",

@@ -42,6 +42,7 @@ import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
 import waves.planner.links.LinkReading;
+import waves.planner.preview.Preview;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
 import waves.scheduler.api.FleetFilter;
@@ -63,6 +64,7 @@ import waves.scheduler.raft.ReplicatedLog;
 import waves.scheduler.view.DryRun;
 import waves.scheduler.view.FleetLists;
 import waves.scheduler.view.FlowReport;
+import waves.scheduler.view.Previews;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
@@ -306,6 +308,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   public CompletableFuture<Optional<SampledFlows>> traffic() {
     return read(FlowReport::of)
         .thenApplyAsync(copied -> copied.map(Supplier::get), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Supplier<Preview>>> preview(Command command) {
+    return read(view -> Previews.of(view, command, clock.epochMs()));
   }
 
   @Override

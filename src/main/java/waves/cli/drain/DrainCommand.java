@@ -12,6 +12,7 @@ import waves.cli.common.Exit;
 import waves.cli.common.Watch;
 import waves.cli.common.When;
 import waves.cli.status.DrainsCommand;
+import waves.cli.status.DryRuns;
 import waves.cli.status.StatusText;
 import waves.cli.status.SteeringCommand;
 import waves.control.ledger.rows.HostDrains;
@@ -90,6 +91,9 @@ final class DrainCommand extends SteeringCommand {
   @Option(names = "--put-back", description = "Once a host is given back, return its VMs to it.")
   boolean putBack;
 
+  @Option(names = "--dry-run", description = "Show the moves and their time, and change nothing.")
+  boolean dryRun;
+
   @Option(names = "--watch", description = "Follow it until it is done. Leaving changes nothing.")
   boolean watch;
 
@@ -154,7 +158,12 @@ final class DrainCommand extends SteeringCommand {
 
   @Override
   public int run(ApiClient client) throws IOException, InterruptedException {
-    if (change != null && change.programEnded != null) {
+    if (dryRun) {
+      if (program != null) {
+        WhenEmpty.requireRunnable(program);
+      }
+      return DryRuns.show(this, client);
+    } else if (change != null && change.programEnded != null) {
       WhenEmpty.unlock(cluster, change.programEnded);
     } else if (WhenEmpty.mayHaveRuns()) {
       WhenEmpty.freeEnded(cluster, client, client.drains());

@@ -1,5 +1,7 @@
 package waves.control.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.Collection;
@@ -37,8 +39,10 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
+import waves.planner.PlanInput;
 import waves.planner.api.Dispatcher;
 import waves.planner.api.Move;
+import waves.planner.cost.Backlog;
 import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments;
 import waves.site.Store;
@@ -120,6 +124,14 @@ public final class LeaderView {
   /** Null until there is an inventory. */
   public @Nullable Dispatcher dispatcher() {
     return dispatcher;
+  }
+
+  /**
+   * What a plan of this work would start from, for another thread to gather. The ledger must have
+   * an inventory.
+   */
+  public Supplier<PlanInput> input(Supplier<Backlog> work, long epochMs) {
+    return requireNonNull(dispatcher).input(seeder.backlogs().of(work, epochMs));
   }
 
   public SeedFacts seeds() {

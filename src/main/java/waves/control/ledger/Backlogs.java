@@ -50,8 +50,15 @@ public final class Backlogs {
         ledger.fleet().site(),
         ledger.fleet().copyOfAll(),
         _ -> true,
+        ledger.diskRules(),
         withPrepared,
         epochMs);
+  }
+
+  /** The work if the VMs were in these states, which are read on the supplier's thread. */
+  static Supplier<Backlog> supposing(
+      Ledger ledger, Iterable<VmState> vms, DiskRules rules, long epochMs) {
+    return of(ledger, ledger.fleet().site(), vms, _ -> true, rules, false, epochMs);
   }
 
   /**
@@ -128,6 +135,7 @@ public final class Backlogs {
             .withTraffic(List.of()),
         Iterables.filter(all, vm -> hosts.contains(vm.host().name())),
         moving::contains,
+        ledger.diskRules(),
         false,
         epochMs);
   }
@@ -137,9 +145,9 @@ public final class Backlogs {
       Site listed,
       Iterable<VmState> all,
       Predicate<String> moving,
+      DiskRules rules,
       boolean withPrepared,
       long epochMs) {
-    DiskRules rules = ledger.diskRules();
     Map<String, Transfer> seeds = ledger.transfers().copyOfSeeds();
 
     Site site = SeedRoom.left(ledger, asAgentsHaveIt(ledger, listed));

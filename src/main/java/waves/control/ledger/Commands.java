@@ -45,6 +45,9 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   static final String FAILED =
       "the schedulers failed on this command, and it changed nothing; their logs have the fault";
 
+  static final String NO_INVENTORY =
+      "the cluster has no inventory yet; give it one with `waves survey SITE`";
+
   private static final double MOST_THROTTLE = 0.99;
   private static final int MOST_REVOKED = 10_000;
   private static final int MOST_REASON_CHARS = 4_000;
@@ -209,7 +212,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
   private Reply.Builder carryOut(Entry entry, @Nullable Intake intake) throws Refusal {
     Command command = entry.getCommand();
     if (!ledger.hasInventory() && intake == null && !command.hasRevoke()) {
-      throw new Refusal("the cluster has no inventory yet; give it one with `waves survey SITE`");
+      throw new Refusal(NO_INVENTORY);
     }
     var drains = new DrainCommands(ledger, epochMs);
     var evacuations = new Evacuations(ledger, requests(), hosts, epochMs);

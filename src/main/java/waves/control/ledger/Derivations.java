@@ -158,6 +158,7 @@ final class Derivations {
         .clearFirstLost()
         .clearNotPutBack()
         .clearTurns()
+        .clearWaitingLeastS()
         .build();
   }
 

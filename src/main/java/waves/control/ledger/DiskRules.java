@@ -127,6 +127,28 @@ public record DiskRules(
         exposedRacks);
   }
 
+  /** The rules once this drain, which has yet to be asked for, has taken its stores down. */
+  DiskRules with(Request drain, SiteIndex files) {
+    SetMultimap<Long, String> moreDrained = HashMultimap.create(drained);
+    Map<String, String> moreDown = new HashMap<>(down);
+    for (Store store : stores.values()) {
+      if (willTakeDown(drain, store, files)) {
+        moreDrained.put(drain.getId(), store.name());
+        moreDown.put(store.name(), drain.getName());
+      }
+    }
+    return new DiskRules(
+        evacuation,
+        preparing,
+        stores,
+        evacuated,
+        moreDrained,
+        moreDown,
+        keptIdle,
+        filled,
+        exposedRacks);
+  }
+
   /** Whether the store stays barred until a command opens a host of this very rack. */
   private static boolean keepsDisksOut(String rack, Store store, Ledger ledger) {
     Fleet fleet = ledger.fleet();

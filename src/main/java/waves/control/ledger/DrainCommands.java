@@ -140,7 +140,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   void retire(String name) {
     if (drains().find(name) instanceof Request old && old.getEndedEpochMs() == 0) {
       new DrainReturns(ledger, epochMs).members(old).forEach(new MovesBack(ledger)::end);
-      put(drains().get(old.getId()).toBuilder(), "");
+      put(drains().get(old.getId()).toBuilder().clearLaterMoves(), "");
     }
   }
 
@@ -410,7 +410,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
               residents(Iterables.concat(drain.getOutList(), drain.getWaitingList())),
               ledger.fleet().withMatesOn(drain.getOutList()).stream()
                   .filter(vm -> vm.drains().contains(drain.getId()))));
-      put(next.clearWaiting().clearOut().addAllBack(drain.getOutList()), "");
+      put(next.clearWaiting().clearOut().clearLaterMoves().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       FailedChecks.accept(ledger, drain.getId());
       put(ProgramRuns.vouchedFor(next).clearPaused().clearPauses(), "resumed");
@@ -567,7 +567,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .addAllWaiting(Iterables.filter(waiting, host -> !going.contains(host)));
     Turns.follow(next, ledger.fleet(), epochMs);
     boolean ends =
-        next.getOutCount() + next.getWaitingCount() == 0
+        next.getOutCount() + next.getWaitingCount() + next.getLaterMovesCount() == 0
             && !ledger.fleet().requests().hasMembers(next.getId());
     if (ends) {
       next.setGivenUp(next.getGivenUp() + next.getDroppedCount());

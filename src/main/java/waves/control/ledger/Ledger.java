@@ -267,12 +267,14 @@ public final class Ledger {
    * it goes the way back of the evacuation that emptied them. Any other may find them powered off.
    */
   void reopenSwapped(String fromHall, List<String> targets) {
-    reopenHalls(hall ->
-        targets.contains(hall)
-            && settings()
-                .getEvacuatedIntoOrDefault(hall, Settings.Halls.getDefaultInstance())
-                .getNamesList()
-                .contains(fromHall));
+    reopenHalls(hall -> targets.contains(hall) && wasEvacuatedInto(hall, fromHall));
+  }
+
+  boolean wasEvacuatedInto(String hall, String target) {
+    return settings()
+        .getEvacuatedIntoOrDefault(hall, Settings.Halls.getDefaultInstance())
+        .getNamesList()
+        .contains(target);
   }
 
   /** Opens the closed hosts of the halls that a command names, or swaps for the emptied one. */

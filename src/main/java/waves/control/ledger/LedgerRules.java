@@ -135,6 +135,9 @@ final class LedgerRules {
       ledger.followDrains();
       moves.abortUnwanted("a drain has taken its destination out");
     }
+    if (new TargetedMoves(ledger, epochMs).beginNextStage()) {
+      ledger.followDrains();
+    }
     boolean redirected = mayChangeRoom && new FullHalls(ledger).review();
     if (fleet.groups().takeGoalsChanged() || started || redirected) {
       ledger.revise();

@@ -1,5 +1,8 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -158,6 +161,95 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
    * Takes those of the moves that still make sense, since they were chosen from an earlier state.
    */
   Reply.Builder rebalance(Rebalance asked) throws Refusal {
+    requirePossible(asked);
+    List<Relocation> first = firstStage(asked.getMovesList());
+    Map<String, Target> targets = stillSound(first);
+    int stale = first.size() - targets.size();
+    List<Relocation> later = targets.isEmpty() ? List.of() : laterStages(asked.getMovesList());
+    Reply.Builder reply =
+        Reply.newBuilder()
+            .setVms(
+                Sets.union(targets.keySet(), later.stream().map(Relocation::getVm).collect(toSet()))
+                    .size());
+    if (!targets.isEmpty()) {
+      open(
+          Request.newBuilder()
+              .setKind(Request.Kind.REBALANCE)
+              .setName(Goal.REBALANCE)
+              .addAllLaterMoves(later),
+          targets);
+      reply.setMessage("the moves are listed as \"rebalance\"; follow them with `waves drains`");
+    } else if (stale == 0) {
+      reply.setMessage("no move would even out the load any further, so nothing moves");
+    }
+    Commands.addNote(
+        reply,
+        stale == 0
+            ? ""
+            : "%,d of the chosen moves were dropped, since their VMs or hosts had just changed; run `waves rebalance` again afterwards"
+                .formatted(stale));
+    return reply;
+  }
+
+  /**
+   * Begins the next stage of a rebalance whose running VMs have all landed, and says whether it
+   * did. It must do so in the entry that ends the last stage, or the request would end there.
+   */
+  boolean beginNextStage() {
+    if (!(fleet.hostDrains().find(Goal.REBALANCE) instanceof Request request)
+        || request.getLaterMovesCount() == 0
+        || fleet.index().undoing.stream()
+            .map(fleet::get)
+            .anyMatch(
+                vm -> vm.move().request() == request.getId() && vm.present() && !vm.excluded())) {
+      return false;
+    }
+    List<Relocation> stage =
+        firstStage(request.getLaterMovesList()).stream()
+            .filter(move ->
+                fleet.find(move.getVm()) instanceof VmState vm
+                    && !vm.request().getCancelledDrainsList().contains(request.getId()))
+            .toList();
+    Map<String, Target> targets = stillSound(stage);
+    Request.Builder next =
+        request.toBuilder()
+            .clearLaterMoves()
+            .addAllLaterMoves(
+                targets.isEmpty() ? List.of() : laterStages(request.getLaterMovesList()));
+    enrol(request, targets);
+    new DrainCommands(ledger, epochMs).put(next, "");
+    return true;
+  }
+
+  private static List<Relocation> firstStage(List<Relocation> moves) {
+    int first = moves.stream().mapToInt(Relocation::getStage).min().orElse(0);
+    return moves.stream().filter(move -> move.getStage() == first).toList();
+  }
+
+  private static List<Relocation> laterStages(List<Relocation> moves) {
+    int first = moves.stream().mapToInt(Relocation::getStage).min().orElse(0);
+    return moves.stream().filter(move -> move.getStage() != first).toList();
+  }
+
+  /** By VM, the targets of those of these moves that nothing has overtaken. */
+  private Map<String, Target> stillSound(List<Relocation> moves) {
+    Map<String, Target> targets = new LinkedHashMap<>();
+    for (Relocation move : moves) {
+      if (fleet.find(move.getVm()) instanceof VmState vm
+          && isAtRest(vm)
+          && vm.host().name().equals(move.getFromHost())
+          && fleet.findHost(move.getToHost()) instanceof Host to
+          && to.hall().equals(vm.host().hall())
+          && !to.equals(vm.host())
+          && ledger.controls().takesVms(to.name())
+          && !fleet.scopes().closes(to)) {
+        targets.put(vm.name(), Target.of(to));
+      }
+    }
+    return targets;
+  }
+
+  void requirePossible(Rebalance asked) throws Refusal {
     var drains = new DrainCommands(ledger, epochMs);
     if (!asked.getHall().isEmpty() && fleet.files().hostsOf(asked.getHall()).isEmpty()) {
       throw new Refusal(
@@ -170,34 +262,6 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
               + " drain --end rebalance`");
     }
     drains.requireRoomForOneMore();
-    Map<String, Target> targets = new LinkedHashMap<>();
-    for (Relocation move : asked.getMovesList()) {
-      if (fleet.find(move.getVm()) instanceof VmState vm
-          && isAtRest(vm)
-          && vm.host().name().equals(move.getFromHost())
-          && fleet.findHost(move.getToHost()) instanceof Host to
-          && to.hall().equals(vm.host().hall())
-          && !to.equals(vm.host())
-          && ledger.controls().takesVms(to.name())
-          && !fleet.scopes().closes(to)) {
-        targets.put(vm.name(), Target.of(to));
-      }
-    }
-    int stale = asked.getMovesCount() - targets.size();
-    Reply.Builder reply = Reply.newBuilder().setVms(targets.size());
-    if (!targets.isEmpty()) {
-      open(Request.newBuilder().setKind(Request.Kind.REBALANCE).setName(Goal.REBALANCE), targets);
-      reply.setMessage("the moves are listed as \"rebalance\"; follow them with `waves drains`");
-    } else if (stale == 0) {
-      reply.setMessage("no move would even out the load any further, so nothing moves");
-    }
-    Commands.addNote(
-        reply,
-        stale == 0
-            ? ""
-            : "%,d of the chosen moves were dropped, since their VMs or hosts had just changed; run `waves rebalance` again afterwards"
-                .formatted(stale));
-    return reply;
   }
 
   /** Whether the VM runs, and no command has it move or stay. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Request;
+import waves.site.Host;
 
 /** Records how long a rolling drain's hosts take to empty and are kept, for its forecast. */
 final class Turns {
@@ -36,12 +37,14 @@ final class Turns {
         .addAllTurns(
             finished.subList(Math.max(0, finished.size() - MOST_FINISHED), finished.size()))
         .addAllTurns(open);
+    drain.setWaitingLeastS(
+        drain.getWaitingList().stream().mapToDouble(host -> leastS(fleet, host)).sum());
     for (String host : out) {
       drain.addTurns(
           Request.Turn.newBuilder()
               .setHost(host)
               .setOutEpochMs(epochMs)
-              .setMemoryBytes(fleet.index().usedBytes.getOrDefault(host, 0L)));
+              .setLeastS(leastS(fleet, host)));
     }
   }
 
@@ -50,5 +53,14 @@ final class Turns {
         .filter(turn -> hosts.contains(turn.getHost()))
         .forEach(turn -> turn.setEmptyEpochMs(epochMs));
     return drain;
+  }
+
+  /** A host with few guests is held back by the rate of one stream, and any other by its own. */
+  private static double leastS(Fleet fleet, String name) {
+    int guests = fleet.residents(name).size();
+    return guests > 0 && fleet.findHost(name) instanceof Host host
+        ? (double) fleet.index().usedBytes.getOrDefault(name, 0L)
+            / Math.min(host.migrationBytesPerS(), guests * fleet.site().limits().streamBytesPerS())
+        : 0;
   }
 }

@@ -229,6 +229,11 @@ public record Backlog(
         guests, impediments.hosts(), impediments.refusals(), impediments.exclusives());
   }
 
+  public Backlog withControls(Controls others) {
+    return new Backlog(
+        site, goals, inFlight, others, epochMs, impediments, compressions, roundTripsS, disks);
+  }
+
   public Backlog withHosts(List<Host> hosts) {
     return withSite(site.withHosts(hosts));
   }

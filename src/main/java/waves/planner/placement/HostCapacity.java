@@ -169,6 +169,10 @@ public final class HostCapacity {
         : SOFT_STEP * weight(soft.count(group)) + weight(rack.soft.count(group));
   }
 
+  boolean hasSoftMate(Vm vm) {
+    return soft.contains(vm.rules().softSpreadGroup());
+  }
+
   private static double weight(int mates) {
     return SOFT_STEP * mates / (mates + SOFT_STEP - 1);
   }

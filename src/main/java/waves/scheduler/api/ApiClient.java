@@ -26,6 +26,7 @@ import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
 import waves.net.Revocations;
+import waves.planner.preview.Preview;
 import waves.report.Report;
 import waves.site.BadInput;
 import waves.site.Json;
@@ -87,6 +88,12 @@ public final class ApiClient implements AutoCloseable {
     byte[] body = command.clone().setId(id).build().toByteArray();
     HttpResponse<byte[]> response = transport.toLeader("/v1/commands", post(PROTOBUF, body));
     return response.statusCode() == 409 ? parse(response, Ack.class) : read(response, Ack.class);
+  }
+
+  /** What a drain or a rebalance would do. One that would be refused is {@link BadInput}. */
+  public Preview preview(Command command) throws IOException {
+    return read(
+        transport.toLeader("/v1/previews", post(PROTOBUF, command.toByteArray())), Preview.class);
   }
 
   public Ack survey(Site site) throws IOException {

@@ -22,7 +22,8 @@ import waves.report.Notice;
  *     has one
  * @param firstMoveEpochMs when its first move was admitted
  * @param forecastEpochMs when the VMs that can move now will have. A rolling drain's waiting hosts
- *     are reckoned at the pace of those that are back
+ *     are reckoned by their guests' memory, and by how long its last hosts took to empty and were
+ *     kept
  * @param late its deadline is missed, or will be as things stand
  * @param toHalls empty if each guest stays in its hall
  * @param atOnce the most hosts that it has out, or 0 for all

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.Veto;
 import waves.control.ledger.inventory.Intake;
@@ -15,6 +16,7 @@ import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
 import waves.net.AgentAuthority;
 import waves.net.Revocations;
+import waves.planner.preview.Preview;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
 import waves.scheduler.api.FleetFilter;
@@ -80,6 +82,12 @@ public interface Backend {
   CompletableFuture<Optional<SampledFlows>> traffic();
 
   CompletableFuture<Optional<FoundHosts>> found();
+
+  /**
+   * What a drain or a rebalance would do, to be worked out on the caller's thread. Fails with
+   * {@link waves.site.BadInput} if the command would be refused.
+   */
+  CompletableFuture<Optional<Supplier<Preview>>> preview(Command command);
 
   /** Has the agents try the paths between the halls. */
   CompletableFuture<Optional<Paths>> paths();

@@ -71,6 +71,22 @@ final class CommandReader {
     return new Checked(signed, intake);
   }
 
+  /** A command that is only to be previewed, and so needs no id. */
+  static Command readToPreview(byte[] protobuf) {
+    try {
+      Command command = Command.parseFrom(protobuf);
+      if (!command.hasDrain() && !command.hasRebalance()) {
+        throw new BadInput(
+            "Only \"drain\" and \"rebalance\" can be previewed. For an evacuation, run `waves"
+                + " survey`.");
+      }
+      checkOptions(command);
+      return command;
+    } catch (InvalidProtocolBufferException e) {
+      throw notACommand(e);
+    }
+  }
+
   /** Refuses options that are out of bounds, or could not all be obeyed. */
   private static void checkOptions(Command command) {
     Inventory inventory = Intake.inventoryOf(command);
@@ -101,8 +117,10 @@ final class CommandReader {
       throw new BadInput("Here \"anyway\" goes only with resolve_host_off. Evacuate has its own.");
     } else if (command.getMove().getBack() && !command.getMove().getTo().isEmpty()) {
       throw new BadInput("Move the VMs back or to a target, but not both.");
-    } else if (command.hasRebalance()) {
-      throw new BadInput("This release cannot rebalance yet. Move VMs with `waves move --to`.");
+    } else if (command.getRebalance().getMovesCount() > 0) {
+      throw new BadInput(
+          "The scheduler chooses a rebalance's moves, so leave \"moves\" out. To choose a host"
+              + " yourself, use \"move\" with \"to\".");
     } else if (command.getReindex() && !command.getSetPreparing()) {
       throw new BadInput("\"reindex\" goes only with \"set_preparing\": true.");
     } else if (command.hasSetSchedule() && schedule.getAllFields().isEmpty()) {

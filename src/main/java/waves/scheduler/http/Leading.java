@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import waves.control.proto.Command;
 import waves.control.proto.PastEvacuation;
+import waves.planner.preview.Preview;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.Cursor;
 import waves.scheduler.api.FleetFilter;
@@ -70,6 +73,10 @@ final class Leading {
 
   SampledFlows traffic() {
     return led(backend.traffic());
+  }
+
+  Supplier<Preview> preview(Command command) {
+    return led(backend.preview(command));
   }
 
   FoundHosts found() {

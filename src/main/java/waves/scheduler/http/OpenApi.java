@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
 import waves.control.proto.Command;
+import waves.scheduler.api.Ack;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.EventLine;
 import waves.scheduler.api.Problem;
@@ -61,6 +62,8 @@ final class OpenApi {
       content(body, route.request());
       if (route.request() == Command.class) {
         body.withObjectProperty("content").putObject(ApiClient.PROTOBUF);
+      }
+      if (route.response() == Ack.class) {
         content(
             responses.putObject("409").put("description", "Refused. Nothing changed."),
             route.response());

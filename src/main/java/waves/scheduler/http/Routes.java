@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.Command;
+import waves.planner.preview.Preview;
 import waves.report.Report;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.Action;
@@ -207,6 +208,13 @@ final class Routes {
             lookups::report,
             new Parameter("vms", boolean.class, false),
             new Parameter("drain", String.class, false)),
+        steer(
+            "/v1/previews",
+            "The moves and the time of a drain or a rebalance, which is not carried out. It needs"
+                + " no id. 400 if it would be refused.",
+            Command.class,
+            Preview.class,
+            steering::preview),
         steer(
             "/v1/paths",
             "Has the agents try the paths between the halls.",

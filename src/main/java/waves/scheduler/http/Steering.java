@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import waves.control.Veto;
 import waves.control.ledger.inventory.Intake;
 import waves.control.proto.Command;
@@ -15,6 +16,7 @@ import waves.control.proto.Reply;
 import waves.net.Identity;
 import waves.planner.assessment.Fit;
 import waves.planner.assessment.Unknown;
+import waves.planner.preview.Preview;
 import waves.planner.work.Goal;
 import waves.report.Notice;
 import waves.scheduler.api.Ack;
@@ -25,6 +27,7 @@ import waves.scheduler.api.LedgerCopy;
 import waves.scheduler.api.Paths;
 import waves.scheduler.api.RollCall;
 import waves.scheduler.api.WhatIf;
+import waves.scheduler.view.Previews;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.BadInput;
 
@@ -34,6 +37,7 @@ final class Steering {
   private static final int VMS_A_MILLISECOND = 10;
 
   private final Quota plans = new Quota(1, "check that a hall fits");
+  private final Quota previews = new Quota(2, "dry runs and rebalances");
   private final Backend backend;
   private final Leading leader;
   private final Bodies bodies;
@@ -45,6 +49,26 @@ final class Steering {
   }
 
   Ack command(Context context) {
+    return withCommand(
+        context,
+        (protobuf, memory) -> {
+          Ack ack = log(CommandReader.read(protobuf, Gate.caller(context)), memory);
+          context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
+          return ack;
+        });
+  }
+
+  Preview preview(Context context) {
+    return withCommand(context, (protobuf, _) -> preview(CommandReader.readToPreview(protobuf)));
+  }
+
+  private Preview preview(Command command) {
+    try (Quota.Share _ = previews.take(1)) {
+      return leader.preview(command).get();
+    }
+  }
+
+  private <T> T withCommand(Context context, BiFunction<byte[], Quota.Share, T> serve) {
     boolean json = !ApiClient.PROTOBUF.equals(context.contentType());
     if (json) {
       Bodies.requireJson(context);
@@ -54,9 +78,7 @@ final class Steering {
       leader.require();
       byte[] protobuf = json ? toProtobuf(body) : body;
       try (Quota.Share memory = bodies.admitCommand(CommandSize.ofProtobuf(protobuf))) {
-        Ack ack = log(CommandReader.read(protobuf, Gate.caller(context)), memory);
-        context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
-        return ack;
+        return serve.apply(protobuf, memory);
       }
     }
   }
@@ -81,6 +103,12 @@ final class Steering {
       if (!veto.equals(Veto.NONE)) {
         logged.getEvacuateBuilder().clearInventory();
         intake = null;
+      }
+    } else if (command.hasRebalance()) {
+      try {
+        logged.setRebalance(Previews.withMoves(command.getRebalance(), preview(command)));
+      } catch (BadInput refused) {
+        veto = new Veto(String.valueOf(refused.getMessage()), false);
       }
     } else if (command.hasRevoke()) {
       veto = revokesMember(command.getRevoke());

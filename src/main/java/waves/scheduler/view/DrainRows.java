@@ -69,7 +69,7 @@ final class DrainRows {
         drain.getWaitingList().stream()
             .mapToInt(host -> requireNonNull(hosts.get(host)).vms())
             .sum();
-    int left = vms.size() + later;
+    int left = vms.size() + later + drain.getLaterMovesCount();
     boolean rolls = drain.getWaitingCount() > 0;
     String reason =
         stuck.isEmpty() ? Iterables.getFirst(risks, null) : words(rows.row(stuck.getFirst()));
@@ -265,14 +265,13 @@ final class DrainRows {
     return rows.epochMs() + Math.round(leftS * 1e3);
   }
 
-  private static @Nullable Long forecastEpochMs(Request drain, long emptyMs) {
-    if (drain.getWaitingCount() > 0 && drain.getBackCount() == 0) {
-      // Nothing yet says how long the operator keeps a host.
-      return null;
+  private @Nullable Long forecastEpochMs(Request drain, long emptyMs) {
+    if (drain.getWaitingCount() == 0) {
+      return emptyMs;
     }
-    int begun = Math.max(1, drain.getBackCount() + drain.getOutCount());
-    return emptyMs
-        + Math.max(0, emptyMs - HostDrains.beginsEpochMs(drain)) * drain.getWaitingCount() / begun;
+    List<Integer> vms =
+        drain.getWaitingList().stream().map(host -> requireNonNull(hosts.get(host)).vms()).toList();
+    return RollingForecast.epochMs(drain, vms, rows.epochMs(), emptyMs);
   }
 
   /** The moves that undo those of host drains, while any is left. */

@@ -95,7 +95,8 @@ public final class RandomEntries {
               .addMovesBuilder()
               .setVm(vm)
               .setFromHost(known.host().name())
-              .setToHost(any(HOSTS));
+              .setToHost(any(HOSTS))
+              .setStage(random.nextInt(3));
         }
       }
       command.getRebalanceBuilder();

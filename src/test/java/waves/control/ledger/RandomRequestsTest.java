@@ -189,9 +189,8 @@ class RandomRequestsTest {
       return command.getMove().getBack()
           || (command.hasRebalance()
               && drain != lastDrain
-              && fleet.get(fleet.index().undoing).stream()
-                  .anyMatch(
-                      vm -> vm.move().request() == drain && vm.move().hall().equals(host.hall())))
+              && command.getRebalance().getMovesList().stream()
+                  .anyMatch(move -> fleet.files().hasHostIn(host.hall(), move.getToHost())))
           || (command.getSteerDrain().getSendBack()
               && fleet.hostDrains().find(HostDrains.returnOf(command.getSteerDrain().getName()))
                   instanceof Request back

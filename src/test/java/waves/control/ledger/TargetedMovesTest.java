@@ -117,6 +117,23 @@ class TargetedMovesTest {
   }
 
   @Test
+  void aRebalancesNextStageBeginsOnceTheLastHasLandedAndObeysACancel() {
+    log.give(
+"""
+rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
+  moves { vm: 'spare' from_host: 'a2' to_host: 'a1' stage: 1 }
+  moves { vm: 'db2' from_host: 'a2' to_host: 'a4' stage: 1 } }
+""",
+        "cancel { vms: 'db2' }");
+    assertThat(log.boundFor("spare")).isEmpty();
+    assertRefused(log.send("rebalance {}"), "under way");
+    log.cross("lone", "a3", false);
+    assertThat(log.boundFor("db2")).isEmpty();
+    log.cross("spare", "a1", false);
+    assertThat(request("rebalance").getEndedEpochMs()).isPositive();
+  }
+
+  @Test
   void aMoveOpensNoClosedHost() {
     log.give("evacuate { racks: 'r2' }", "cancel { everything: true }");
     assertRefused(log.send("move { vms: 'lone' to: 'a3' }"), "may have lost its power");

@@ -318,6 +318,8 @@ public final class HostDrains {
   public static boolean mayFill(Request drain, String hall, SiteIndex files) {
     List<String> halls = drain.getToHallsList();
     return halls.contains(hall)
+        || drain.getLaterMovesList().stream()
+            .anyMatch(move -> files.hasHostIn(hall, move.getToHost()))
         || ((halls.isEmpty() || drain.getPutBack())
             && Stream.concat(drain.getOutList().stream(), drain.getWaitingList().stream())
                 .anyMatch(host -> files.hasHostIn(hall, host)));
