@@ -27,8 +27,9 @@ import waves.site.Vm;
  * <p>The imbalance is the sum of what the hosts have above that band and lack below it. Moves are
  * taken in the order of the imbalance that they remove for each byte. Then those are dropped that
  * later ones have made needless, and smaller VMs take the place of larger ones. It ends when no
- * move lessens the imbalance, which is why a second run finds none. A destination must have room
- * beside the VMs that are to leave it, so no move waits for another. See journal/rebalance.md.
+ * move, and no exchange of two VMs, lessens the imbalance, which is why a second run finds none. A
+ * destination must have room beside the VMs that are to leave it, so no move waits for another. See
+ * journal/rebalance.md.
  */
 public final class Rebalancer {
   /** How far a host's share in use may lie from the mean. */
@@ -247,6 +248,7 @@ public final class Rebalancer {
         double gain =
             node.imbalance - imbalance(node, in.memory - out.memory, in.vcpus - out.vcpus);
         if (gain > 2 * ROUNDING_BYTES
+            && excess(node, in.memory - out.memory, in.vcpus - out.vcpus) <= excess(node, 0, 0)
             && gain / (in.cost + out.cost) > bestYield
             && harmlessHost(out, in.at) instanceof Node to) {
           bestYield = gain / (in.cost + out.cost);
@@ -276,6 +278,7 @@ public final class Rebalancer {
             !to.equals(guest.at)
                 && !to.equals(other)
                 && imbalance(to, guest.memory, guest.vcpus) <= to.imbalance
+                && excess(to, guest.memory, guest.vcpus) <= excess(to, 0, 0)
                 && takes(to, guest))
         .min(Comparator.comparingDouble(to -> to.memory / to.memorySize))
         .orElse(null);
@@ -336,7 +339,7 @@ public final class Rebalancer {
                     : talk.getOrDefault(to.capacity.rackNumber(), 0.0)
                         - talk.getOrDefault(guest.at.capacity.rackNumber(), 0.0),
                 to.memory / to.memorySize);
-        best = choice.beats(best) && takes(to, guest) ? choice : best;
+        best = choice.beats(best) && !overloads(guest, to) && takes(to, guest) ? choice : best;
       }
     }
     return best;
@@ -406,6 +409,7 @@ public final class Rebalancer {
           && !other.at.equals(to)
           && relief(other) + to.imbalance - imbalance(to, other.memory, other.vcpus)
               >= gain - ROUNDING_BYTES
+          && !overloads(other, to)
           && takes(to, other)) {
         return new Choice(other, to, gain, 0, 0);
       }
@@ -421,6 +425,20 @@ public final class Rebalancer {
   private double imbalance(Node node, double moreMemory, double moreVcpus) {
     return beyondBand(node.memory + moreMemory, node.memorySize, meanMemory)
         + beyondBand(node.vcpus + moreVcpus, node.vcpuSize, meanVcpus);
+  }
+
+  /**
+   * Whether the move would add to what lies above the band. No host is overloaded in memory to make
+   * up for idle cores, or the reverse.
+   */
+  private boolean overloads(Guest guest, Node to) {
+    return excess(to, guest.memory, guest.vcpus) + excess(guest.at, -guest.memory, -guest.vcpus)
+        > excess(to, 0, 0) + excess(guest.at, 0, 0) + ROUNDING_BYTES;
+  }
+
+  private double excess(Node node, double moreMemory, double moreVcpus) {
+    return Math.max(0, node.memory + moreMemory - (meanMemory + BAND) * node.memorySize)
+        + Math.max(0, node.vcpus + moreVcpus - (meanVcpus + BAND) * node.vcpuSize);
   }
 
   private static double beyondBand(double used, double size, double mean) {

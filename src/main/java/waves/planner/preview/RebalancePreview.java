@@ -2,7 +2,6 @@ package waves.planner.preview;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -88,7 +87,7 @@ public final class RebalancePreview {
         IntStream.range(0, stages)
             .mapToDouble(stage ->
                 parts.stream()
-                    .mapToDouble(part -> Iterables.get(part.stagesS, stage, 0.0))
+                    .mapToDouble(part -> stage < part.stagesS.size() ? part.stagesS.get(stage) : 0)
                     .max()
                     .orElse(0))
             .sum();
