@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import math
 import os
 import random
 import re
@@ -21,6 +22,7 @@ from two_hosts import MIB, ROOT, agent_monitors, free_endpoint, spawn
 
 T = TypeVar("T")
 MEMORY_MIB = 128
+LOOK_EVERY_S = 0.05
 FORMATS = "qcow2", "raw"
 BLOCK, BLOCKS_A_DISK = 4096, 8192
 # Unless a definition says otherwise, libvirt lets its QEMU run on every core, whatever this process may use.
@@ -54,12 +56,27 @@ class Link:
     """What some relays share. It can be cut, and carries at most so much a second towards their targets."""
 
     def __init__(self, bytes_per_s: float = float("inf")) -> None:
+        self.passed: list[tuple[float, int]] = []
         self.bytes_per_s, self.carried, self.cut_until, self.free_at = bytes_per_s, 0, 0.0, 0.0
 
     def carry(self, count: int) -> None:
         self.carried += count
         self.free_at = max(self.free_at, time.monotonic() - 0.02) + count / self.bytes_per_s
         time.sleep(max(0.0, max(self.cut_until, self.free_at if count else 0) - time.monotonic()))
+        if count:
+            self.passed.append((time.monotonic(), count))
+
+    def fullest_second(self) -> int:
+        """The most bytes that it carried in any one second since it was last asked."""
+        passed, self.passed = sorted(self.passed), []
+        most = within = first = 0
+        for at, count in passed:
+            within += count
+            while passed[first][0] <= at - 1:
+                within -= passed[first][1]
+                first += 1
+            most = max(most, within)
+        return most
 
 
 class Relay:
@@ -101,18 +118,48 @@ class Guest:
         self.qemus: set[int] = set()
         self.running: set[int] = set()
         self.turns: list[tuple[float, str, int]] = []
+        self.slow_writes: list[tuple[float, float]] = []
+        self.freezes: list[tuple[float, float]] = []
         self.on_event: Callable[[str], None] = lambda event: None
         server = socket.socket(socket.AF_UNIX)
         server.bind(str(self.witness))
         server.listen()
         spawn(lambda: [spawn(self.listen, server.accept()[0]) for _ in iter(int, 1)])
+        spawn(self.note_slow_writes)
         stack.callback(self.end)
+
+    def note_slow_writes(self) -> None:
+        """Notes when each began and ended. The guest's clock leaves out any pause."""
+        while not self.console.exists():
+            time.sleep(LOOK_EVERY_S)
+        with self.console.open("rb") as console:
+            unread = b""
+            while True:
+                lines, _, unread = (unread + console.read()).rpartition(b"\n")
+                now = time.time()
+                self.slow_writes += [(now - int(ms) / 1000, now) for ms in re.findall(rb"{(\d+)}", lines)]
+                time.sleep(LOOK_EVERY_S)
+
+    def keep_asking(self, line: socket.socket) -> None:
+        """QEMU answers under its global lock, so a late answer shows that the guest's CPU stood still too."""
+        with contextlib.suppress(OSError):
+            while True:
+                line.sendall(json.dumps({"execute": "query-name", "id": time.time()}).encode())
+                time.sleep(5 * LOOK_EVERY_S)
+
+    def pauses(self) -> list[tuple[float, float]]:
+        """From each stop to the next resume, in whichever QEMU."""
+        turns = sorted(self.turns)
+        return [(last[0], turn[0]) for last, turn in zip(turns, turns[1:]) if (last[1], turn[1]) == ("STOP", "RESUME")]
 
     def listen(self, line: socket.socket) -> None:
         self.qemus.add(pid := peer_pid(line))
         with contextlib.suppress(OSError), line:
             line.sendall(b'{"execute": "qmp_capabilities"} {"execute": "query-status"}')
+            spawn(self.keep_asking, line)
             for message in map(json.loads, line.makefile()):
+                if pid in self.running and time.time() - message.get("id", math.inf) > 5 * LOOK_EVERY_S:
+                    self.freezes.append((message["id"], time.time()))
                 event = message.get("event") or message.get("return", {}).get("status", "")
                 if event in ("RESUME", "running"):
                     self.running.add(pid)
@@ -135,7 +182,7 @@ class Guest:
 
     def writes(self) -> int:
         """How many writes it last said were acknowledged and synced."""
-        lines = re.findall(rb"<(\d+) (\d+) (\d+)>", self.console.read_bytes()[-200:] if self.console.exists() else b"")
+        lines = re.findall(rb"<(\d+) (\d+) (\d+)>", self.console.read_bytes()[-2000:] if self.console.exists() else b"")
         writes, wrong, failed = map(int, lines[-1]) if lines else (0, 0, 0)
         if wrong or failed:
             raise SystemExit(f"{self.name} has found {wrong} wrong blocks, and {failed} of its calls have failed")

@@ -20,6 +20,9 @@ from disk_guests import BLOCK, BLOCKS_A_DISK, FORMATS, MEMORY_MIB, Guest, Hosts,
 from two_hosts import Cluster
 
 DATA_MIB = 32
+BUDGET_GBPS, PAUSE_LIMIT_S = 1.0, 1.0
+# After a fault has ended, its victim has this long to get going again.
+RECOVERY_S = 30
 # The fault comes up to so many seconds after its step has begun.
 STEPS = {"seeding": 1.5, "copies lent": 0.3, "memory": 1.5, "stop": 0.04, "resume": 0.1}
 VICTIMS = "source agent", "destination agent", "leader", "all schedulers", "qemu-nbd"
@@ -34,10 +37,12 @@ class Soak:
     def __init__(self, stack: contextlib.ExitStack, folder: Path, driver: str, draws: random.Random,
                  waves: Path) -> None:
         self.folder, self.draws = folder, draws
+        self.breaches: list[str] = []
+        self.struck: tuple[float, float] | None = None
         self.hosts = self.make_hosts(stack, driver)
         self.guests = [self.hosts.boot(name, DATA_MIB) for name in ("alone", "left", "right")]
-        settings = {"max_downtime_ms": 1000, "stream_gbps": 1, "stores": self.hosts.stores()}
-        self.cluster = cluster = Cluster(stack, folder, folder, 1.0, settings, waves)
+        settings = {"max_downtime_ms": round(1000 * PAUSE_LIMIT_S), "stream_gbps": 1, "stores": self.hosts.stores()}
+        self.cluster = cluster = Cluster(stack, folder, folder, BUDGET_GBPS, settings, waves)
         (cluster.site / "vms.csv").write_text("vm,host,vcpus,memory_gib,affinity_group\n" + "".join(
             f"{guest.name},a,1,{MEMORY_MIB / 1024},{'' if guest.name == 'alone' else 'pair'}\n"
             for guest in self.guests))
@@ -122,6 +127,7 @@ class Soak:
         names = {"source": [source], "destination": [destination], "qemu-nbd": [destination], "leader": [leader],
                  "link": [], "all": [name for name in self.cluster.commands if name not in "ab"]}[victim.split()[0]]
         begun = self.watch(step, self.draws.choice(self.guests), destination)
+        began, self.struck = time.time(), None
         fault = threading.Thread(target=self.inject, args=(begun, STEPS[step], action, victim, names), daemon=True)
         fault.start()
         self.cluster.ask("drain", *self.subject(source), "--to", f"hall-{destination}", "--name", f"crossing-{number}")
@@ -129,11 +135,34 @@ class Soak:
             until(lambda: not self.has_disk(source, guest), f"{guest.name} to land")
             self.compare(guest, source, destination)
         fault.join()
+        if not self.struck:
+            raise SystemExit("the fault was never injected")
+        self.judge_times(began, self.struck, action)
         self.cluster.ask("drain", "--end", f"crossing-{number}")
         for guest in self.guests:
             if len(guest.switchovers()) != number + 1 or len(guest.running) != 1:
                 raise SystemExit(f"{guest.name} has not moved just once: {guest.turns[-6:]}")
         self.clear_up()
+
+    def judge_times(self, began: float, fault: tuple[float, float], action: str) -> None:
+        """Notes each breach of the budget or the pause limit in a crossing. These do not end the run."""
+        found = [f"one second carried {bits / 1e9:.2f} Gbit" for link in self.links.values()
+                 if (bits := 8 * link.link.fullest_second()) > BUDGET_GBPS * 1e9]
+        for guest in self.guests:
+            pauses = guest.pauses()
+            # A slow write waits for a pause too, if it begins in one or just after it.
+            writes = [(min([start] + [stop for stop, resume in pauses if stop < start < resume + 0.1]), end)
+                      for start, end in guest.slow_writes]
+            found += [f"{guest.name} {what} for {end - start:.2f} s"
+                      for what, spans in (("was paused", pauses), ("waited for a write", writes))
+                      for start, end in spans if start > began and end - start > PAUSE_LIMIT_S
+                      and not (end > fault[0] and start < fault[1] + RECOVERY_S)]
+            # Storage that is away excuses a write, but not a guest that stands still.
+            frozen_s = max([end - start for start, end in guest.freezes if start > began], default=0)
+            if action in ("stall", "power off") and frozen_s > PAUSE_LIMIT_S:
+                found.append(f"{guest.name} was frozen for {frozen_s:.2f} s")
+        self.breaches += found
+        print("".join(f"BREACH: {breach}; " for breach in found), end="")
 
     def watch(self, step: str, guest: Guest, destination: str) -> Callable[[], object]:
         """Returns a call that waits for the step."""
@@ -148,7 +177,9 @@ class Soak:
     def inject(self, begun: Callable[[], object], within_s: float, action: str, victim: str, names: list[str]) -> None:
         begun()
         time.sleep(self.draws.uniform(0, within_s))
+        began = time.time()
         self.strike(action, victim, names, self.draws.uniform(0.5, 4))
+        self.struck = began, time.time()
 
     def strike(self, action: str, victim: str, names: list[str], length_s: float) -> None:
         if action == "cut":
@@ -156,6 +187,8 @@ class Soak:
             for relay in relays:
                 relay.link.cut_until = time.monotonic() + length_s
         pids = [] if action == "cut" else self.pids(victim, names)
+        if action != "cut" and not pids:
+            print(f"(no {victim} was running)", end=" ")
         send(pids, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
         time.sleep(length_s)
         if action == "freeze":

@@ -133,11 +133,40 @@ public record RbdPool(PoolSettings settings, Keys keys) {
    * before its first write and unlocks it after its last, and either renews this time.
    */
   public String objectMapStamp(Info image) throws IOException {
+    return rados("stat2", "rbd_object_map." + image.id());
+  }
+
+  @CanIgnoreReturnValue
+  private String rados(String command, String object) throws IOException {
     String[] names = (settings.pool() + "/").split("/", -1);
-    List<String> words =
-        List.of(
-            "--pool=" + names[0], "--namespace", names[1], "stat2", "rbd_object_map." + image.id());
+    List<String> words = List.of("--pool=" + names[0], "--namespace", names[1], command, object);
     return new String(login().run("rados", words, LIMIT), StandardCharsets.UTF_8).strip();
+  }
+
+  /** Whether the cluster has this snapshot, which is named as {@code POOL/IMAGE@SNAPSHOT}. */
+  public boolean hasSnapshot(String snapshot) throws IOException {
+    try {
+      run(LIMIT, "info", snapshot);
+      return true;
+    } catch (CephLogin.Failure failure) {
+      if (failure.says("(2) ")) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /** It tries to remove an object that does not exist, which Ceph refuses first for want of rights. */
+  public boolean mayWrite() throws IOException {
+    try {
+      rados("rm", "waves-no-such-object");
+      return true;
+    } catch (CephLogin.Failure failure) {
+      if (failure.says("(1) ") || failure.says("(2) ")) {
+        return failure.says("(2) ");
+      }
+      throw failure;
+    }
   }
 
   public Space space() throws IOException {

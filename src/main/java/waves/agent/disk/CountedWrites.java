@@ -53,7 +53,11 @@ final class CountedWrites implements WriteTracker {
   }
 
   @Override
-  public void add(Checkpoint point) throws IOException {
+ public void putOff(long round, Drive drive) throws IOException {
+ bitmaps.putOff(round, drive);
+ }
+
+ @Override public void add(Checkpoint point) throws IOException {
     bitmaps.add(point);
   }
 

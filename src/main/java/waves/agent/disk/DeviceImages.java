@@ -241,7 +241,7 @@ final class DeviceImages implements ServedImages {
     var note = new Note("waves-" + name.replaceAll("[^\\w-]", "_"), copy.sizeBytes(), "", 0, false);
     note(copy.file(), note);
     String path = program().create(note.name, note.sizeBytes);
-    facts.forgetAll();
+    facts.forget(path);
     Status made = statusOf(path).orElseThrow(() -> new NoSuchFileException(path));
     note(copy.file(), new Note(note.name, note.sizeBytes, path, made.identity(), false));
     if (made.lengthBytes() != copy.sizeBytes()) {

@@ -1,5 +1,7 @@
 package waves.agent.disk;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +25,7 @@ final class DiskQueues {
   private static final Set<String> TYPES = Set.of("virtio-blk-device", "virtio-scsi-device");
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+ private static final Duration HURRIED_LOOK_EVERY = Duration.ofMillis(3);
 
   private DiskQueues() {}
 
@@ -39,6 +42,12 @@ final class DiskQueues {
         && !StorageProbe.openFiles(qmp).stream().allMatch(StorageProbe::answers)) {
       pause.run();
     }
+    awaitQueues(qmp, find(qmp), pause);
+  }
+
+  /** The arguments that name each queue to QEMU. */
+  static List<Map<String, ?>> find(QemuCommands qmp) throws IOException {
+    List<Map<String, ?>> all = new ArrayList<>();
     try {
       for (JsonNode device : qmp.call("x-query-virtio")) {
         String path = device.path("path").asText();
@@ -47,12 +56,29 @@ final class DiskQueues {
           int queues =
               qmp.call("x-query-virtio-status", Map.of("path", path)).path("num-vqs").asInt();
           for (int i = 0; i < queues; i++) {
-            awaitFlow(qmp, Map.of("path", path, "queue", i), pause);
+            all.add(Map.of("path", path, "queue", i));
           }
         }
       }
     } catch (QemuCommands.Refusal none) {
       // The guest has no virtio device, or has just lost one.
+    }
+    return all;
+  }
+
+  /** Looks only at queues that were found earlier, which is quick enough for just before a stop. */
+  static void awaitQueues(QemuCommands qmp, List<Map<String, ?>> queues) throws IOException {
+    awaitQueues(qmp, queues, () -> Polling.sleep(HURRIED_LOOK_EVERY));
+  }
+
+  private static void awaitQueues(QemuCommands qmp, List<Map<String, ?>> queues, Workers.Task pause)
+      throws IOException {
+    for (Map<String, ?> queue : queues) {
+      try {
+        awaitFlow(qmp, queue, pause);
+      } catch (QemuCommands.Refusal unplugged) {
+        // A device that is gone has no request.
+      }
     }
   }
 

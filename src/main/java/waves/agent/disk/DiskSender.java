@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -112,6 +113,9 @@ final class DiskSender implements Outflow {
   private volatile boolean hurried;
   private volatile boolean carrying;
   private volatile boolean mayStall;
+
+  /** The queues that an attempt looks at. It has none unless the guest has a network disk. */
+  private List<Map<String, ?>> queues = List.of();
   private volatile boolean memoryEnded;
 
   /** {@code onChainsWanted} runs if the destination asks for another offer. See {@link Chains}. */
@@ -140,8 +144,8 @@ final class DiskSender implements Outflow {
 
   private void send(Opened disks) throws IOException {
     manifest = disks.manifest;
-    mayStall = disks.qemu != null && disks.qemu.mayStall;
-    offered.complete(disks.offered);
+    mayStall = disks.qemu != null && disks.qemu.mayStall; offered.complete(disks.offered);
+ if (moves && disks.qemu != null && mayStall) { queues = DiskQueues.find(disks.qemu.qmp); }
     await(() -> state != null);
     try (Closeable _ = () -> release(disks)) {
       new Passes(disks, requireNonNull(state)).run();
@@ -169,9 +173,7 @@ final class DiskSender implements Outflow {
    * them all, so there it is worth its time only if the guest has a network disk.
    */
   private void awaitGuestsRequests(QemuCommands qmp) throws IOException {
-    if (!moves || (mayStall && !memoryEnded)) {
-      DiskQueues.awaitFlow(qmp);
-    }
+    if (!moves) { DiskQueues.awaitFlow(qmp); } else if (!memoryEnded) { DiskQueues.awaitQueues(qmp, queues); }
   }
 
   private void await(BooleanSupplier condition) throws IOException {
@@ -212,6 +214,7 @@ final class DiskSender implements Outflow {
     private long round;
     private long position;
     private long batches;
+ private boolean isLastRound;
 
     /** Zeros that have been read, and that the next piece may go on with. */
     private @Nullable Extent zeros;
@@ -291,9 +294,8 @@ final class DiskSender implements Outflow {
       resting.complete(true);
       await(() -> memoryEnded);
       var _ = look(true); // Only now can nobody resize or replace a disk any more.
-      beginRound();
-      sendPass();
-      pulse.close(); // If the guest lands, any later write is somebody else's.
+      isLastRound = true;
+ beginRound(); sendPass(); pulse.close(); // If the guest lands, any later write is somebody else's.
       stream.put(DiskRecord.END);
       meter.finished();
       afterLastRound.run();
@@ -330,7 +332,7 @@ final class DiskSender implements Outflow {
           awaitGuestsRequests(exports.qmp());
           Exports.removeAll(exports.qmp());
         }
-        bitmaps.keepOnly(List.of(flushed, announced));
+        if (!hurried) { bitmaps.keepOnly(List.of(flushed, announced)); }
       }
     }
 
@@ -339,7 +341,11 @@ final class DiskSender implements Outflow {
       for (int i = 0; i < all.parts().size(); i++) {
         Manifest.Part part = all.parts().get(i);
         long end = base + part.spanBytes();
-        if (position < end && part.file() instanceof Belonging file) {
+        if (position < end && hurried && !isLastRound && round != Checkpoint.ALL && part.drive() instanceof Drive drive) {
+          // The time to the stop counts against the pause limit, and the last round serves this
+          // disk anyway. No checkpoint is made from now on.
+          bitmaps.putOff(round, drive);
+        } else if (position < end && part.file() instanceof Belonging file) {
           sendFile(i, file, part.drive(), base);
         } else if (position < end && part.drive() instanceof Drive drive) {
           sendFlattened(i, drive, requireNonNull(exports), base);

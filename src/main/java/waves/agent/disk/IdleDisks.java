@@ -18,7 +18,7 @@ import waves.control.proto.GuestDisk;
  */
 final class IdleDisks {
   /** A stamp takes programs to read, and an idle seed is asked about several times a second. */
-  private static final Duration STAMP_KEPT = Duration.ofSeconds(10);
+  private static final Duration STAMP_KEPT = Duration.ofMinutes(1);
 
   private final Folders folders;
   private final Remembered<String, String> stamps =
@@ -77,7 +77,7 @@ final class IdleDisks {
     return (ServedImages) folders.images(folders.storeOf(image).orElseThrow(), image);
   }
 
-  /** By image. Unless they are {@code fresh}, they may be some seconds old. */
+  /** By image. Unless they are {@code fresh}, they may be a minute old. */
   Map<String, String> stampsOf(Iterable<String> images, boolean fresh) throws IOException {
     Map<String, String> found = new TreeMap<>();
     for (String image : images) {

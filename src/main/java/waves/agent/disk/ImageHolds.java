@@ -28,9 +28,7 @@ public final class ImageHolds {
     List<SparseFile> files = new ArrayList<>();
     try {
       for (String image : images) {
-        Path path = RealPath.parse(image);
-        if (image.startsWith("/") && Files.isRegularFile(path)) {
-          files.add(SparseFile.toRead(path));
+        if (image.startsWith("/") && Files.isRegularFile(RealPath.parse(image))) { files.add(SparseFile.toRead(RealPath.parse(image)));
           files.getLast().reserve();
         }
       }

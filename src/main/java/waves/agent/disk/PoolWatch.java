@@ -19,8 +19,8 @@ import waves.agent.disk.ServedImages.User;
 final class PoolWatch {
   private static final Duration RECENT = Duration.ofSeconds(10);
 
-  /** Every host asks about every pool, and the {@code ceph} program is slow to start. */
-  private static final Duration IDLE_SPACE_KEPT = Duration.ofMinutes(1);
+  /** Every host asks about every pool and about each of its seeds, for days while those are idle. */
+  private static final Duration IDLE_KEPT = Duration.ofMinutes(1);
 
   /** A host may have hundreds of disks, and their sizes only steer the plan. */
   private static final Duration SURVEY_KEPT = Duration.ofMinutes(5);
@@ -51,6 +51,9 @@ final class PoolWatch {
   private final Remembered<Use, String> obstacles;
   private final Remembered<String, Optional<RbdPool.Info>> headers;
   private final Remembered<String, List<String>> watchers;
+  private final Remembered<String, String> parents;
+  private final Remembered<String, Boolean> snapshots;
+  private final Remembered<String, Boolean> mayWrite;
 
   PoolWatch(RbdPool pool) {
     this.pool = pool;
@@ -60,13 +63,16 @@ final class PoolWatch {
     obstacles = new Remembered<>(this::obstacle);
     headers = new Remembered<>(pool::info);
     watchers = new Remembered<>(pool::watchers);
+    parents = new Remembered<>(image -> pool.info(image).map(RbdPool.Info::parent).orElse(""));
+    snapshots = new Remembered<>(pool::hasSnapshot);
+    mayWrite = new Remembered<>(_ -> pool.mayWrite());
   }
 
   RbdPool.Space space() throws IOException {
     return Workers.await(
         space.get(
             "",
-            space.get("", IDLE_SPACE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_SPACE_KEPT));
+            space.get("", IDLE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_KEPT));
   }
 
   /** For while copies fill the pool. */
@@ -79,11 +85,26 @@ final class PoolWatch {
   }
 
   Optional<RbdPool.Info> info(String image) throws IOException {
-    return Workers.await(headers.get(image, RECENT));
+    return Workers.await(headers.get(image, IDLE_KEPT));
   }
 
   List<String> watchers(String image) throws IOException {
-    return Workers.await(watchers.get(image, RECENT));
+    return Workers.await(watchers.get(image, IDLE_KEPT));
+  }
+
+  /** False only if the cluster has said so. */
+  boolean mayWrite() {
+    return mayWrite.getOr("", IDLE_KEPT, PATIENCE, true);
+  }
+
+  /** Empty until it is known. */
+  String parent(String image) {
+    return parents.getOr(image, SURVEY_KEPT, PATIENCE, "");
+  }
+
+  /** True only if the cluster has said so. */
+  boolean lacksSnapshot(String snapshot) {
+    return !snapshots.getOr(snapshot, IDLE_KEPT, PATIENCE, true);
   }
 
   /** An obstacle is soon looked at again. */
@@ -130,10 +151,8 @@ final class PoolWatch {
     return !header.hasObjectMap() && header.modified().plus(UNNOTED_WRITES).isAfter(Instant.now());
   }
 
-  void imagesChanged() {
-    headers.forgetAll();
-    watchers.forgetAll();
-  }
+  void changed(String... images) {
+ for (String image : images) { headers.forget(image); watchers.forget(image); } }
 
   void trashChanged() throws IOException {
     var _ = trash.renew("");

@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -242,7 +243,25 @@ public final class QemuDiskMoves implements DiskMoves {
 
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
-    return folders.stores().isEmpty() ? List.of() : manifest(vm).disks();
+    List<GuestDisk> disks = new ArrayList<>();
+    for (GuestDisk disk : folders.stores().isEmpty() ? List.<GuestDisk>of() : manifest(vm).disks()) {
+      disks.add(withParent(disk));
+    }
+    return disks;
+  }
+
+  /** Lets a survey name the clones whose destination lacks their parent. */
+  private GuestDisk withParent(GuestDisk disk) throws IOException {
+    if (!(folders.pools().get(disk.getStore()) instanceof RbdImages own
+        && own.parentOf(disk.getPath()) instanceof String parent
+        && !parent.isEmpty())) {
+      return disk;
+    }
+    return disk.toBuilder()
+        .setRbdParent(parent)
+        .addAllStoresWithoutParent(
+            Maps.filterValues(folders.pools(), pool -> !pool.equals(own) && pool.lacksParent(parent)).keySet())
+        .build();
   }
 
   /** The files that could go with a guest byte for byte. */

@@ -221,7 +221,8 @@ final class RbdImages implements ServedImages {
     RbdPool.Space space = watch.space();
     return DiskFolder.newBuilder()
         .setSizeBytes(space.sizeBytes())
-        .setFreeBytes(Math.max(0, usableBytes(space)));
+        .setFreeBytes(Math.max(0, usableBytes(space)))
+.setUnwritable(watch.mayWrite() ? "" : prefix);
   }
 
   private static long usableBytes(RbdPool.Space space) {
@@ -236,10 +237,28 @@ final class RbdImages implements ServedImages {
   @Override
   public void describe(OfferedDisk.Builder disk) throws IOException {
     String name = nameOf(disk.getDisk().getPath());
-    String parent = pool.info(name).map(RbdPool.Info::parent).orElse("");
+    disk.setRbdParent(withoutOwnPool(pool.info(name).map(RbdPool.Info::parent).orElse("")));
+  }
+
+  /** For listings. It is empty unless the image is known to be a clone. */
+  String parentOf(String image) throws IOException {
+    return withoutOwnPool(watch.parent(nameOf(image)));
+  }
+
+  /** For listings: whether another pool's clone would have to be sent here whole. */
+  boolean lacksParent(String parent) {
+    return watch.lacksSnapshot(withOwnPool(parent));
+  }
+
+  /** A parent in a clone's own pool is looked for in the pool to which that clone moves. */
+  private String withoutOwnPool(String parent) {
     String ownPool = pool.settings().pool() + "/";
     boolean isBeside = parent.startsWith(ownPool) && parent.indexOf('/', ownPool.length()) < 0;
-    disk.setRbdParent(isBeside ? parent.substring(ownPool.length()) : parent);
+    return isBeside ? parent.substring(ownPool.length()) : parent;
+  }
+
+  private String withOwnPool(String parent) {
+    return parent.contains("/") ? parent : pool.settings().pool() + "/" + parent;
   }
 
   @Override
@@ -258,8 +277,7 @@ final class RbdImages implements ServedImages {
       if (!parent.isEmpty()) {
         try {
           pool.clone(
-              parent.contains("/") ? parent : pool.settings().pool() + "/" + parent,
-              name,
+              withOwnPool(parent), name,
               copy.sizeBytes());
           return true;
         } catch (CephLogin.Failure noSuchParent) {
@@ -272,9 +290,7 @@ final class RbdImages implements ServedImages {
         }
       }
       pool.create(name, copy.sizeBytes());
-      return false;
-    } finally {
-      watch.imagesChanged();
+      return false; } finally { watch.changed(name);
     }
   }
 
@@ -297,9 +313,7 @@ final class RbdImages implements ServedImages {
 
   private void rename(String image, String to) throws IOException {
     try {
-      pool.rename(nameOf(image), nameOf(to));
-    } finally {
-      watch.imagesChanged();
+      pool.rename(nameOf(image), nameOf(to)); } finally { watch.changed(nameOf(image), nameOf(to));
     }
   }
 
@@ -426,8 +440,7 @@ final class RbdImages implements ServedImages {
 
   @Override
   public void finishSettingAside(String image, String aside) throws IOException {
-    watch.imagesChanged();
-    watch.trashChanged();
+    watch.changed(nameOf(image)); watch.trashChanged();
   }
 
   @Override
@@ -440,8 +453,7 @@ final class RbdImages implements ServedImages {
       watch.trashChanged();
     } else if (isSeed(image)) {
       remove(nameOf(image));
-      Files.deleteIfExists(fileOf(image, NOTE));
-      watch.imagesChanged();
+      Files.deleteIfExists(fileOf(image, NOTE)); watch.changed(nameOf(image));
     }
   }
 

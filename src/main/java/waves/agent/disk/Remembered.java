@@ -63,9 +63,7 @@ final class Remembered<K, V> {
     return Workers.await(ask(key).next);
   }
 
-  synchronized void forgetAll() {
-    answers.clear();
-  }
+  synchronized void forget(K key) { answers.remove(key); }
 
   private synchronized Answers<V> ask(K key) {
     CompletableFuture<V> next = Workers.begin(() -> question.ask(key));

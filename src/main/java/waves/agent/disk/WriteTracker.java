@@ -19,7 +19,9 @@ interface WriteTracker {
         }
 
         @Override
-        public void add(Checkpoint point) {}
+ public void putOff(long round, Drive drive) {}
+
+ @Override public void add(Checkpoint point) {}
 
         @Override
         public void keepOnly(List<Checkpoint> points) {}
@@ -35,6 +37,9 @@ interface WriteTracker {
 
   /** Ends the recording of a round, begins the next, and returns the one that has ended. */
   long rotate() throws IOException;
+
+  /** Leaves one disk's share of a round that has ended to the next round. */
+  void putOff(long round, Drive drive) throws IOException;
 
   /** Begins to record for a checkpoint, with the writes that no round has taken yet. */
   void add(Checkpoint point) throws IOException;

@@ -28,6 +28,9 @@ public final class ImageDescriptions {
   /** One listing asks several questions in a row, and a single probe does for them all. */
   private static final Duration PROBE_KEPT = Duration.ofMillis(200);
 
+  /** A stream asks a dozen as it opens, and each probe starts a program for each image. */
+  private static final Duration STREAMS_PROBE_KEPT = Duration.ofSeconds(1);
+
   /** Finds a guest's RBD images, without asking its QEMU to describe them. */
   public interface RbdFinder {
     Collection<RbdImage> find() throws IOException;
@@ -68,8 +71,7 @@ public final class ImageDescriptions {
       public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
         if (StorageProbe.describesImages(command)
             && mayStall()
-            && qmp.call("query-status").path("running").asBoolean()) {
-          requireStorageAnswers(qmp);
+            && qmp.call("query-status").path("running").asBoolean()) { requireStorageAnswers(qmp, STREAMS_PROBE_KEPT);
         }
         return learn(command, qmp.call(command, arguments));
       }
@@ -98,7 +100,11 @@ public final class ImageDescriptions {
 
   /** Throws a refusal if the storage of one of the guest's images does not answer now. */
   public void requireStorageAnswers(QemuCommands qmp) throws IOException {
-    if (!sinceProbe.isRunning() || sinceProbe.elapsed().compareTo(PROBE_KEPT) > 0) {
+    requireStorageAnswers(qmp, PROBE_KEPT);
+  }
+
+  private void requireStorageAnswers(QemuCommands qmp, Duration probeKept) throws IOException {
+    if (!sinceProbe.isRunning() || sinceProbe.elapsed().compareTo(probeKept) > 0) {
       for (RbdImage image : rbdImages.find()) {
         if (!StorageProbe.answers(image)) {
           throw new StorageProbe.Stalled(qmp, image);

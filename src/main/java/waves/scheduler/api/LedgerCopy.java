@@ -129,7 +129,7 @@ public record LedgerCopy(
   }
 
   /** A ledger of the caller's own. */
-  Ledger open() {
+  public Ledger open() {
     return Snapshots.restore(snapshot());
   }
 

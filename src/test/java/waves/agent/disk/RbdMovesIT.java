@@ -134,6 +134,8 @@ final class RbdMovesIT {
     from.clone(from.settings().pool() + "/base@ready", "web", DISK_BYTES);
     boot();
     write(10 * MIB);
+    await().until(() -> disk().getRbdParent().equals("base@ready"));
+    await().until(() -> disk().getStoresWithoutParentList().contains("to") == parent.equals("missing"));
 
     pair.seed();
     assertThat(pair.sentBytes).isEqualTo(sentKib << 10);
@@ -249,7 +251,16 @@ final class RbdMovesIT {
   }
 
   @Test
-  void aCopyThatTurnsBackIsASeedAgainAndEndsWithItsTransfer() throws IOException {
+  void aKeyThatMayOnlyReadIsNoticed() throws IOException {
+    String key = ceph.run("ceph auth get-or-create-key client.reader mon allow\tr osd allow\tr").strip();
+    PoolSettings own = to.settings();
+    var reader = new PoolSettings(own.pool(), own.monitors(), "reader", SECRET, "");
+
+    assertThat(new RbdPool(reader, _ -> key).mayWrite()).isFalse();
+    assertThat(to.mayWrite()).isTrue();
+  }
+
+  @Test void aCopyThatTurnsBackIsASeedAgainAndEndsWithItsTransfer() throws IOException {
     bootOnImage();
     pair.copy(1);
     assertThat(to.info("web")).isPresent();
