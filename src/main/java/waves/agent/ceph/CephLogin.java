@@ -44,9 +44,11 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
   /** Runs one of Ceph's programs, as {@link #start} does, and returns its output. */
   @CanIgnoreReturnValue
   byte[] run(String program, List<String> arguments, Duration limit) throws IOException {
+    // If the agent dies, its program must not go on waiting for the cluster and act much later.
+    List<String> bounded = List.of("timeout", "--signal=KILL", Long.toString(limit.toSeconds()));
     Path errors = Files.createTempFile("waves-ceph", "");
     try {
-      Process process = start(program, arguments, limit, Redirect.to(errors.toFile()));
+      Process process = start(bounded, program, arguments, Redirect.to(errors.toFile()));
       byte[] output = process.getInputStream().readAllBytes();
       int status = process.onExit().join().exitValue();
       if (status != 0) {
@@ -78,14 +80,17 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
    * which other users cannot read.
    */
   Process start(String program, List<String> arguments, Duration limit) throws IOException {
-    return start(program, arguments, limit, Redirect.DISCARD);
+    Process process = start(List.of(), program, arguments, Redirect.DISCARD);
+    CompletableFuture.delayedExecutor(limit.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(process.toHandle()::destroyForcibly);
+    return process;
   }
 
-  private Process start(String program, List<String> arguments, Duration limit, Redirect errors)
+  private Process start(
+      List<String> prefix, String program, List<String> arguments, Redirect errors)
       throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(program, "--conf=" + configFile(), "--log-file=", "--admin-socket="));
+    List<String> command = new ArrayList<>(prefix);
+    command.addAll(List.of(program, "--conf=" + configFile(), "--log-file=", "--admin-socket="));
     if (!monitors.isEmpty()) {
       command.add("--mon-host=" + String.join(",", monitors));
     }
@@ -96,10 +101,7 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
     var builder = new ProcessBuilder(command).redirectError(errors);
     builder.environment().put("TZ", "UTC");
     builder.environment().put("CEPH_ARGS", key.isEmpty() ? "" : "--key=" + key);
-    Process process = builder.start();
-    CompletableFuture.delayedExecutor(limit.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(process.toHandle()::destroyForcibly);
-    return process;
+    return builder.start();
   }
 
   /** QEMU needs no configuration file, but {@code ceph} refuses to start without one. */

@@ -156,7 +156,9 @@ public record RbdPool(PoolSettings settings, Keys keys) {
     }
   }
 
-  /** It tries to remove an object that does not exist, which Ceph refuses first for want of rights. */
+  /**
+   * It tries to remove an object that does not exist, which Ceph refuses first for want of rights.
+   */
   public boolean mayWrite() throws IOException {
     try {
       rados("rm", "waves-no-such-object");

@@ -248,10 +248,14 @@ final class Bitmaps implements WriteTracker {
 
   @Override
   public void putOff(long round, Drive drive) throws IOException {
-    change(qmp, "merge", Map.of("node", drive.tracked(), "target", name(next), "bitmaps", List.of(name(round))));
+    change(
+        qmp,
+        "merge",
+        Map.of("node", drive.tracked(), "target", name(next), "bitmaps", List.of(name(round))));
   }
 
-  @Override public void add(Checkpoint point) throws IOException {
+  @Override
+  public void add(Checkpoint point) throws IOException {
     add(point.name(), name(next), false);
   }
 

@@ -53,11 +53,12 @@ final class CountedWrites implements WriteTracker {
   }
 
   @Override
- public void putOff(long round, Drive drive) throws IOException {
- bitmaps.putOff(round, drive);
- }
+  public void putOff(long round, Drive drive) throws IOException {
+    bitmaps.putOff(round, drive);
+  }
 
- @Override public void add(Checkpoint point) throws IOException {
+  @Override
+  public void add(Checkpoint point) throws IOException {
     bitmaps.add(point);
   }
 

@@ -1,10 +1,10 @@
 package waves.agent.disk;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import waves.agent.qemu.Polling;
@@ -25,7 +25,7 @@ final class DiskQueues {
   private static final Set<String> TYPES = Set.of("virtio-blk-device", "virtio-scsi-device");
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
- private static final Duration HURRIED_LOOK_EVERY = Duration.ofMillis(3);
+  private static final Duration HURRIED_LOOK_EVERY = Duration.ofMillis(3);
 
   private DiskQueues() {}
 

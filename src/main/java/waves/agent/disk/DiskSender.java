@@ -1,6 +1,5 @@
 package waves.agent.disk;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -51,10 +51,12 @@ final class DiskSender implements Outflow {
 
   /**
    * Each round changes QEMU's exports, which freezes the guest if its storage begins to stall in
-   * just that moment. So the seed of a guest with a network disk waits this long for a round,
-   * unless that has {@link #STEP_BYTES} to send.
+   * just that moment. So a guest with a network disk has its small rounds this much less often.
    */
-  private static final Duration RARE_ROUND_EVERY = Duration.ofSeconds(10);
+  private static final int SMALL_ROUNDS_RARER_BY = 10;
+
+  /** A seed's round is small below {@link #STEP_BYTES}, and an attempt's below this. */
+  private static final long SMALL_MOVE_ROUND_BYTES = 128 << 10;
 
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(30);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
@@ -116,6 +118,7 @@ final class DiskSender implements Outflow {
 
   /** The queues that an attempt looks at. It has none unless the guest has a network disk. */
   private List<Map<String, ?>> queues = List.of();
+
   private volatile boolean memoryEnded;
 
   /** {@code onChainsWanted} runs if the destination asks for another offer. See {@link Chains}. */
@@ -144,8 +147,11 @@ final class DiskSender implements Outflow {
 
   private void send(Opened disks) throws IOException {
     manifest = disks.manifest;
-    mayStall = disks.qemu != null && disks.qemu.mayStall; offered.complete(disks.offered);
- if (moves && disks.qemu != null && mayStall) { queues = DiskQueues.find(disks.qemu.qmp); }
+    mayStall = disks.qemu != null && disks.qemu.mayStall;
+    offered.complete(disks.offered);
+    if (moves && disks.qemu != null && mayStall) {
+      queues = DiskQueues.find(disks.qemu.qmp);
+    }
     await(() -> state != null);
     try (Closeable _ = () -> release(disks)) {
       new Passes(disks, requireNonNull(state)).run();
@@ -173,7 +179,11 @@ final class DiskSender implements Outflow {
    * them all, so there it is worth its time only if the guest has a network disk.
    */
   private void awaitGuestsRequests(QemuCommands qmp) throws IOException {
-    if (!moves) { DiskQueues.awaitFlow(qmp); } else if (!memoryEnded) { DiskQueues.awaitQueues(qmp, queues); }
+    if (!moves) {
+      DiskQueues.awaitFlow(qmp);
+    } else if (!memoryEnded) {
+      DiskQueues.awaitQueues(qmp, queues);
+    }
   }
 
   private void await(BooleanSupplier condition) throws IOException {
@@ -214,7 +224,7 @@ final class DiskSender implements Outflow {
     private long round;
     private long position;
     private long batches;
- private boolean isLastRound;
+    private boolean isLastRound;
 
     /** Zeros that have been read, and that the next piece may go on with. */
     private @Nullable Extent zeros;
@@ -278,10 +288,12 @@ final class DiskSender implements Outflow {
           long dirtyBytes = look(false);
           boolean waits =
               mayStall
-                  && !moves
-                  && dirtyBytes < STEP_BYTES
+                  && dirtyBytes < (moves ? SMALL_MOVE_ROUND_BYTES : STEP_BYTES)
                   && sinceSending.isRunning()
-                  && sinceSending.elapsed().compareTo(RARE_ROUND_EVERY) < 0;
+                  && sinceSending
+                          .elapsed()
+                          .compareTo(roundEvery.multipliedBy(SMALL_ROUNDS_RARER_BY))
+                      < 0;
           if (dirtyBytes > 0 && !waits && !hurried) {
             sinceSending.reset().start();
             nextRound();
@@ -295,7 +307,9 @@ final class DiskSender implements Outflow {
       await(() -> memoryEnded);
       var _ = look(true); // Only now can nobody resize or replace a disk any more.
       isLastRound = true;
- beginRound(); sendPass(); pulse.close(); // If the guest lands, any later write is somebody else's.
+      beginRound();
+      sendPass();
+      pulse.close(); // If the guest lands, any later write is somebody else's.
       stream.put(DiskRecord.END);
       meter.finished();
       afterLastRound.run();
@@ -328,11 +342,15 @@ final class DiskSender implements Outflow {
     private void pass() throws IOException {
       if (position != Checkpoint.DONE) {
         sendPass();
-        if (exports != null) {
+        // The time to the stop counts against the pause limit, so then the exports stay if they
+        // can.
+        if (exports != null && !(hurried && round != Checkpoint.ALL && exports.readsInactive())) {
           awaitGuestsRequests(exports.qmp());
           Exports.removeAll(exports.qmp());
         }
-        if (!hurried) { bitmaps.keepOnly(List.of(flushed, announced)); }
+        if (!hurried) {
+          bitmaps.keepOnly(List.of(flushed, announced));
+        }
       }
     }
 
@@ -341,14 +359,19 @@ final class DiskSender implements Outflow {
       for (int i = 0; i < all.parts().size(); i++) {
         Manifest.Part part = all.parts().get(i);
         long end = base + part.spanBytes();
-        if (position < end && hurried && !isLastRound && round != Checkpoint.ALL && part.drive() instanceof Drive drive) {
+        int export = isLastRound ? all.parts().size() + i : i;
+        if (position < end
+            && hurried
+            && !isLastRound
+            && round != Checkpoint.ALL
+            && part.drive() instanceof Drive drive) {
           // The time to the stop counts against the pause limit, and the last round serves this
           // disk anyway. No checkpoint is made from now on.
           bitmaps.putOff(round, drive);
         } else if (position < end && part.file() instanceof Belonging file) {
-          sendFile(i, file, part.drive(), base);
+          sendFile(export, file, part.drive(), base);
         } else if (position < end && part.drive() instanceof Drive drive) {
-          sendFlattened(i, drive, requireNonNull(exports), base);
+          sendFlattened(export, drive, requireNonNull(exports), base);
         } else if (position < end && part.isIdle() && round == Checkpoint.ALL) {
           sendIdle(part.disk(), base);
         }

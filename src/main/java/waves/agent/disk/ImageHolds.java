@@ -2,7 +2,6 @@ package waves.agent.disk;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,8 @@ public final class ImageHolds {
     List<SparseFile> files = new ArrayList<>();
     try {
       for (String image : images) {
-        if (image.startsWith("/") && Files.isRegularFile(RealPath.parse(image))) { files.add(SparseFile.toRead(RealPath.parse(image)));
+        if (image.startsWith("/") && Files.isRegularFile(RealPath.parse(image))) {
+          files.add(SparseFile.toRead(RealPath.parse(image)));
           files.getLast().reserve();
         }
       }

@@ -19,7 +19,9 @@ import waves.agent.disk.ServedImages.User;
 final class PoolWatch {
   private static final Duration RECENT = Duration.ofSeconds(10);
 
-  /** Every host asks about every pool and about each of its seeds, for days while those are idle. */
+  /**
+   * Every host asks about every pool and about each of its seeds, for days while those are idle.
+   */
   private static final Duration IDLE_KEPT = Duration.ofMinutes(1);
 
   /** A host may have hundreds of disks, and their sizes only steer the plan. */
@@ -70,9 +72,7 @@ final class PoolWatch {
 
   RbdPool.Space space() throws IOException {
     return Workers.await(
-        space.get(
-            "",
-            space.get("", IDLE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_KEPT));
+        space.get("", space.get("", IDLE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_KEPT));
   }
 
   /** For while copies fill the pool. */
@@ -137,7 +137,7 @@ final class PoolWatch {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
     } else if (use.user == User.NOBODY && found.filter(PoolWatch::mayMissWrites).isPresent()) {
       return "it has no object map, so a write could go unnoticed until 2 minutes after its last"
-                 + " one. It can move after that";
+          + " one. It can move after that";
     }
     int own = readers.count(image);
     List<String> clients = pool.watchers(image);
@@ -152,7 +152,11 @@ final class PoolWatch {
   }
 
   void changed(String... images) {
- for (String image : images) { headers.forget(image); watchers.forget(image); } }
+    for (String image : images) {
+      headers.forget(image);
+      watchers.forget(image);
+    }
+  }
 
   void trashChanged() throws IOException {
     var _ = trash.renew("");

@@ -1,11 +1,11 @@
 package waves.agent.disk;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -244,7 +244,8 @@ public final class QemuDiskMoves implements DiskMoves {
   @Override
   public List<GuestDisk> movableDisks(String vm) throws IOException {
     List<GuestDisk> disks = new ArrayList<>();
-    for (GuestDisk disk : folders.stores().isEmpty() ? List.<GuestDisk>of() : manifest(vm).disks()) {
+    for (GuestDisk disk :
+        folders.stores().isEmpty() ? List.<GuestDisk>of() : manifest(vm).disks()) {
       disks.add(withParent(disk));
     }
     return disks;
@@ -260,7 +261,9 @@ public final class QemuDiskMoves implements DiskMoves {
     return disk.toBuilder()
         .setRbdParent(parent)
         .addAllStoresWithoutParent(
-            Maps.filterValues(folders.pools(), pool -> !pool.equals(own) && pool.lacksParent(parent)).keySet())
+            Maps.filterValues(
+                    folders.pools(), pool -> !pool.equals(own) && pool.lacksParent(parent))
+                .keySet())
         .build();
   }
 

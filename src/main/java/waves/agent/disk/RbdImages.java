@@ -222,7 +222,7 @@ final class RbdImages implements ServedImages {
     return DiskFolder.newBuilder()
         .setSizeBytes(space.sizeBytes())
         .setFreeBytes(Math.max(0, usableBytes(space)))
-.setUnwritable(watch.mayWrite() ? "" : prefix);
+        .setUnwritable(watch.mayWrite() ? "" : prefix);
   }
 
   private static long usableBytes(RbdPool.Space space) {
@@ -276,9 +276,7 @@ final class RbdImages implements ServedImages {
     try {
       if (!parent.isEmpty()) {
         try {
-          pool.clone(
-              withOwnPool(parent), name,
-              copy.sizeBytes());
+          pool.clone(withOwnPool(parent), name, copy.sizeBytes());
           return true;
         } catch (CephLogin.Failure noSuchParent) {
           LOG.info(
@@ -290,7 +288,9 @@ final class RbdImages implements ServedImages {
         }
       }
       pool.create(name, copy.sizeBytes());
-      return false; } finally { watch.changed(name);
+      return false;
+    } finally {
+      watch.changed(name);
     }
   }
 
@@ -313,7 +313,9 @@ final class RbdImages implements ServedImages {
 
   private void rename(String image, String to) throws IOException {
     try {
-      pool.rename(nameOf(image), nameOf(to)); } finally { watch.changed(nameOf(image), nameOf(to));
+      pool.rename(nameOf(image), nameOf(to));
+    } finally {
+      watch.changed(nameOf(image), nameOf(to));
     }
   }
 
@@ -440,7 +442,8 @@ final class RbdImages implements ServedImages {
 
   @Override
   public void finishSettingAside(String image, String aside) throws IOException {
-    watch.changed(nameOf(image)); watch.trashChanged();
+    watch.changed(nameOf(image));
+    watch.trashChanged();
   }
 
   @Override
@@ -453,7 +456,8 @@ final class RbdImages implements ServedImages {
       watch.trashChanged();
     } else if (isSeed(image)) {
       remove(nameOf(image));
-      Files.deleteIfExists(fileOf(image, NOTE)); watch.changed(nameOf(image));
+      Files.deleteIfExists(fileOf(image, NOTE));
+      watch.changed(nameOf(image));
     }
   }
 

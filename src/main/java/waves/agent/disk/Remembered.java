@@ -63,7 +63,9 @@ final class Remembered<K, V> {
     return Workers.await(ask(key).next);
   }
 
-  synchronized void forget(K key) { answers.remove(key); }
+  synchronized void forget(K key) {
+    answers.remove(key);
+  }
 
   private synchronized Answers<V> ask(K key) {
     CompletableFuture<V> next = Workers.begin(() -> question.ask(key));

@@ -19,9 +19,10 @@ interface WriteTracker {
         }
 
         @Override
- public void putOff(long round, Drive drive) {}
+        public void putOff(long round, Drive drive) {}
 
- @Override public void add(Checkpoint point) {}
+        @Override
+        public void add(Checkpoint point) {}
 
         @Override
         public void keepOnly(List<Checkpoint> points) {}

@@ -71,7 +71,8 @@ public final class ImageDescriptions {
       public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
         if (StorageProbe.describesImages(command)
             && mayStall()
-            && qmp.call("query-status").path("running").asBoolean()) { requireStorageAnswers(qmp, STREAMS_PROBE_KEPT);
+            && qmp.call("query-status").path("running").asBoolean()) {
+          requireStorageAnswers(qmp, STREAMS_PROBE_KEPT);
         }
         return learn(command, qmp.call(command, arguments));
       }

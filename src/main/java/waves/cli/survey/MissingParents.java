@@ -20,7 +20,9 @@ final class MissingParents {
       for (GuestDisk disk : vm.observed().getDisksList()) {
         if (ledger.diskRules().stores().get(disk.getStore()) instanceof Store from
             && disk.getStoresWithoutParentList().contains(from.movesTo())) {
-          vmsByLack.put("Store %s has no snapshot %s".formatted(from.movesTo(), disk.getRbdParent()), vm.name());
+          vmsByLack.put(
+              "Store %s has no snapshot %s".formatted(from.movesTo(), disk.getRbdParent()),
+              vm.name());
         }
       }
     }

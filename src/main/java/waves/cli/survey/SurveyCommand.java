@@ -243,9 +243,10 @@ final class SurveyCommand extends SteeringCommand {
           "No flow between VMs was sampled, so %s was not written.".formatted(trafficFile));
     }
     if (files.stores().stream().anyMatch(store -> !store.movesTo().isEmpty())) {
-MissingParents.notes(ledger.open()).forEach(note -> spec.commandLine().getErr().println("Note: " + note));
-}
- Assessment plan = await(planning, files.vms().size());
+      MissingParents.notes(ledger.open())
+          .forEach(note -> spec.commandLine().getErr().println("Note: " + note));
+    }
+    Assessment plan = await(planning, files.vms().size());
     List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
     var survey =
         new Survey(

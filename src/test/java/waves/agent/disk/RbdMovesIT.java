@@ -135,7 +135,9 @@ final class RbdMovesIT {
     boot();
     write(10 * MIB);
     await().until(() -> disk().getRbdParent().equals("base@ready"));
-    await().until(() -> disk().getStoresWithoutParentList().contains("to") == parent.equals("missing"));
+    await()
+        .until(
+            () -> disk().getStoresWithoutParentList().contains("to") == parent.equals("missing"));
 
     pair.seed();
     assertThat(pair.sentBytes).isEqualTo(sentKib << 10);
@@ -252,7 +254,8 @@ final class RbdMovesIT {
 
   @Test
   void aKeyThatMayOnlyReadIsNoticed() throws IOException {
-    String key = ceph.run("ceph auth get-or-create-key client.reader mon allow\tr osd allow\tr").strip();
+    String key =
+        ceph.run("ceph auth get-or-create-key client.reader mon allow\tr osd allow\tr").strip();
     PoolSettings own = to.settings();
     var reader = new PoolSettings(own.pool(), own.monitors(), "reader", SECRET, "");
 
@@ -260,7 +263,8 @@ final class RbdMovesIT {
     assertThat(to.mayWrite()).isTrue();
   }
 
-  @Test void aCopyThatTurnsBackIsASeedAgainAndEndsWithItsTransfer() throws IOException {
+  @Test
+  void aCopyThatTurnsBackIsASeedAgainAndEndsWithItsTransfer() throws IOException {
     bootOnImage();
     pair.copy(1);
     assertThat(to.info("web")).isPresent();

@@ -172,7 +172,10 @@ public final class DiskFolders {
 
   private Refusal missing(Wanted wanted) {
     return new Refusal(
-        "an agent that was started with %s, and can read that folder%s" .formatted(DiskRules.folderOption(wanted.store), wanted.store.isEmpty() ? "" : " or log in to that pool"),
+        "an agent that was started with %s, and can read that folder%s"
+            .formatted(
+                DiskRules.folderOption(wanted.store),
+                wanted.store.isEmpty() ? "" : " or log in to that pool"),
         hosts.stream()
             .filter(host -> wanted.halls.contains(host.hall()))
             .map(Host::name)
