@@ -191,6 +191,19 @@ class ColdMovesTest {
   }
 
   @Test
+  void aGroupWaitsForAMemberThatItsOwnerUndefinesAndDefinesAgain() {
+    World world = Drill.hall(2, vm -> firstOff(Drill.inGroup(vm)));
+    var drill = new Drill(world);
+    drill.survey(world.site());
+    host(drill.pass(5), "a0").shutDown("vm0");
+
+    assertThat(drill.pass(25).evacuate().pass(30).events(Event.Receiving.class)).isEmpty();
+    host(drill, "a0").hypervisor.boot(world.site().vms().getFirst());
+    assertThat(drill.pass(60).ledger().fleet().get("vm1").host().hall()).isEqualTo(target(drill));
+    assertThat(status(drill).state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
+  @Test
   void aVmThatIsLeftStaysAndHoldsUpNeitherItsGroupNorItsRack() {
     World world = Drill.hall(2, vm -> firstOff(Drill.inGroup(vm)));
     var drill = new Drill(world);

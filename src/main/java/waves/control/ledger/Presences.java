@@ -72,8 +72,14 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
   void vanished(VmState vm) {
     String host = vm.host().name();
     boolean defined = ledger.agent(host).getShutOffList().contains(vm.name());
-    if (vm.shutOff() && (vm.seen() || defined)) {
-      release(vm, defined ? "it stays shut off on " + host : host + " no longer defines it");
+    if (vm.shutOff() && defined) {
+      release(vm, "it stays shut off on " + host);
+      return;
+    } else if (vm.shutOff() && vm.seen()) {
+      // Tools change a definition by removing it and making it anew, so it is awaited like a reboot.
+      lose(vm, Presence.GONE, true);
+      told.ofVm(Kind.GONE, vm.name(), host + " no longer defines it");
+      ledger.fleet().groups().review(vm.group(), epochMs);
       return;
     }
     Newcomers.noteStop(ledger.fleet(), vm);
