@@ -113,6 +113,7 @@ class Guest:
         self.before = Look("", {}, None)
         self.starts = 0
         self.most_stand_ins = 1
+        self.may_meet_fence = False  # A host that boots tries to autostart it, and QEMU ends at the move's option.
         self.told = self.said = ""  # What the mover said of it before the moves, and after them.
         self.moving = False
         self.may_be_barred = False  # In mid-move, its definition may have the disk that keeps it from starting.
@@ -305,7 +306,8 @@ class Guest:
                     for launch in log.read_bytes().split(b": starting up libvirt")[1:]]
         empty = sum(b"-m size=16384k" in launch and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch)
                     for launch in launches)
-        return len(launches) - (min(empty, self.most_stand_ins) if self.saved_as else 0)
+        fenced = sum(bool(re.search(rb"(?m)^\S*qemu\S*: -waves: .*: invalid option$", launch)) for launch in launches)
+        return len(launches) - (min(empty, self.most_stand_ins) + fenced * self.may_meet_fence if self.saved_as else 0)
 
     def read(self, path: str) -> bytes:
         copy = self.zoo.scratch(b"")

@@ -373,7 +373,9 @@ final class DiskSender implements Outflow {
         } else if (position < end && part.drive() instanceof Drive drive) {
           sendFlattened(export, drive, requireNonNull(exports), base);
         } else if (position < end && part.isIdle() && round == Checkpoint.ALL) {
-          sendIdle(part.disk(), base);
+          sendOnce(openIdle(part.disk()), base, end);
+        } else if (position < end && part.idleFile() instanceof IdleFile idleFile && round == Checkpoint.ALL) {
+          sendOnce(idleFile.open(), base, end);
         }
         base = end;
         position = Math.max(position, end);
@@ -421,12 +423,15 @@ final class DiskSender implements Outflow {
       return Workers.await(data).map(DataMap::new).orElse(null);
     }
 
-    private void sendIdle(GuestDisk disk, long base) throws IOException {
-      long sizeBytes = disk.getSizeBytes();
-      try (Original original =
-          idle.open(disk, requireNonNullElse(mapOf(disk), DataMap.whole(sizeBytes)))) {
-        while (position < base + sizeBytes) {
-          send(original, base, original.status(position - base, sizeBytes));
+    private Original openIdle(GuestDisk disk) throws IOException {
+      return idle.open(disk, requireNonNullElse(mapOf(disk), DataMap.whole(disk.getSizeBytes())));
+    }
+
+    /** Sends and closes a disk that no QEMU writes, which is in the first pass alone. */
+    private void sendOnce(Original original, long base, long end) throws IOException {
+      try (original) {
+        while (position < end) {
+          send(original, base, original.status(position - base, end - base));
         }
       }
     }

@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import java.util.stream.Stream;
 import static waves.agent.qemu.DiskLayout.sizeBytesOf;
 import static waves.agent.qemu.DiskLayout.underFilters;
 
@@ -89,7 +90,7 @@ record Drive(
             disk.setObstacle(found.obstacle());
           }
         } else {
-          disk.setDataBytes(Math.min(sizeBytes, dataBytes(device, sizeBytes)));
+          disk.setDataBytes(dataBytes(chainOf(device), sizeBytes));
         }
         String flattening = disk.getObstacle().isEmpty() ? flatteningObstacle(device, image) : "";
         if (!flattening.isEmpty()) {
@@ -146,7 +147,7 @@ record Drive(
     return null;
   }
 
-  private static Qcow2Options optionsOf(JsonNode image) {
+  static Qcow2Options optionsOf(JsonNode image) {
     JsonNode header = image.at("/format-specific/data");
     return Qcow2Options.newBuilder()
         .setClusterBytes(image.path("cluster-size").asInt())
@@ -225,11 +226,9 @@ record Drive(
   }
 
   /** An image on a server may not say what it takes, and then counts as full. */
-  private static long dataBytes(JsonNode device, long sizeBytes) {
+  static long dataBytes(List<JsonNode> chain, long sizeBytes) {
     long bytes = 0;
-    for (JsonNode image = device.at("/inserted/image");
-        image.isObject();
-        image = image.path("backing-image")) {
+    for (JsonNode image : chain) {
       long fileBytes = image.path("actual-size").asLong(sizeBytes);
       bytes +=
           fileBytes
@@ -239,7 +238,11 @@ record Drive(
                   sizeBytes,
                   fileBytes);
     }
-    return inSteps(bytes);
+    return Math.min(sizeBytes, inSteps(bytes));
+  }
+
+  private static List<JsonNode> chainOf(JsonNode device) {
+    return Stream.iterate(device.at("/inserted/image"), JsonNode::isObject, image -> image.path("backing-image")).toList();
   }
 
   static long inSteps(long bytes) {

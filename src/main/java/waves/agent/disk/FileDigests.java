@@ -1,5 +1,7 @@
 package waves.agent.disk;
 
+import waves.agent.storage.RealPath;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -18,6 +20,7 @@ final class FileDigests {
 
   private final Cache<List<Object>, String> digests = cache();
   private final Cache<List<Object>, Long> dataBytes = cache();
+  private final Cache<List<Object>, JsonNode> descriptions = cache();
 
   private static <T> Cache<List<Object>, T> cache() {
     return CacheBuilder.newBuilder().maximumSize(MOST_FILES).build();
@@ -36,6 +39,11 @@ final class FileDigests {
   String ofHidden(Path path, String format) throws IOException {
     return get(
         digests, List.of(FileStamp.of(path).ignoringLinks(), format), () -> hash(path, format));
+  }
+
+  /** See {@link ImageServer#describe}. */
+  JsonNode description(String file, String format) throws IOException {
+    return get(descriptions, List.of(FileStamp.of(RealPath.parse(file)), file, format), () -> ImageServer.describe(file, format));
   }
 
   /** How much of a file is no hole. */

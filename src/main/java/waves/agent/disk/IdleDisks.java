@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import waves.agent.disk.ServedImages.User;
 import waves.agent.storage.Disk;
@@ -32,18 +31,19 @@ final class IdleDisks {
    * Those of a guest's images that are such disks. One that cannot be copied is listed too, so that
    * its guest does not leave it behind.
    *
-   * @param plain the images whose bytes are exactly what the guest reads, and its alone
+   * @param drives the guest's disks, of which those images are the tops or the backing images
    */
-  List<GuestDisk> among(List<Disk> images, Set<Disk> plain) throws IOException {
+  List<GuestDisk> among(List<Disk> images, List<StoredDrive> drives) throws IOException {
     Map<String, GuestDisk> disks = new LinkedHashMap<>();
     for (Disk disk : images) {
       if (!disk.readOnly()
           && folders.imageOf(disk).orElse(null) instanceof String image
           && folders.storeOf(image).orElse(null) instanceof String store
           && folders.images(store, image) instanceof ServedImages served) {
+        StoredDrive drive = drives.stream().filter(each -> each.top().equals(disk)).findFirst().orElse(null);
         GuestDisk.Builder found =
-            GuestDisk.newBuilder().setName(image).setPath(image).setStore(store).setFormat("raw");
-        if (plain.contains(disk)) {
+            GuestDisk.newBuilder().setName(drive == null ? image : drive.name()).setPath(image).setStore(store).setFormat("raw");
+        if (drive != null && drive.plain() && drive.chain().equals(List.of(new StoredDrive.Image(disk, "raw")))) {
           measure(found, served);
         } else {
           found.setObstacle(

@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -152,14 +153,25 @@ final class ImageServer implements CopyWriter {
         + (options.getZstd() ? ",compression_type=zstd" : "");
   }
 
+  /** Opens an image with no lock, and on this backing image or none, whatever its header names. */
+  static ObjectNode options(String file, String format, @Nullable ObjectNode backing) {
+    ObjectNode image = Json.MAPPER.createObjectNode().put("driver", format);
+    image.putObject("file").put("driver", "file").put("filename", file).put("locking", "off");
+    return format.equals("qcow2") ? image.set("backing", backing) : image;
+  }
+
+  /** What {@code qemu-img info} says of one image, or nothing if it cannot read that. */
+  static JsonNode describe(String file, String format) throws IOException {
+    Process info = start("qemu-img", "info", "--output=json", "json:" + options(file, format, null));
+    String said = info.inputReader(UTF_8).readAllAsString();
+    return info.onExit().join().exitValue() == 0 && said.startsWith("{")
+        ? ((ObjectNode) Json.MAPPER.readTree(said)).put("filename", file)
+        : Json.MAPPER.missingNode();
+  }
+
   /** The data in an image that a guest has open, without that of its backing images. */
   static long dataBytes(String file, String format) throws IOException {
-    ObjectNode image = Json.MAPPER.createObjectNode().put("driver", format);
-    image.putObject("file").put("driver", "file").put("filename", file);
-    if (!format.equals("raw")) {
-      image.putNull("backing");
-    }
-    Process map = start("qemu-img", "map", "--force-share", "--output=json", "json:" + image);
+    Process map = start("qemu-img", "map", "--output=json", "json:" + options(file, format, null));
     long bytes = 0;
     try (MappingIterator<JsonNode> extents =
         Json.MAPPER

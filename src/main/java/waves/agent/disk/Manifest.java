@@ -40,15 +40,24 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
 
   /**
    * One disk of a listing. It is a flattened disk if it has only a drive, and the stand-in or one
-   * of the {@link IdleDisks} if it has neither a drive nor a file.
+   * of the {@link IdleDisks} if it has no drive and no file of either kind.
    *
    * @param drive set if a QEMU writes it, and so can track those writes
    * @param file set if it is copied byte for byte
+   * @param idleFile set if it is flattened from the files of a guest that is shut off
    */
   record Part(
-      GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file, List<Belonging> readOnly) {
+      GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file, @Nullable IdleFile idleFile, List<Belonging> readOnly) {
+    Part(GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file) {
+      this(disk, drive, file, null, List.of());
+    }
+
     boolean isIdle() {
-      return drive == null && !disk.getAsFile();
+      return drive == null && idleFile == null && !disk.getAsFile();
+    }
+
+    boolean hasBacking() {
+      return drive != null ? drive.hasBacking() : idleFile != null && idleFile.paths().size() > 1;
     }
 
     /** How many of a stream's positions it takes up. */
@@ -76,6 +85,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
       } else if (!disk.getAsFile()) {
         offer.setPathInFolder(images.nameOf(Path.of(disk.getPath()).normalize().toString()));
         Optional.ofNullable(drive).map(Drive::qcow2).ifPresent(offer::setQcow2);
+        Optional.ofNullable(idleFile).map(IdleFile::qcow2).ifPresent(offer::setQcow2);
       }
       for (Belonging each : readOnly) {
         Path path = RealPath.parse(each.path());
@@ -88,9 +98,11 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
       return offer.build();
     }
 
-    /** The files whose content must not change while they are copied. */
-    Stream<Belonging> stillFiles() {
-      return Stream.concat(Stream.ofNullable(drive == null ? file : null), readOnly.stream());
+    /** The paths of the files whose content must not change while they are copied. */
+    Stream<String> stillFiles() {
+      return Stream.concat(
+          idleFile == null ? Stream.empty() : idleFile.paths().stream(),
+          Stream.concat(Stream.ofNullable(drive == null ? file : null), readOnly.stream()).map(Belonging::path));
     }
   }
 
@@ -105,6 +117,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
    */
   static Manifest of(
       List<Drive> drives,
+      List<StoredDrive> stored,
       List<GuestDisk> idle,
       Finder finder,
       boolean keepsChains,
@@ -112,22 +125,27 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
       Folders folders,
       FileDigests known)
       throws IOException {
-    List<Belonging> files =
+    List<Belonging> found =
         finder.find(
             drives.stream()
                 .filter(drive ->
                     !drive.flatteningObstacle().isEmpty() || (keepsChains && drive.hasBacking()))
                 .map(drive -> drive.disk().getPath())
                 .collect(toSet()));
+    List<IdleFile> idleFiles = IdleFile.among(stored, found, keepsChains, known);
+    List<Belonging> files = IdleFile.besides(idleFiles, found);
     Map<String, Belonging> own = new HashMap<>();
     files.stream().filter(file -> !file.readOnly()).forEach(file -> own.put(file.path(), file));
     List<Part> parts = new ArrayList<>();
     for (Drive drive : drives) {
       Belonging file = own.remove(drive.disk().getPath());
       Drive copied = file == null ? drive : drive.asFile(file.obstacle());
-      parts.add(new Part(copied.disk(), copied, file, List.of()));
+      parts.add(new Part(copied.disk(), copied, file));
     }
-    idle.forEach(disk -> parts.add(new Part(disk, null, null, List.of())));
+    for (IdleFile each : idleFiles) {
+      parts.add(new Part(each.disk(), null, own.remove(each.file().path()), each.isFlattened() ? each : null, List.of()));
+    }
+    idle.forEach(disk -> parts.add(new Part(disk, null, null)));
     for (Belonging file : files) {
       if (own.containsKey(file.path())) {
         GuestDisk disk =
@@ -136,12 +154,12 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
                 .setDataBytes(dataBytes(file, known))
                 .setObstacle(file.obstacle())
                 .build();
-        parts.add(new Part(disk, null, file, List.of()));
+        parts.add(new Part(disk, null, file));
       }
     }
     if (files.stream().anyMatch(file -> file.store().isEmpty())
         && parts.stream().noneMatch(part -> part.disk.getStore().isEmpty())) {
-      parts.add(new Part(fileDisk(STAND_IN, "").build(), null, null, List.of()));
+      parts.add(new Part(fileDisk(STAND_IN, "").build(), null, null));
     }
     List<Belonging> riders = new ArrayList<>(files.stream().filter(Belonging::readOnly).toList());
     List<Part> loaded = new ArrayList<>();
@@ -159,7 +177,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
       disk.setReadOnlyFiles(its.size())
           .setMayBeRenamed(
               renamable && (disk.getAsFile() || folders.storeOf(disk.getPath()).isPresent()));
-      loaded.add(new Part(disk.build(), part.drive, part.file, its));
+      loaded.add(new Part(disk.build(), part.drive, part.file, part.idleFile, its));
     }
     return new Manifest(loaded, Map.of(), Map.of());
   }
@@ -220,8 +238,8 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
       if (part.file != null && part.drive != null) {
         stamps.put(part.file.path(), FileStamp.of(RealPath.parse(part.file.path())).identity());
       }
-      for (Belonging file : part.stillFiles().toList()) {
-        stamps.put(file.path(), FileStamp.of(RealPath.parse(file.path())));
+      for (String path : part.stillFiles().toList()) {
+        stamps.put(path, FileStamp.of(RealPath.parse(path)));
       }
     }
     return stamps;
@@ -282,14 +300,18 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
    * is 0 if there are none. See {@link Checkpoint#files}.
    */
   long fingerprint() {
-    return ownFiles().isEmpty() && idleStamps.isEmpty()
+    return parts.stream().allMatch(part -> part.file == null && part.idleFile == null) && idleStamps.isEmpty()
         ? 0
-        : hash(
-            parts.stream()
-                .map(part ->
-                    part.file == null
-                        ? part.isIdle() ? List.of(part.spanBytes(), idleStamps) : part.spanBytes()
-                        : List.of(part.file.path(), part.file.backing(), stampOf(part.file))));
+        : hash(parts.stream().map(this::factsOf));
+  }
+
+  private Object factsOf(Part part) {
+    if (part.file != null) {
+      return List.of(part.file.path(), part.file.backing(), stampOf(part.file.path()));
+    } else if (part.idleFile != null) {
+      return List.of(part.idleFile.drive(), part.idleFile.paths().stream().map(this::stampOf).toList());
+    }
+    return part.isIdle() ? List.of(part.spanBytes(), idleStamps) : part.spanBytes();
   }
 
   /** As {@link #fingerprint}, but of the read-only files too. */
@@ -297,12 +319,12 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     return stamps.isEmpty() && idleStamps.isEmpty()
         ? 0
         : hash(
-            Stream.concat(Stream.of(fingerprint()), readOnlyFiles().stream().map(this::stampOf)));
+            Stream.concat(Stream.of(fingerprint()), readOnlyFiles().stream().map(file -> stampOf(file.path()))));
   }
 
   /** A reboot may give a device another number. */
-  private String stampOf(Belonging file) {
-    FileStamp stamp = Objects.requireNonNull(stamps.get(file.path()));
+  private String stampOf(String path) {
+    FileStamp stamp = Objects.requireNonNull(stamps.get(path));
     return stamp.inode()
         + " "
         + stamp.lengthBytes()

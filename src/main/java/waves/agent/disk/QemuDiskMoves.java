@@ -99,11 +99,9 @@ public final class QemuDiskMoves implements DiskMoves {
       return List.of();
     }
 
-    /**
-     * Those of them that it would read just as they are, and that it shares with no other guest.
-     */
-    default Set<Disk> plainDisks(String vm) throws IOException {
-      return Set.of();
+    /** The disks that a shut-off guest would write. */
+    default List<StoredDrive> storedDrives(String vm) throws IOException {
+      return List.of();
     }
 
     /** The images that any guest would open at its next boot. */
@@ -283,21 +281,20 @@ public final class QemuDiskMoves implements DiskMoves {
 
   private Manifest manifest(String vm, List<Drive> drives, boolean keepsChains) throws IOException {
     return Workers.await(
-        Workers.begin(() ->
-            Manifest.of(
-                drives,
-                idleDisksOf(vm),
-                unflattenable -> qemus.belongings(vm, unflattenable),
-                keepsChains,
-                qemus.mayRename(vm),
-                folders,
-                digests)));
-  }
-
-  private List<GuestDisk> idleDisksOf(String vm) throws IOException {
-    return !(folders.pools().isEmpty() && folders.devices().isEmpty()) && qemus.isShutOff(vm)
-        ? idleDisks.among(qemus.storedDisks(vm), qemus.plainDisks(vm))
-        : List.of();
+        Workers.begin(() -> {
+          boolean isShutOff = drives.isEmpty() && qemus.isShutOff(vm);
+          List<StoredDrive> stored = isShutOff ? qemus.storedDrives(vm) : List.of();
+          boolean mayBeServed = !(folders.pools().isEmpty() && folders.devices().isEmpty());
+          return Manifest.of(
+              drives,
+              stored,
+              isShutOff && mayBeServed ? idleDisks.among(qemus.storedDisks(vm), stored) : List.of(),
+              unflattenable -> qemus.belongings(vm, unflattenable),
+              keepsChains,
+              qemus.mayRename(vm),
+              folders,
+              digests);
+        }));
   }
 
   /** What a transfer copies. {@code qmp} is null for a guest that is shut off. */
@@ -310,20 +307,20 @@ public final class QemuDiskMoves implements DiskMoves {
 
   /** Null unless the guest has a chain that could be kept. */
   private @Nullable Manifest withChains(Transfer transfer, List<Drive> drives) throws IOException {
-    if (drives.stream().noneMatch(Drive::hasBacking)
-        || !qemus.hasItsBackingImages(transfer.getVm())) {
+    String vm = transfer.getVm();
+    if (drives.stream().anyMatch(Drive::hasBacking) ? !qemus.hasItsBackingImages(vm) : !qemus.isShutOff(vm)) {
       return null;
     }
-    Manifest kept = manifest(transfer.getVm(), drives, true);
+    Manifest kept = manifest(vm, drives, true);
     return kept.covers(transfer) ? kept : null;
   }
 
   /** Tells the destination which chains it could ask for. */
   private void sketchChains(
-      Transfer transfer, Manifest flattened, QemuCommands qmp, List<OfferedDisk> offered)
+      Transfer transfer, Manifest flattened, @Nullable QemuCommands qmp, List<OfferedDisk> offered)
       throws IOException {
-    if (flattened.drives().stream().anyMatch(Drive::hasBacking)
-        && withChains(transfer, Drive.read(qmp, folders)) instanceof Manifest all) {
+    if (flattened.parts().stream().anyMatch(Manifest.Part::hasBacking)
+        && withChains(transfer, qmp == null ? List.of() : Drive.read(qmp, folders)) instanceof Manifest all) {
       List<Manifest.Part> kept = all.of(transfer, qmp).parts();
       var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
       for (int i = 0; i < offered.size(); i++) {
@@ -440,7 +437,7 @@ public final class QemuDiskMoves implements DiskMoves {
       }
       offered.add(part.offer(folders, digests));
     }
-    if (qmp != null && attempt == NO_ATTEMPT) {
+    if (attempt == NO_ATTEMPT) {
       sketchChains(transfer, manifest, qmp, offered);
     }
     var indexer = new SeedIndexer(new Indexes(qemus.references().indexFolder()), vm, qemus);

@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import waves.agent.disk.StoredDrive;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
@@ -275,8 +276,8 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
-  public Set<Disk> plainDisks(String vm) throws IOException {
-    return PlainDisks.of(attachment.daemon, vm);
+  public List<StoredDrive> storedDrives(String vm) throws IOException {
+    return StoredDrives.of(attachment.daemon, vm);
   }
 
   @Override

@@ -120,7 +120,7 @@ record ShutOffDomain(
 
   /**
    * @param belongings the files that the attempt copies byte for byte
-   * @param isCopied tells the images in Ceph or on block devices that it copies too
+   * @param isCopied tells the images that it copies flattened
    */
   ShutOffDescription describe(List<Belonging> belongings, Predicate<String> isCopied)
       throws IOException {
@@ -133,10 +133,9 @@ record ShutOffDomain(
         new LinkedHashSet<>(
             new Needs(host, domain(), belongings)
                 .knownToTheSource(leftBehind, SharedFiles.of(host, domain(), _ -> false), ""));
-    for (Disk image : images()) {
+    for (Disk image : images(leftBehind)) {
       Disk file = DomainDisks.asFarAsKnown(image, host.libvirt());
-      if (!leftBehind.contains(image)
-          && belongings.stream()
+      if (belongings.stream()
               .noneMatch(
                   own -> own.isNamed(image.words()) || Relocation.isFile(file, own.path()))) {
         needs.add(SameVolume.of(image, host));
@@ -166,11 +165,14 @@ record ShutOffDomain(
         savedBytes());
   }
 
-  /** All that its definitions name, with the backing files that only the images' headers do. */
-  private List<Disk> images() throws IOException {
+  /** All that its definitions name, with the backing files that only the images' headers do, but for the chains of these images. */
+  private List<Disk> images(Set<Disk> flattened) throws IOException {
     List<Disk> images = new ArrayList<>();
     for (Element definition : definitions) {
       for (Disk disk : DomainDisks.of(definition)) {
+        if (flattened.contains(disk)) {
+          continue;
+        }
         images.add(disk);
         List<Disk> chain = BackingFiles.chainOf(DomainDisks.asFarAsKnown(disk, host.libvirt()));
         images.addAll(chain.subList(1, chain.size()));

@@ -156,8 +156,8 @@ final class DiskPair implements Closeable {
           }
 
           @Override
-          public Set<Disk> plainDisks(String vm) {
-            return Set.copyOf(whileShutOff);
+          public List<StoredDrive> storedDrives(String vm) {
+            return whileShutOff.stream().map(disk -> new StoredDrive(disk.name(), List.of(new StoredDrive.Image(disk, "raw")), true)).toList();
           }
 
           @Override

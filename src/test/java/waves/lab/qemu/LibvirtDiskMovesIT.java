@@ -1,5 +1,11 @@
 package waves.lab.qemu;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
+import waves.control.proto.TransferReport.Stage;
+import waves.control.proto.Listing;
+import waves.control.proto.GuestDisk;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,6 +165,57 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
     assertThat(named.find()).isTrue();
     kill("b");
     assertWhole("raw", Path.of(named.group()));
+  }
+
+  @Test
+  void aSeedOutlastsItsGuestsShutdownAndItsNextStart() throws IOException {
+    List<GuestDisk> running = listedDisks();
+    var _ = seed();
+    write("a");
+    kill("a");
+    assertThat(until(this::listedDisks, _ -> isListedAsShutOff()))
+        .map(GuestDisk::getName, GuestDisk::getSizeBytes)
+        .isEqualTo(running.stream().map(disk -> tuple(disk.getName(), disk.getSizeBytes())).toList());
+    assertSeededAgainCheaply();
+    run(virsh(), "start", vm);
+    assertSeededAgainCheaply();
+    land(ready());
+    assertWhole("b");
+  }
+
+  private void assertSeededAgainCheaply() {
+    double before = until(() -> leader.transfer("a", transfer.getId()), report -> report.getStage() != Stage.SEEDED).getProgress().getSentBytes();
+    assertThat(seed().getProgress().getSentBytes() - before).isLessThan(2 * MIB);
+  }
+
+  @Test
+  void aShutOffGuestThatIsDefinedAnewInItsSwitchoverCannotUseItsOldImages() throws IOException {
+    kill("a");
+    String xml = storedXml("a");
+    var _ = seed();
+    var attempt = readyShutOff();
+    try (Libvirt libvirt = connect("a")) {
+      assertThatIOException()
+          .isThrownBy(() -> run("qemu-io -f raw -c", "write 0 512", image("a", "raw")))
+          .withMessageContaining("lock");
+      // The agent bars it again within half a second, so this may be refused for either reason.
+      assertThatIOException().isThrownBy(() -> libvirt.start(libvirt.define(xml)));
+    }
+    land(attempt);
+    assertWhole("b");
+    assertThat(image("a", "raw")).doesNotExist();
+  }
+
+  private boolean isListedAsShutOff() {
+    return leader.listing("a").getShutOffGuestsList().stream().anyMatch(guest -> guest.getVm().equals(vm));
+  }
+
+  private List<GuestDisk> listedDisks() {
+    Listing listing = leader.listing("a");
+    return Stream.concat(listing.getGuestsList().stream(), listing.getShutOffGuestsList().stream())
+        .filter(guest -> guest.getVm().equals(vm))
+        .flatMap(guest -> guest.getDisksList().stream())
+        .toList();
   }
 
   /** Ends the transfer, and begins one that also has these files. */
