@@ -58,6 +58,20 @@ Always keeping chains would have been simplest. It was not built: it sends what 
 Only the destination knows whether it has the base, so it decides. The source offers flattened disks with the names and lengths of their backing images, and the destination may ask for chains instead.
 That costs one stream, and a second before the next. In `BelongingsIT` a guest on a base of 1 MiB that the destination has sends less than that base.
 
+## A seed through a shutdown
+
+At first every disk of a shut-off guest was an own file. It was listed under its path and copied byte for byte, while a running guest's was listed under its device's name and flattened.
+So a mere shutdown and start threw hours of seeding away twice.
+
+| option | outcome |
+| --- | --- |
+| let the destination ask for the form that it already holds | Not built. It needs the same reader and the same names as the option below, and a new message as well. |
+| keep the old seed, and make the file from it at the destination | Not built. It needs twice the space. |
+| **one rule for both states** | A shut-off guest's disk gets the alias that libvirt would give it, and is flattened unless `qemu-img info` or the definition shows that this would lose something. A read-only `qemu-nbd` with no lock reads it. |
+
+The reader can return nonsense once the owner has started the guest. But the stamps of the whole chain are part of each checkpoint's name, so that copy is then checked by hashes.
+An alias that is predicted wrongly, as a USB disk's is, costs a new seed as before. So does a saved guest's disk that was plugged in only while it ran, and a Nova server's overlay, which stays an overlay while it is shut off.
+
 ## Renaming
 
 The first design had the leader pick names. The destination picks them instead, each time that it opens a seed, since only it sees its folder, and nobody else needs the name.

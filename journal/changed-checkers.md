@@ -294,3 +294,15 @@ because the rule changed so on purpose ([`untraced-seeds`](bugs/untraced-seeds.m
 
 `IntakeTest.aFirstSurveyCostsTheDecidingThreadLittleMoreForALargerSite` was a known bug, and measured the rules, which no longer run on the decision thread. It now measures all that this thread
 does to the ledger: holding the command, lending the draft, taking it back and committing. Its bound is the same, and it must now pass.
+
+## The excuses for shut-off and saved guests, narrowed
+
+| check | before | now |
+| --- | --- | --- |
+| "it was started", in `checks/zoo` | Any number of stand-ins and of launches that ended at the fence were excused. | Exactly one stand-in is. It cannot be dropped: [without it a saved guest can be corrupted](shut-off-guests-on-hosts.md#arriving-as-saved). |
+| the same, in `checks/shut-off-guests` | The same. | Ten stand-ins are, since each attempt has one. A launch that ends at the fence is excused only if a host has booted, and so has tried autostart. Launches during the owner's own `start` are the owner's. |
+| an edit at the step `landed`, in `checks/shut-off-guests` | That trial was left out. | It runs. The edit must arrive or be refused, and at no other step may it be refused. |
+| `PlacementCheck` | A start was timed by when the destination was heard, even if it was on another host. | The excuse ends once either host must have been heard. |
+| `DurableCheck` | Its excuse had no test. | It is unchanged. A host that is declared off takes its shut-off VMs with it, as it does its running guests, and status says so until that host is heard again. |
+
+`ShutOffAuditTest` holds both ends of the last two. Its start on another host passed the earlier `PlacementCheck`.

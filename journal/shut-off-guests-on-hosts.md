@@ -59,9 +59,39 @@ The agent is unprivileged, and may only read the folders of NVRAMs, TPMs and sav
 ## Arriving as saved
 
 libvirt sets a domain's "Managed save" flag only when it saves the domain, and when the daemon starts. With the image alone in place, a start would restore it, but `virsh dominfo` would
-deny that, and `virsh undefine` would not protect it. To restore the guest paused and save it again would take its memory and open its disks.
+deny that. To restore the guest paused and save it again would take its memory and open its disks.
 So the destination saves an empty stand-in of 16 MiB under the guest's name, with no disk and a processor that never runs, and writes the real image over that one.
 The stand-in shows in the domain's log and events, and libvirt's hooks run for it.
+
+A launch under the guest's name sits badly with "a shut-off guest is never started", so a way without one was looked for again. libvirt's source sets the flag in those two places only,
+and the disassembled driver of 11.3 writes it nowhere else.
+
+| option | result |
+| --- | --- |
+| put the image in place, and accept the wrong flag | Tried by hand, and **it corrupts a disk**. `virsh managedsave-remove` succeeded and removed nothing. A revert to an offline snapshot, which libvirt refuses for a saved guest, went through. The next start restored the old memory over the reverted disk, which lacked a write that the guest had made. |
+| have the daemon reload | The flag stayed off. |
+| save the stand-in under another name, and rename it | libvirt refuses to rename a saved domain. It would still be a launch, only better hidden. |
+| restart the daemon | The agent may not, and a restart kills every live migration that is arriving there. |
+| **the stand-in** | It stays. A check that counts launches by name sees one, and `checks/zoo` excuses exactly one. |
+
+## Getting around the bar
+
+The bar is part of the definition, so `virsh define` from the owner's own file removes it, and so does a revert to a snapshot. A start after the source was `READY` then left two guests.
+
+| option | result |
+| --- | --- |
+| hold a libvirt job on the domain, by beginning an offline migration | Not tried. libvirt refuses that for a domain with snapshots, which is half of the problem. |
+| rename the images at the switchover | Not tried. It would outlast the agent, but every abort would cost a check by hashes, and a forgotten attempt would leave a guest without its disks. |
+| lock shared images too | Not built. The destination could not start the guest until the source's agent had heard of the landing. And an owner can define a guest with shared disks on its old host at any time after the move, so it would close nothing. |
+| **take QEMU's own locks on the images that stay behind** | Any QEMU or `qemu-img` is refused, whatever the definition says. Reads are forbidden too, since a revert to an external snapshot runs the guest on a new overlay. That lock is left out for an image that another guest already reads. |
+
+The same step finds a program that has an image open for writing, such as a forgotten `qemu-nbd`, whose cached writes would have missed the copy.
+
+## An edit at the undefine
+
+libvirt has no conditional undefine, so an edit between the agent's last look and that call was confirmed to the owner and then lost. Watching the definition's file with inotify would only have
+narrowed the gap. But libvirt stores an edit by writing `NAME.xml.new` and renaming that, so the agent has a folder of that name made for the moment, and the edit fails. If a later libvirt
+names its draft otherwise, the old gap comes back and nothing else breaks. A new agent removes any such folder.
 
 ## What the trials found
 
@@ -76,10 +106,10 @@ now hold the time of the last change too. Two shut-off domains with one local di
 ## What is left
 
 - A shut-off guest's disks move only if they are files, and not if they are RBD images or block devices.
-- Two domains that name one local disk by different paths, or of which one runs, still get a copy each.
-- An owner who defines the guest anew at the source removes the bar. The agent bars it again within about half a second if it has not run, and if that agent has lived since the stop.
-  One who also starts it after the source is `READY` leaves two guests, as with a running one.
-- An edit at the source between the last look at the definition and the call that undefines it is lost. libvirt has no conditional undefine.
+- Two domains that name one local disk by different paths still get a copy each, unless one of them runs.
+- An owner who gets around the bar and starts the guest after the source is `READY` still leaves two guests if it has only shared disks, or if no agent holds the locks. A new agent takes them once it has joined.
+- A revert to an external snapshot after the commit succeeds at the source, though the guest cannot start there. The guest arrives as it was before, and the reverted definition is kept as a file.
+- A change of autostart between the last look and the undefine is lost, since it is a link and not part of the definition's file.
 - A saved image crosses in the attempt, so `prepare` does not copy it ahead, and a failed attempt sends it again.
 - Nothing checks that the destination's option ROMs have the sizes that a saved image expects.
 - A power cut in these checks ends every process and wipes `/run`, but loses no unsynced write. Only the model covers that.

@@ -104,7 +104,9 @@ only for hosts that were declared off, once files drop either of its hosts. A pr
 | have the agent lift any bar that the log does not name | That is a guess. A wiped or restored log names none. |
 | **keep the outcome with the host that has yet to carry it out** | `ForgottenAttempts` does. The host's next agent gets it with its welcome, and treats it as any attempt that it has adopted. |
 
-An attempt that was doubted when it was forgotten has no outcome. Its bars stay, and their hosts list them with the steps to take.
+An attempt that is in doubt has no outcome to keep, and to lift either bar would be a guess. So it is not forgotten: files that drop one of its hosts are refused until the operator has resolved it.
+
+Seed 93000090 showed that a group left at once when an owner undefined its shut-off member. Tools undefine a domain only to define it again, so such a VM is now awaited like a guest that reboots.
 
 ### Left open
 
