@@ -299,8 +299,8 @@ does to the ledger: holding the command, lending the draft, taking it back and c
 
 | check | before | now |
 | --- | --- | --- |
-| "it was started", in `checks/zoo` | Any number of stand-ins and of launches that ended at the fence were excused. | Exactly one stand-in is. It cannot be dropped: [without it a saved guest can be corrupted](shut-off-guests-on-hosts.md#arriving-as-saved). |
-| the same, in `checks/shut-off-guests` | The same. | Ten stand-ins are, since each attempt has one. A launch that ends at the fence is excused only if a host has booted, and so has tried autostart. Launches during the owner's own `start` are the owner's. |
+| "it was started", in `checks/zoo` | Stand-ins and launches that ended at the fence were excused. | Only stand-ins are. A limit of one was tried, and failed a guest whose first attempt had rightly been aborted. The excuse cannot be dropped: [without a stand-in a saved guest can be corrupted](shut-off-guests-on-hosts.md#arriving-as-saved). |
+| the same, in `checks/shut-off-guests` | The same. | A launch that ends at the fence is excused only if a host has booted, and so has tried autostart. Launches during the owner's own `start` are the owner's. |
 | an edit at the step `landed`, in `checks/shut-off-guests` | That trial was left out. | It runs. The edit must arrive or be refused, and at no other step may it be refused. |
 | `PlacementCheck` | A start was timed by when the destination was heard, even if it was on another host. | The excuse ends once either host must have been heard. |
 | `DurableCheck` | Its excuse had no test. | It is unchanged. A host that is declared off takes its shut-off VMs with it, as it does its running guests, and status says so until that host is heard again. |

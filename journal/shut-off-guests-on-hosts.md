@@ -72,7 +72,7 @@ and the disassembled driver of 11.3 writes it nowhere else.
 | have the daemon reload | The flag stayed off. |
 | save the stand-in under another name, and rename it | libvirt refuses to rename a saved domain. It would still be a launch, only better hidden. |
 | restart the daemon | The agent may not, and a restart kills every live migration that is arriving there. |
-| **the stand-in** | It stays. A check that counts launches by name sees one, and `checks/zoo` excuses exactly one. |
+| **the stand-in** | It stays. A check that counts launches by name sees one for each attempt, which `checks/zoo` excuses. |
 
 ## Getting around the bar
 

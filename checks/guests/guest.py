@@ -112,7 +112,6 @@ class Guest:
         self.saved_as = ""
         self.before = Look("", {}, None)
         self.starts = 0
-        self.most_stand_ins = 1
         self.may_meet_fence = False  # A host that boots tries to autostart it, and QEMU ends at the move's option.
         self.told = self.said = ""  # What the mover said of it before the moves, and after them.
         self.moving = False
@@ -299,7 +298,7 @@ class Guest:
     def times_started(self) -> int:
         """Counts each QEMU under its name, but for the stand-in with which a destination has libvirt call it saved.
 
-        That has no disk and 16 MiB, and so can be no guest here. Only `most_stand_ins` are left out.
+        That has no disk and 16 MiB, and so can be no guest here. Each attempt has one.
         """
         logs = (Path(f"{host.home}/log/libvirt/qemu/{self.name}.log") for host in self.zoo.hosts.values())
         launches = [launch for log in logs if log.exists()
@@ -307,7 +306,7 @@ class Guest:
         empty = sum(b"-m size=16384k" in launch and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch)
                     for launch in launches)
         fenced = sum(bool(re.search(rb"(?m)^\S*qemu\S*: -waves: .*: invalid option$", launch)) for launch in launches)
-        return len(launches) - (min(empty, self.most_stand_ins) + fenced * self.may_meet_fence if self.saved_as else 0)
+        return len(launches) - (empty + fenced * self.may_meet_fence if self.saved_as else 0)
 
     def read(self, path: str) -> bytes:
         copy = self.zoo.scratch(b"")

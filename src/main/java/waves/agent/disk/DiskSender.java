@@ -374,7 +374,9 @@ final class DiskSender implements Outflow {
           sendFlattened(export, drive, requireNonNull(exports), base);
         } else if (position < end && part.isIdle() && round == Checkpoint.ALL) {
           sendOnce(openIdle(part.disk()), base, end);
-        } else if (position < end && part.idleFile() instanceof IdleFile idleFile && round == Checkpoint.ALL) {
+        } else if (position < end
+            && part.idleFile() instanceof IdleFile idleFile
+            && round == Checkpoint.ALL) {
           sendOnce(idleFile.open(), base, end);
         }
         base = end;

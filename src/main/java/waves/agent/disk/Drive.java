@@ -1,6 +1,5 @@
 package waves.agent.disk;
 
-import java.util.stream.Stream;
 import static waves.agent.qemu.DiskLayout.sizeBytesOf;
 import static waves.agent.qemu.DiskLayout.underFilters;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.QemuCommands;
@@ -242,7 +242,9 @@ record Drive(
   }
 
   private static List<JsonNode> chainOf(JsonNode device) {
-    return Stream.iterate(device.at("/inserted/image"), JsonNode::isObject, image -> image.path("backing-image")).toList();
+    return Stream.iterate(
+            device.at("/inserted/image"), JsonNode::isObject, image -> image.path("backing-image"))
+        .toList();
   }
 
   static long inSteps(long bytes) {

@@ -1,6 +1,5 @@
 package waves.agent.disk;
 
-import waves.agent.storage.RealPath;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import waves.agent.disk.Nbd.Extent;
+import waves.agent.storage.RealPath;
 
 /** What the agent has worked out about files, each of which is read again only once it changes. */
 final class FileDigests {
@@ -43,7 +43,10 @@ final class FileDigests {
 
   /** See {@link ImageServer#describe}. */
   JsonNode description(String file, String format) throws IOException {
-    return get(descriptions, List.of(FileStamp.of(RealPath.parse(file)), file, format), () -> ImageServer.describe(file, format));
+    return get(
+        descriptions,
+        List.of(FileStamp.of(RealPath.parse(file)), file, format),
+        () -> ImageServer.describe(file, format));
   }
 
   /** How much of a file is no hole. */

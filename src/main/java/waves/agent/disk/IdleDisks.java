@@ -40,10 +40,17 @@ final class IdleDisks {
           && folders.imageOf(disk).orElse(null) instanceof String image
           && folders.storeOf(image).orElse(null) instanceof String store
           && folders.images(store, image) instanceof ServedImages served) {
-        StoredDrive drive = drives.stream().filter(each -> each.top().equals(disk)).findFirst().orElse(null);
+        StoredDrive drive =
+            drives.stream().filter(each -> each.top().equals(disk)).findFirst().orElse(null);
         GuestDisk.Builder found =
-            GuestDisk.newBuilder().setName(drive == null ? image : drive.name()).setPath(image).setStore(store).setFormat("raw");
-        if (drive != null && drive.plain() && drive.chain().equals(List.of(new StoredDrive.Image(disk, "raw")))) {
+            GuestDisk.newBuilder()
+                .setName(drive == null ? image : drive.name())
+                .setPath(image)
+                .setStore(store)
+                .setFormat("raw");
+        if (drive != null
+            && drive.plain()
+            && drive.chain().equals(List.of(new StoredDrive.Image(disk, "raw")))) {
           measure(found, served);
         } else {
           found.setObstacle(

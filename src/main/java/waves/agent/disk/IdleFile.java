@@ -24,8 +24,7 @@ import waves.site.Json;
  * @param file its top image, as it would be copied byte for byte
  * @param qcow2 null for any other format
  */
-record IdleFile(
-    StoredDrive drive, Belonging file, GuestDisk disk, @Nullable Qcow2Options qcow2) {
+record IdleFile(StoredDrive drive, Belonging file, GuestDisk disk, @Nullable Qcow2Options qcow2) {
   /**
    * @param files all that would go with the guest if nothing were flattened
    * @param keepsChains says to copy a disk that has a backing image byte for byte

@@ -1,6 +1,5 @@
 package waves.agent.disk;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.qemu.OwnSession;
@@ -162,7 +162,8 @@ final class ImageServer implements CopyWriter {
 
   /** What {@code qemu-img info} says of one image, or nothing if it cannot read that. */
   static JsonNode describe(String file, String format) throws IOException {
-    Process info = start("qemu-img", "info", "--output=json", "json:" + options(file, format, null));
+    Process info =
+        start("qemu-img", "info", "--output=json", "json:" + options(file, format, null));
     String said = info.inputReader(UTF_8).readAllAsString();
     return info.onExit().join().exitValue() == 0 && said.startsWith("{")
         ? ((ObjectNode) Json.MAPPER.readTree(said)).put("filename", file)

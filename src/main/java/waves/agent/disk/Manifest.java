@@ -47,7 +47,11 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
    * @param idleFile set if it is flattened from the files of a guest that is shut off
    */
   record Part(
-      GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file, @Nullable IdleFile idleFile, List<Belonging> readOnly) {
+      GuestDisk disk,
+      @Nullable Drive drive,
+      @Nullable Belonging file,
+      @Nullable IdleFile idleFile,
+      List<Belonging> readOnly) {
     Part(GuestDisk disk, @Nullable Drive drive, @Nullable Belonging file) {
       this(disk, drive, file, null, List.of());
     }
@@ -102,7 +106,8 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     Stream<String> stillFiles() {
       return Stream.concat(
           idleFile == null ? Stream.empty() : idleFile.paths().stream(),
-          Stream.concat(Stream.ofNullable(drive == null ? file : null), readOnly.stream()).map(Belonging::path));
+          Stream.concat(Stream.ofNullable(drive == null ? file : null), readOnly.stream())
+              .map(Belonging::path));
     }
   }
 
@@ -143,7 +148,13 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
       parts.add(new Part(copied.disk(), copied, file));
     }
     for (IdleFile each : idleFiles) {
-      parts.add(new Part(each.disk(), null, own.remove(each.file().path()), each.isFlattened() ? each : null, List.of()));
+      parts.add(
+          new Part(
+              each.disk(),
+              null,
+              own.remove(each.file().path()),
+              each.isFlattened() ? each : null,
+              List.of()));
     }
     idle.forEach(disk -> parts.add(new Part(disk, null, null)));
     for (Belonging file : files) {
@@ -300,7 +311,8 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
    * is 0 if there are none. See {@link Checkpoint#files}.
    */
   long fingerprint() {
-    return parts.stream().allMatch(part -> part.file == null && part.idleFile == null) && idleStamps.isEmpty()
+    return parts.stream().allMatch(part -> part.file == null && part.idleFile == null)
+            && idleStamps.isEmpty()
         ? 0
         : hash(parts.stream().map(this::factsOf));
   }
@@ -309,7 +321,8 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     if (part.file != null) {
       return List.of(part.file.path(), part.file.backing(), stampOf(part.file.path()));
     } else if (part.idleFile != null) {
-      return List.of(part.idleFile.drive(), part.idleFile.paths().stream().map(this::stampOf).toList());
+      return List.of(
+          part.idleFile.drive(), part.idleFile.paths().stream().map(this::stampOf).toList());
     }
     return part.isIdle() ? List.of(part.spanBytes(), idleStamps) : part.spanBytes();
   }
@@ -319,7 +332,9 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     return stamps.isEmpty() && idleStamps.isEmpty()
         ? 0
         : hash(
-            Stream.concat(Stream.of(fingerprint()), readOnlyFiles().stream().map(file -> stampOf(file.path()))));
+            Stream.concat(
+                Stream.of(fingerprint()),
+                readOnlyFiles().stream().map(file -> stampOf(file.path()))));
   }
 
   /** A reboot may give a device another number. */

@@ -308,7 +308,9 @@ public final class QemuDiskMoves implements DiskMoves {
   /** Null unless the guest has a chain that could be kept. */
   private @Nullable Manifest withChains(Transfer transfer, List<Drive> drives) throws IOException {
     String vm = transfer.getVm();
-    if (drives.stream().anyMatch(Drive::hasBacking) ? !qemus.hasItsBackingImages(vm) : !qemus.isShutOff(vm)) {
+    if (drives.stream().anyMatch(Drive::hasBacking)
+        ? !qemus.hasItsBackingImages(vm)
+        : !qemus.isShutOff(vm)) {
       return null;
     }
     Manifest kept = manifest(vm, drives, true);
@@ -320,7 +322,8 @@ public final class QemuDiskMoves implements DiskMoves {
       Transfer transfer, Manifest flattened, @Nullable QemuCommands qmp, List<OfferedDisk> offered)
       throws IOException {
     if (flattened.parts().stream().anyMatch(Manifest.Part::hasBacking)
-        && withChains(transfer, qmp == null ? List.of() : Drive.read(qmp, folders)) instanceof Manifest all) {
+        && withChains(transfer, qmp == null ? List.of() : Drive.read(qmp, folders))
+            instanceof Manifest all) {
       List<Manifest.Part> kept = all.of(transfer, qmp).parts();
       var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
       for (int i = 0; i < offered.size(); i++) {

@@ -222,9 +222,16 @@ public final class Libvirt implements Closeable {
     return Long.parseLong("0" + Xml.text(parent, name).strip()) << 10;
   }
 
-  /** How long its QEMU has owed libvirt an answer. This asks QEMU nothing. */
-  Duration unansweredFor(Domain domain) throws IOException {
-    XdrReader info = call(Procedure.CONTROL_INFO, on(domain).integer(0));
+  /**
+   * How long its QEMU has owed libvirt an answer. This asks QEMU nothing. A QEMU that has ended
+   * since the domain was listed owes none.
+   */
+  public Duration unansweredFor(Domain domain) throws IOException {
+    if (!(unless(Refused.OPERATION_INVALID, Procedure.CONTROL_INFO, on(domain).integer(0))
+            .orElse(null)
+        instanceof XdrReader info)) {
+      return Duration.ZERO;
+    }
     boolean occupied = info.integer() == CONTROL_OCCUPIED;
     info.integer();
     return Duration.ofMillis(occupied ? info.hyper() : 0);

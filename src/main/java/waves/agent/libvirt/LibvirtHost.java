@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import waves.agent.disk.StoredDrive;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
@@ -28,6 +27,7 @@ import waves.agent.ceph.CephLogin;
 import waves.agent.disk.Belonging;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
+import waves.agent.disk.StoredDrive;
 import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.Compatibility;

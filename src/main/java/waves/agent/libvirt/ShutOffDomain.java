@@ -136,8 +136,7 @@ record ShutOffDomain(
     for (Disk image : images(leftBehind)) {
       Disk file = DomainDisks.asFarAsKnown(image, host.libvirt());
       if (belongings.stream()
-              .noneMatch(
-                  own -> own.isNamed(image.words()) || Relocation.isFile(file, own.path()))) {
+          .noneMatch(own -> own.isNamed(image.words()) || Relocation.isFile(file, own.path()))) {
         needs.add(SameVolume.of(image, host));
       }
     }
@@ -165,7 +164,10 @@ record ShutOffDomain(
         savedBytes());
   }
 
-  /** All that its definitions name, with the backing files that only the images' headers do, but for the chains of these images. */
+  /**
+   * All that its definitions name, with the backing files that only the images' headers do, but for
+   * the chains of these images.
+   */
   private List<Disk> images(Set<Disk> flattened) throws IOException {
     List<Disk> images = new ArrayList<>();
     for (Element definition : definitions) {

@@ -69,7 +69,8 @@ final class StoredDrives {
     } else if (!Xml.attribute(disk, "address", "type").equals("drive")) {
       return bus + "-disk" + indexOf(Xml.attribute(disk, "target", "dev"));
     }
-    boolean hasTargets = bus.equals("scsi") && !modelOfController(disk, definition).equals("lsilogic");
+    boolean hasTargets =
+        bus.equals("scsi") && !modelOfController(disk, definition).equals("lsilogic");
     return Stream.of("controller", "bus", "target", "unit")
         .filter(part -> hasTargets || !part.equals("target"))
         .map(part -> Xml.attribute(disk, "address", part))

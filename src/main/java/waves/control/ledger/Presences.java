@@ -76,7 +76,8 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
       release(vm, "it stays shut off on " + host);
       return;
     } else if (vm.shutOff() && vm.seen()) {
-      // Tools change a definition by removing it and making it anew, so it is awaited like a reboot.
+      // Tools change a definition by removing it and making it anew, so it is awaited like a
+      // reboot.
       lose(vm, Presence.GONE, true);
       told.ofVm(Kind.GONE, vm.name(), host + " no longer defines it");
       ledger.fleet().groups().review(vm.group(), epochMs);

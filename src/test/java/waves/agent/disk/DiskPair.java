@@ -157,7 +157,10 @@ final class DiskPair implements Closeable {
 
           @Override
           public List<StoredDrive> storedDrives(String vm) {
-            return whileShutOff.stream().map(disk -> new StoredDrive(disk.name(), List.of(new StoredDrive.Image(disk, "raw")), true)).toList();
+            return whileShutOff.stream()
+                .map(disk ->
+                    new StoredDrive(disk.name(), List.of(new StoredDrive.Image(disk, "raw")), true))
+                .toList();
           }
 
           @Override

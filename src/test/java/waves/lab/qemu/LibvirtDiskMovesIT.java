@@ -1,14 +1,10 @@
 package waves.lab.qemu;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.tuple;
-import waves.control.proto.TransferReport.Stage;
-import waves.control.proto.Listing;
-import waves.control.proto.GuestDisk;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
 import static waves.lab.qemu.ScriptedLeader.until;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,12 +17,16 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.GuestDisk;
+import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
+import waves.control.proto.TransferReport.Stage;
 
 @EnabledIf(value = "waves.lab.qemu.LibvirtDriverIT#installed", disabledReason = "needs libvirt")
 class LibvirtDiskMovesIT extends DiskMovesContract {
@@ -175,7 +175,8 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
     kill("a");
     assertThat(until(this::listedDisks, _ -> isListedAsShutOff()))
         .map(GuestDisk::getName, GuestDisk::getSizeBytes)
-        .isEqualTo(running.stream().map(disk -> tuple(disk.getName(), disk.getSizeBytes())).toList());
+        .isEqualTo(
+            running.stream().map(disk -> tuple(disk.getName(), disk.getSizeBytes())).toList());
     assertSeededAgainCheaply();
     run(virsh(), "start", vm);
     assertSeededAgainCheaply();
@@ -184,7 +185,12 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   private void assertSeededAgainCheaply() {
-    double before = until(() -> leader.transfer("a", transfer.getId()), report -> report.getStage() != Stage.SEEDED).getProgress().getSentBytes();
+    double before =
+        until(
+                () -> leader.transfer("a", transfer.getId()),
+                report -> report.getStage() != Stage.SEEDED)
+            .getProgress()
+            .getSentBytes();
     assertThat(seed().getProgress().getSentBytes() - before).isLessThan(2 * MIB);
   }
 
@@ -207,7 +213,8 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   private boolean isListedAsShutOff() {
-    return leader.listing("a").getShutOffGuestsList().stream().anyMatch(guest -> guest.getVm().equals(vm));
+    return leader.listing("a").getShutOffGuestsList().stream()
+        .anyMatch(guest -> guest.getVm().equals(vm));
   }
 
   private List<GuestDisk> listedDisks() {

@@ -45,6 +45,8 @@ import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ShutOffGuests;
+import waves.agent.libvirt.Domain;
+import waves.agent.libvirt.Libvirt;
 import waves.control.proto.SetAside;
 
 /** Moves shut-off and saved domains between two real daemons, while their owner uses virsh. */
@@ -160,6 +162,18 @@ final class LibvirtShutOffIT {
     abort();
     assertThat(virsh("a", "domstate", vm)).contains("running");
     assertThat(virsh("a", "dumpxml", "--inactive", vm)).doesNotContain("waves");
+  }
+
+  /** An arrival looks at every other domain, of which one may be a stand-in that is just saved. */
+  @Test
+  void aDomainThatStopsAfterItWasListedDoesNotFailALookAtIt() throws IOException {
+    define("");
+    virsh("a", "start", vm);
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      Domain listed = libvirt.find(vm).orElseThrow();
+      libvirt.destroy(listed);
+      assertThat(libvirt.unansweredFor(listed)).isZero();
+    }
   }
 
   @Test
