@@ -417,11 +417,12 @@
       </build>
     </profile>
     <profile>
-      <!-- With -Dlanes=N, test classes run in N JVMs side by side. -->
+      <!-- With -Dlanes=N, test classes run in N JVMs side by side. -DunitLanes gives the unit tests another number. -->
       <id>lanes</id>
       <activation><property><name>lanes</name></property></activation>
       <properties>
         <forkCount>${lanes}</forkCount>
+        <unitLanes>${lanes}</unitLanes>
         <jvm>${project.basedir}/tools/lane/bin/java</jvm>
       </properties>
       <build>
@@ -429,9 +430,12 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
+              <forkCount>${unitLanes}</forkCount>
+              <!-- The simulations take longest, and would otherwise begin last. -->
+              <runOrder>reversealphabetical</runOrder>
               <environmentVariables>
                 <LANE>0${surefire.forkNumber}</LANE>
-                <LANES>${lanes}</LANES>
+                <LANES>${unitLanes}</LANES>
               </environmentVariables>
             </configuration>
           </plugin>
