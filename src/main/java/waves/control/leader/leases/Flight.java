@@ -141,7 +141,7 @@ public final class Flight implements Move {
 
   /** Whether its guest is paused, asleep or shut off, and so loses no time by its stop. */
   public boolean isIdle() {
-    return attempt.getShutOff() || reports.idle();
+    return attempt.getShutOff() || attempt.getIdle() || reports.idle();
   }
 
   public boolean undecided() {
@@ -287,6 +287,7 @@ public final class Flight implements Move {
         .setThrottleS(
             Math.max(0, reports.source().getThrottleS() - reports.source().getUnsureThrottleS()))
         .setThrottleSoFar(true)
+        .setIdle(isIdle())
         .setStopped(
             !isIdle()
                 && (reports.stopped()
