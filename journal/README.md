@@ -16,6 +16,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 | How are fewer bytes sent? | [planning references](references-planning.md), [references on the hosts](references-on-hosts.md) |
 | How do disks move? | [on the hosts](disks-on-hosts.md), [seeding](seeding.md), [the same volume](same-volume.md), [kinds of storage](kinds-of-storage.md), [belongings](belongings.md) |
 | How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [bookings](bookings.md), [Nova](nova-driver.md), [its late orders](nova-late-orders.md) |
+| How do several operators share a site? | [two operators](two-operators.md) |
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md), [importing](importing.md) |
 | Where does the time go? | [the table](where-the-time-goes.md), [the whole hall](whole-hall.md) |
 | How far does it scale? | [a region](region.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |

@@ -1,5 +1,6 @@
 package waves.site;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -106,8 +107,12 @@ public final class Problems {
   /** A user's text, cut short and made safe to print on a terminal. */
   public static String quote(String text) {
     boolean cut = text.length() > MOST_QUOTED_CHARS;
-    String shown = cut ? text.substring(0, MOST_QUOTED_CHARS) + "..." : text;
-    return "\"" + shown.replaceAll("\\p{Cc}", "?") + "\"";
+    return quoteWhole(cut ? text.substring(0, MOST_QUOTED_CHARS) + "..." : text);
+  }
+
+  /** The same at its full length, where texts with the same beginning must be told apart. */
+  static String quoteWhole(String text) {
+    return "\"" + CharMatcher.javaIsoControl().replaceFrom(text, '?') + "\"";
   }
 
   /** The known name that is nearest, if it is within about one slip or swap in six letters. */

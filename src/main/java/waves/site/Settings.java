@@ -29,6 +29,7 @@ import waves.site.Problems.Place;
  * What {@code site.yaml} holds.
  *
  * @param namesCompression if not, that is left to the rows of {@code vms.csv}
+ * @param exportedEpochMs when the site was exported from a cluster, or 0
  */
 record Settings(
     List<Link> links,
@@ -36,7 +37,8 @@ record Settings(
     List<Store> stores,
     Limits limits,
     Evacuation evacuation,
-    boolean namesCompression) {
+    boolean namesCompression,
+    long exportedEpochMs) {
   private static final long MOST_BYTES = 1 << 20;
   private static final List<String> KEYS =
       List.of(
@@ -54,7 +56,23 @@ record Settings(
           "compression",
           "migration_cores",
           "max_failed_checks",
-          "evacuate");
+          "evacuate",
+          "exported_at");
+
+  static Settings of(Site site) {
+    return of(site, 0);
+  }
+
+  static Settings of(Site site, long exportedEpochMs) {
+    return new Settings(
+        site.links(),
+        site.paths(),
+        site.stores(),
+        site.limits(),
+        site.evacuation(),
+        true,
+        exportedEpochMs);
+  }
 
   /** Empty if the file as a whole could not be read. */
   static Optional<Settings> read(Path file, Problems problems, Places places) throws IOException {
@@ -70,14 +88,31 @@ record Settings(
                   stores(top, places),
                   limits(top),
                   evacuation(top),
-                  top.has("compression"));
+                  top.has("compression"),
+ top.has("exported_at") ? top.parsed("exported_at", Times::epochMs, 0L) : 0);
           numbers.finish();
           return settings;
         });
   }
 
   void write(Path file) throws IOException {
+    var style = new DumperOptions();
+    style.setDefaultFlowStyle(DumperOptions.FlowStyle.AUTO);
+    Files.writeString(file, new Yaml(style).dump(entries()));
+  }
 
+  /** The settings of the site as a whole, and those of each link, path and store. */
+  Map<String, Map<String, Object>> bySubject() {
+    Map<String, Object> top = entries();
+    top.keySet().removeAll(List.of("links", "paths", "stores"));
+    Map<String, Map<String, Object>> all = new LinkedHashMap<>(Map.of("site.yaml", top));
+    links.forEach(link -> all.put("link " + Problems.quoteWhole(link.name()), entry(link)));
+    paths.forEach(path -> all.put("path " + Problems.quoteWhole(path.name()), entry(path)));
+    stores.forEach(store -> all.put("store " + Problems.quoteWhole(store.name()), entry(store)));
+    return all;
+  }
+
+  private Map<String, Object> entries() {
     Map<String, Object> top =
         ordered(
             "links",
@@ -109,18 +144,15 @@ record Settings(
       top.put("evacuate", entry(evacuation));
     }
     if (!paths.isEmpty()) {
-      top.put(
-          "paths",
-          paths.stream()
-              .map(path -> ordered("name", path.name(), "links", new ArrayList<>(path.links())))
-              .toList());
+      top.put("paths", paths.stream().map(Settings::entry).toList());
     }
     if (!stores.isEmpty()) {
       top.put("stores", stores.stream().map(Settings::entry).toList());
     }
-    var style = new DumperOptions();
-    style.setDefaultFlowStyle(DumperOptions.FlowStyle.AUTO);
-    Files.writeString(file, new Yaml(style).dump(top));
+    if (exportedEpochMs != 0) {
+      top.put("exported_at", Instant.ofEpochMilli(exportedEpochMs).toString());
+    }
+    return top;
   }
 
   private static Optional<Node> compose(Path file, Problems problems) throws IOException {
@@ -254,6 +286,10 @@ record Settings(
       entry.put("by", Instant.ofEpochMilli(evacuation.deadlineEpochMs(0)).toString());
     }
     return entry;
+  }
+
+  private static Map<String, Object> entry(GivenPath path) {
+    return ordered("name", path.name(), "links", new ArrayList<>(path.links()));
   }
 
   private static Map<String, Object> entry(Link link) {

@@ -70,9 +70,7 @@ public final class SiteCheck {
     places.hosts.addAll(hosts);
     places.vms.addAll(vms);
     var check = new SiteCheck(problems, places);
-    check.settings(
-        new Settings(
-            site.links(), site.paths(), site.stores(), site.limits(), site.evacuation(), true));
+    check.settings(Settings.of(site));
     check.hosts(site.hosts());
     check.vms(site.vms(), true);
     check.stores(site.stores(), site.evacuation(), site.vms());

@@ -143,6 +143,13 @@ public final class SiteReader {
     return read.namesCompression() ? site : compressingOnly(askCompression, site);
   }
 
+  /** When the sound site in this folder was exported from a cluster, or 0 if it was not. */
+  public static long exportedEpochMs(Path folder) throws IOException {
+    return Settings.read(folder.resolve("site.yaml"), new Problems(), new Places())
+        .map(Settings::exportedEpochMs)
+        .orElse(0L);
+  }
+
   /**
    * Compression can halve a night, but is off unless the files ask for it, since sizes can give
    * away a guest's secrets. It is for guests that take no input from whoever sees those sizes. See

@@ -17,9 +17,13 @@ public final class SiteWriter {
   private SiteWriter() {}
 
   public static void write(Site site, Path folder) throws IOException {
+    write(site, 0, folder);
+  }
+
+  /** Notes in {@code site.yaml} that these were a cluster's rules at that time, unless it is 0. */
+  public static void write(Site site, long exportedEpochMs, Path folder) throws IOException {
     Files.createDirectories(folder);
-    new Settings(site.links(), site.paths(), site.stores(), site.limits(), site.evacuation(), true)
-        .write(folder.resolve("site.yaml"));
+    Settings.of(site, exportedEpochMs).write(folder.resolve("site.yaml"));
     SiteReader.HOSTS.write(
         folder.resolve("hosts.csv"), site.hosts(), host -> cells(host, site.limits()));
     SiteReader.VMS.write(folder.resolve("vms.csv"), site.vms(), vm -> cells(vm, site.limits()));
@@ -31,7 +35,7 @@ public final class SiteWriter {
         file, traffic, flow -> List.of(flow.from(), flow.to(), flow.bytesPerS() / MBPS));
   }
 
-  private static List<?> cells(Host host, Limits defaults) {
+  static List<?> cells(Host host, Limits defaults) {
     return List.of(
         host.name(),
         host.hall(),
@@ -47,7 +51,7 @@ public final class SiteWriter {
         host.dedicated().toString());
   }
 
-  private static List<?> cells(Vm vm, Limits defaults) {
+  static List<?> cells(Vm vm, Limits defaults) {
     return List.of(
         vm.name(),
         vm.host(),

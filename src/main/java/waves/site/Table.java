@@ -140,7 +140,7 @@ public record Table(List<String> required, List<String> optional) {
         .replace(' ', '_');
   }
 
-  private List<String> names() {
+  List<String> names() {
     return Stream.concat(required.stream(), optional.stream()).toList();
   }
 

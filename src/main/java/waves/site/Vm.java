@@ -235,7 +235,7 @@ public record Vm(
     return next == power ? this : withPower(next, vcpus);
   }
 
-  private Vm withPower(Power next, double cores) {
+  public Vm withPower(Power next, double cores) {
     return new Vm(
         name,
         host,

@@ -69,5 +69,14 @@ public abstract class SteeringCommand extends ClientCommand {
     } else if (!ack.message().isEmpty()) {
       out.println("Note: " + ack.message() + ".");
     }
+    printChanges(ack, out);
+  }
+
+  /** Lists what a command's files changed, if anything. */
+  public static void printChanges(Ack ack, PrintWriter out) {
+    if (!ack.changes().isEmpty()) {
+      out.println("Changes to the cluster's files:");
+      ack.changes().forEach(change -> out.println("  " + change));
+    }
   }
 }

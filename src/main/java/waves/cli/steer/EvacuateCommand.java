@@ -1,5 +1,6 @@
 package waves.cli.steer;
 
+import waves.cli.common.Overwrite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +59,7 @@ final class EvacuateCommand extends SteeringCommand {
   boolean leaveShutOff;
 
   @Mixin Like like;
+  @Mixin Overwrite overwrite;
   @Mixin AcceptUnknown acceptUnknown;
 
   @Option(names = "--watch", description = "Then show the progress, as `status --watch` does.")
@@ -143,7 +145,7 @@ final class EvacuateCommand extends SteeringCommand {
   }
 
   @Override
-  public void ask(Builder command, ApiClient client) {
-    command.setEvacuate(request);
+  public void ask(Builder command, ApiClient client) throws IOException {
+    command.setEvacuate(request).setOrigin(overwrite.origin(siteDir));
   }
 }

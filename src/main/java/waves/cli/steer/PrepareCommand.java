@@ -1,5 +1,7 @@
 package waves.cli.steer;
 
+import waves.cli.common.Overwrite;
+import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -43,6 +45,8 @@ final class PrepareCommand extends SteeringCommand {
       names = "--reindex",
       description = "Make the indexes of the disks that stay again. The seeds are kept.")
   boolean reindex;
+
+  @Mixin Overwrite overwrite;
 
   @Override
   public void ask(Builder command, ApiClient client) {
@@ -91,6 +95,7 @@ final class PrepareCommand extends SteeringCommand {
     if (!survey.accepted()) {
       return survey;
     }
+    printChanges(survey, spec.commandLine().getErr());
     Ack ack = send(client);
     if (!ack.accepted()) {
       throw new IOException(
@@ -107,6 +112,6 @@ final class PrepareCommand extends SteeringCommand {
     String id = givenId == null ? UUID.randomUUID().toString() : givenId + "-survey";
     return cluster.send(
         client,
-        waves.control.proto.Command.newBuilder().setId(id).setSurvey(Inventories.encode(site)));
+        waves.control.proto.Command.newBuilder().setId(id).setSurvey(Inventories.encode(site)).setOrigin(overwrite.origin(folder)));
   }
 }

@@ -1,5 +1,7 @@
 package waves.cli.survey;
 
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
@@ -38,27 +40,40 @@ final class FoundSite {
   /** The share of a host's memory that is left to its own kernel and programs. */
   private static final double RESERVE = 1.0 / 16;
 
+  private static final Site NO_RULES =
+      new Site(List.of(), Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS), Evacuation.NONE, List.of(), List.of(), List.of());
+
   private FoundSite() {}
 
-  /** Each link is written HALL,HALL,GBPS. */
-  static Site of(FoundHosts found, List<String> links, Consumer<String> notes) {
-    if (found.hosts().isEmpty()) {
+  /**
+   * Makes the site.
+   *
+   * @param inForce the cluster's rules, which outrank what is found, or null if it has none yet
+   * @param links each written HALL,HALL,GBPS. With none, those in force are kept
+   */
+  static Site of(
+      FoundHosts found, @Nullable Site inForce, List<String> links, Consumer<String> notes) {
+    if (found.hosts().isEmpty() && inForce == null) {
       throw new BadInput("No agent has reported its host yet. See `waves join`.");
     }
-    note(found, host -> host.hall().isEmpty(), "No --hall was given to", notes);
-    note(found, host -> host.rack().isEmpty(), "No --rack was given to", notes);
+    Site known = inForce == null ? NO_RULES : inForce;
+    Set<String> listed = known.hosts().stream().map(Host::name).collect(Collectors.toSet());
+    List<FoundHost> added =
+        found.hosts().stream().filter(host -> !listed.contains(host.host())).toList();
+    note(added, host -> host.hall().isEmpty(), "No --hall was given to", notes);
+    note(added, host -> host.rack().isEmpty(), "No --rack was given to", notes);
     note(
-        found,
+        added,
         host -> host.portBytesPerS() == 0,
         "A port of %.0f Gbps is assumed for".formatted(ASSUMED_PORT_GBPS),
         notes);
+    Map<String, Vm> vms = new LinkedHashMap<>();
+    known.vms().forEach(vm -> vms.put(vm.name(), vm));
     note(
-        found,
-        host -> host.guests().stream().anyMatch(guest -> guest.vcpus() == 0),
+        found.hosts(),
+        host -> host.guests().stream().anyMatch(guest -> guest.vcpus() == 0 && !vms.containsKey(guest.vm())),
         "One vCPU is assumed, unless a cloud knows better, for each paused guest of",
         notes);
-    Limits limits = Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS);
-    List<Vm> vms = new ArrayList<>();
     boolean hugePages =
         found.hosts().stream().anyMatch(host -> Dedicated.parse(host.dedicated()).hasHugePages());
     Map<String, String> hostByVm = new HashMap<>();
@@ -69,18 +84,37 @@ final class FoundSite {
               "Both %s and %s have a guest %s. If it is moving, try again; otherwise rename one."
                   .formatted(other, host.host(), guest.vm()));
         }
-        vms.add(vm(guest, host, limits, hugePages));
+        Vm fresh = vm(guest, host, known.limits(), hugePages);
+        vms.merge(guest.vm(), fresh, (row, _) -> refreshed(row, fresh, guest.vcpus() > 0));
       }
     }
     Set<String> used = new TreeSet<>();
-    vms.forEach(vm -> used.addAll(vm.rules().dedicated().amounts().keySet()));
-    List<Host> hosts =
-        found.hosts().stream()
-            .map(host ->
-                host(host).withDedicated(Dedicated.parse(host.dedicated()).offered(used, RESERVE)))
-            .toList();
+    vms.values().forEach(vm -> used.addAll(vm.rules().dedicated().amounts().keySet()));
+    List<Host> hosts = new ArrayList<>(known.hosts());
+    for (FoundHost host : added) {
+      hosts.add(host(host).withDedicated(Dedicated.parse(host.dedicated()).offered(used, RESERVE)));
+    }
     return SiteCheck.require(
-        new Site(links(links, hosts), limits, Evacuation.NONE, hosts, vms, List.of()));
+        known
+            .withLinks(links.isEmpty() ? known.links() : links(links, hosts))
+            .withHosts(hosts)
+            .withVms(List.copyOf(vms.values()))
+            .withTraffic(
+                known.traffic().stream()
+                    .filter(flow -> vms.containsKey(flow.from()) && vms.containsKey(flow.to()))
+                    .toList()));
+  }
+
+  /** The operator's row, with the place, size and state that the VM has now. */
+  private static Vm refreshed(Vm row, Vm found, boolean hasVcpus) {
+    return row.on(found.host())
+        .withMemory(found.memoryBytes())
+        .withPower(found.power(), hasVcpus ? found.vcpus() : row.vcpus())
+        .withUuid(found.uuid().isEmpty() ? row.uuid() : found.uuid())
+        .withGuesses(
+            row.dirtyBytesPerS(),
+            row.hotBytes() instanceof Long hot ? Long.valueOf(Math.min(hot, found.memoryBytes())) : null)
+        .withDisks(found.disks().bytes() > 0 ? row.disks().withBytes(found.disks().bytes()) : row.disks());
   }
 
   private static Host host(FoundHost host) {
@@ -134,8 +168,8 @@ final class FoundSite {
   }
 
   private static void note(
-      FoundHosts found, Predicate<FoundHost> which, String what, Consumer<String> notes) {
-    List<String> names = found.hosts().stream().filter(which).map(FoundHost::host).toList();
+      List<FoundHost> hosts, Predicate<FoundHost> which, String what, Consumer<String> notes) {
+    List<String> names = hosts.stream().filter(which).map(FoundHost::host).toList();
     if (!names.isEmpty()) {
       notes.accept(what + " " + StatusText.names(names) + ".");
     }

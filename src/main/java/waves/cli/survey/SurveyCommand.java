@@ -1,5 +1,8 @@
 package waves.cli.survey;
 
+import waves.cli.common.Overwrite;
+import waves.control.proto.FilesOrigin;
+import waves.site.Host;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -79,13 +82,13 @@ final class SurveyCommand extends SteeringCommand {
   @Option(
       names = "--write-site",
       paramLabel = "DIR",
-      description = "Only write a new site, from what the agents report.")
+      description = "Only write a new site: what the agents report, under the rules in force.")
   @Nullable Path newSite;
 
   @Option(
       names = "--link",
       paramLabel = "HALL,HALL,GBPS",
-      description = "A link of that site. They are named link-1, link-2 and so on.")
+      description = "A link of that site, in place of those in force. They are named link-1, link-2 and so on.")
   List<String> links = List.of();
 
   @Option(
@@ -107,10 +110,15 @@ final class SurveyCommand extends SteeringCommand {
           "Wait for precise flow rates, and write them as a traffic.csv to this new file.")
   @Nullable Path trafficFile;
 
+  @Option(names = "--dry-run", description = "Only show what the files would change.")
+  boolean dryRun;
+
   @Mixin AcceptUnknown acceptUnknown;
+  @Mixin Overwrite overwrite;
 
   /** What a survey found. {@code lab} is where the measurements were written. */
   record Survey(
+      List<String> changes,
       List<String> problems,
       List<String> warnings,
       List<VmStatus> coldMoves,
@@ -125,12 +133,13 @@ final class SurveyCommand extends SteeringCommand {
   record Written(String site, int vms, int hosts, List<String> unheard) {}
 
   private Inventory inventory = Inventory.getDefaultInstance();
+  private FilesOrigin origin = FilesOrigin.getDefaultInstance();
 
   @Override
   public int run(ApiClient client) throws IOException, InterruptedException {
     if (givenSite != null && newSite == null && links.isEmpty()) {
       return survey(client, givenSite);
-    } else if (newSite != null && givenSite == null && !writeLab && trafficFile == null) {
+    } else if (newSite != null && givenSite == null && !writeLab && trafficFile == null && !dryRun) {
       return writeSite(client, newSite);
     }
     throw new BadInput(
@@ -139,24 +148,29 @@ final class SurveyCommand extends SteeringCommand {
 
   private int writeSite(ApiClient client, Path folder) throws IOException {
     NewFolder.require(folder);
+    LedgerCopy ledger = client.ledger();
+    Site inForce = ledger.inForce();
     FoundHosts found = client.found();
     Site site =
         CloudSurvey.complete(
-            FoundSite.of(found, links, spec.commandLine().getErr()::println),
-            client.ledger().cloud());
-    SiteWriter.write(site, folder);
-    var written =
-        new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
+            FoundSite.of(found, inForce, links, spec.commandLine().getErr()::println),
+            ledger.cloud());
+    SiteWriter.write(site, inForce == null ? 0 : ledger.epochMs(), folder);
+    Set<String> listed = site.hosts().stream().map(Host::name).collect(Collectors.toSet());
+    List<String> leftOut = found.unheard().stream().filter(host -> !listed.contains(host)).toList();
+    var written = new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
     print(
         written,
         out -> {
           out.printf(
-              "%s: %,d VMs on %,d hosts, with no declared groups and the usual limits. Check it,"
-                  + " then run: waves survey %1$s%n",
-              folder, written.vms(), written.hosts());
-          if (!found.unheard().isEmpty()) {
-            out.println(
-                "PROBLEM  Left out, as they do not report: " + StatusText.names(found.unheard()));
+              "%s: %,d VMs on %,d hosts, with %s. Check it, then run: waves survey %1$s%n",
+              folder, written.vms(), written.hosts(), inForce == null ? "no declared groups and the usual limits" : "the rules in force");
+          if (!leftOut.isEmpty()) {
+            out.println("PROBLEM  Left out, as they do not report: " + StatusText.names(leftOut));
+          }
+          List<String> kept = found.unheard().stream().filter(listed::contains).toList();
+          if (!kept.isEmpty()) {
+            out.println("PROBLEM  Written as they were last known, as they do not report: " + StatusText.names(kept));
           }
         });
     return found.unheard().isEmpty() ? Exit.OK : Exit.FAILED;
@@ -175,6 +189,10 @@ final class SurveyCommand extends SteeringCommand {
       requireNew(trafficFile);
     }
     inventory = Inventories.encode(files);
+    origin = overwrite.origin(siteDir);
+    if (dryRun) {
+      return showChanges(client);
+    }
     Ack ack = send(client);
     if (!ack.accepted()) {
       print(ack, out -> describe(ack, out));
@@ -183,6 +201,7 @@ final class SurveyCommand extends SteeringCommand {
     if (!ack.message().isEmpty()) {
       spec.commandLine().getErr().println("Note: " + ack.message() + ".");
     }
+    printChanges(ack, spec.commandLine().getErr());
     long began = System.nanoTime();
     Measurements measured = measure(client, longestS);
     List<HostStatus> hosts = afterRollCall(client);
@@ -250,6 +269,7 @@ final class SurveyCommand extends SteeringCommand {
     List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
     var survey =
         new Survey(
+ ack.changes(),
             problems,
             known.get().status().verdict().caveats().stream()
                 .filter(caveat -> caveat.kind() == Verdict.Kind.SCHEDULERS)
@@ -265,6 +285,28 @@ final class SurveyCommand extends SteeringCommand {
     print(survey, out -> describe(survey, site, out));
     int answer = acceptUnknown.exitStatus(plan);
     return answer == Exit.OK && !problems.isEmpty() ? Exit.FAILED : answer;
+  }
+
+  private int showChanges(ApiClient client) throws IOException {
+    Builder command = waves.control.proto.Command.newBuilder();
+    ask(command, client);
+    command.setUser(cluster.credentials(cluster.cluster()).identity().name());
+    LedgerCopy ledger = client.ledger();
+    Ack ack = ledger.tryOut(command.build());
+    print(
+        ack,
+        out -> {
+          if (!ack.accepted()) {
+            out.println("The cluster would refuse: " + ack.message() + ".");
+            return;
+          }
+          printChanges(ack, out);
+          out.println(
+              ack.changes().isEmpty()
+                  ? "These files would change nothing that the cluster has been given."
+                  : "Nothing was changed. To make these changes, leave out --dry-run.");
+        });
+    return exitStatus(ack);
   }
 
   /** The plan of a very large site takes minutes. */
@@ -290,7 +332,7 @@ final class SurveyCommand extends SteeringCommand {
 
   @Override
   public void ask(Builder command, ApiClient client) {
-    command.setSurvey(inventory);
+    command.setSurvey(inventory).setOrigin(origin);
   }
 
   /** Waits until all is measured, or no more is coming. */

@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.site.Problems;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Sets;
@@ -111,7 +112,15 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       SiteIndex before = ledger.fleet().files();
       boolean wasShut = intake != null && Inbound.of(ledger).filler().isEmpty();
       Set<String> openRacks = intake == null ? Set.of() : racksOfFilledStores();
+      Intake.Difference files = intake == null ? null : intake.from(before);
+      if (files != null) {
+        ledger.ruleEdits().requireAware(command, files);
+      }
       reply = carryOut(entry, intake).setResult(Reply.Result.ACCEPTED);
+      if (files != null) {
+        ledger.ruleEdits().note(command, files, epochMs);
+        reply.addAllChanges(files.changes().get().lines());
+      }
       if (!before.equals(ledger.fleet().files())) {
         boolean fromFiles = intake != null && !command.getEvacuate().getBack();
         addNote(reply, new OffHosts(ledger, moves, hosts).follow(before, fromFiles));
@@ -278,7 +287,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case RESOLVE_VM -> resolve(command.getResolveVm(), entry.getResolves(), command.getUser());
       case RESOLVE_GONE ->
           hosts.presences().confirmGone(requests().lookUp(command.getResolveGone()));
-      case REVOKE -> revoke(command.getRevoke());
+      case REVOKE -> revoke(command.getRevoke(), command.getUser());
       case DRAIN -> {
         return withPause(drains.ask(command.getDrain()));
       }
@@ -405,9 +414,13 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     }
   }
 
-  private void revoke(String identity) throws Refusal {
+  private void revoke(String identity, String user) throws Refusal {
     if (!REVOCABLE.matcher(identity).matches()) {
       throw new Refusal("name agent:HOST, scheduler:ID, operator:NAME or viewer:NAME");
+    } else if (identity.equals("operator:" + user) && !knowsOtherOperatorThan(user)) {
+      throw new Refusal(
+          "%s is the only operator that the cluster knows, so nobody might be left to steer it; make another with `waves certs operator:NAME`, and give this command with `--as operator:NAME`"
+              .formatted(Problems.quote(user)));
     } else if (ledger.settings().getRevokedEpochMsCount() >= MOST_REVOKED
         || revokedBytes() >= MOST_REVOKED_BYTES) {
       throw new Refusal("too many are revoked already; give the cluster new credentials");
@@ -415,6 +428,15 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     long atMs = Math.max(epochMs, ledger.settings().getRevokedEpochMsOrDefault(identity, 0));
     ledger.changeSettings(s -> s.putRevokedEpochMs(identity, atMs));
     ledger.hostKeys().revoked(identity);
+  }
+
+  /** No list has all who hold certificates, so only a command shows that an operator exists. */
+  private boolean knowsOtherOperatorThan(String user) {
+    return ledger.history().actions().stream()
+        .filter(action -> !action.getUser().equals(user))
+        .anyMatch(action ->
+            action.getReply().getEpochMs()
+                > ledger.settings().getRevokedEpochMsOrDefault("operator:" + action.getUser(), 0));
   }
 
   private int revokedBytes() {

@@ -104,7 +104,7 @@ public final class Fleet {
   }
 
   /** The VM's declared row, without what the cloud lays over it. */
-  Vm ownRow(VmState vm) {
+  public Vm ownRow(VmState vm) {
     return ownRow(vm.declared());
   }
 

@@ -67,6 +67,7 @@ public final class Ledger {
   private final History history = new History(tables);
   private final EventHistory events = new EventHistory(tables);
   private final WithdrawnRows withdrawn = new WithdrawnRows(tables);
+  private final RuleEdits ruleEdits = new RuleEdits(tables);
   private final RowTable<String, AgentState> agents =
       tables.logged(
           TableName.AGENTS,
@@ -369,6 +370,10 @@ public final class Ledger {
   void setExcessBytes(String host, long bytes) {
     excessBytes.put(host, bytes > 0 ? bytes : null);
     revise();
+  }
+
+  RuleEdits ruleEdits() {
+    return ruleEdits;
   }
 
   WithdrawnRows withdrawn() {

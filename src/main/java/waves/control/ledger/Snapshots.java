@@ -34,6 +34,7 @@ public final class Snapshots {
         DeclaredTable.newBuilder()
             .addAllWithdrawn(ledger.withdrawn().all())
             .setLastVmId(fleet.lastId());
+    ledger.ruleEdits().save(declared);
     CloudChanges cloud = fleet.cloud().all();
     if (!cloud.equals(CloudChanges.getDefaultInstance())) {
       declared.setCloud(cloud);
@@ -123,6 +124,7 @@ public final class Snapshots {
       restoreVms(in, ledger.fleet());
     }
     in.getDeclared().getWithdrawnList().forEach(ledger.withdrawn()::add);
+    ledger.ruleEdits().restore(in.getDeclared());
     in.getObserved().getAgentsList().forEach(ledger::putAgent);
     in.getObserved().getExcessBytesMap().forEach(ledger::setExcessBytes);
     ledger.changeSettings(settings -> settings.mergeFrom(in.getRequested().getSettings()));

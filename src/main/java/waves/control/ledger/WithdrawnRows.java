@@ -31,11 +31,7 @@ final class WithdrawnRows {
 
   /** The oldest gives way once there are too many. */
   void add(VmSpec row) {
-    rows.remove(row.getName());
-    rows.put(row.getName(), row);
-    if (rows.size() > LeftOut.SPARE_VMS) {
-      rows.remove(rows.keys().iterator().next());
-    }
+    rows.putLast(row.getName(), row, LeftOut.SPARE_VMS);
   }
 
   void replaceAll(UnaryOperator<Vm> change) {

@@ -1,5 +1,6 @@
 package waves.scheduler.api;
 
+import java.util.Objects;
 import java.util.List;
 import waves.control.proto.Reply;
 
@@ -11,6 +12,7 @@ import waves.control.proto.Reply;
  * @param notKnown it is such a refusal, but only because it is not known whether the hall fits
  * @param vms how many it applied to, group mates included
  * @param continuing VMs that a cancel left going, because their group is split
+ * @param changes what the command's files changed, in a few lines
  */
 public record Ack(
     String id,
@@ -20,9 +22,15 @@ public record Ack(
     String message,
     int vms,
     long epochMs,
-    List<String> continuing) {
+    List<String> continuing,
+    List<String> changes) {
   /** Begins the logged reason of a refusal that is {@link #notKnown}, and so identifies it. */
   public static final String NOT_KNOWN = "it is not known whether the hall fits";
+
+  /** An earlier scheduler names no changes. */
+  public Ack {
+    changes = Objects.requireNonNullElse(changes, List.of());
+  }
 
   public static Ack of(String id, Reply reply) {
     return new Ack(
@@ -33,6 +41,7 @@ public record Ack(
         reply.getMessage(),
         reply.getVms(),
         reply.getEpochMs(),
-        List.copyOf(reply.getContinuingList()));
+        List.copyOf(reply.getContinuingList()),
+ List.copyOf(reply.getChangesList()));
   }
 }

@@ -1,5 +1,9 @@
 package waves.scheduler.api;
 
+import org.jspecify.annotations.Nullable;
+import waves.control.proto.Command;
+import waves.control.proto.Entry;
+import waves.control.proto.Reply;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -126,6 +130,40 @@ public record LedgerCopy(
             .filter(other -> other.streamFormat != source.streamFormat)
             .map(Abilities::host)
             .collect(ImmutableSet.toImmutableSet()));
+  }
+
+  /** The answer that the cluster would give to this command, which is not sent. */
+  public Ack tryOut(Command command) {
+    return Ack.of(command.getId(), apply(open(), command));
+  }
+
+  /** Applies a command to a ledger that {@link #open} gave. */
+  Reply apply(Ledger opened, Command command) {
+    var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs);
+    return Objects.requireNonNull(opened.apply(entry.setCommand(command).build()).reply());
+  }
+
+  /**
+   * The rules in force as a site: the latest files, with each VM that exists where it is now, and
+   * with the limits that commands have given it. It is null before the first survey.
+   */
+  public @Nullable Site inForce() {
+    Ledger opened = open();
+    if (!opened.hasInventory()) {
+      return null;
+    }
+    Fleet fleet = opened.fleet();
+    return fleet
+        .site()
+        .withVms(
+            fleet.all().stream()
+                .filter(vm -> !vm.deleted() && fleet.findHost(vm.host().name()) != null)
+                .map(vm ->
+                    fleet
+                        .ownRow(vm)
+                        .on(vm.host().name())
+                        .withLimits(vm.vm().maxDowntimeS(), vm.vm().maxThrottle()))
+                .toList());
   }
 
   /** A ledger of the caller's own. */

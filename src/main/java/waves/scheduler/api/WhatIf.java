@@ -144,9 +144,10 @@ public record WhatIf(
               .apply(SeedFinding.appliedTo(backlog().withDiskWrites(diskWrites()), copy.seeds()));
     }
 
+    /** A plan is of the files as they are. Whether they are stale is for the cluster to say. */
     private Reply apply(Command.Builder command) {
-      var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(copy.epochMs());
-      return requireNonNull(ledger.apply(entry.setCommand(command).build()).reply());
+      command.getOriginBuilder().setOverwrite(true);
+      return copy.apply(ledger, command.build());
     }
 
     /** By VM, for all that would then be due. */

@@ -33,6 +33,7 @@ final class CommandReader {
 
   private static final double MOST_WITHIN_S = 1e9;
   private static final Pattern DRAIN_WORD = Pattern.compile("\\P{C}{0,255}");
+  private static final Pattern COPY = Pattern.compile("\\P{Cc}{0,1000}");
 
   /** A command, and the intake of its inventory if it has one. */
   record Checked(Command command, @Nullable Intake intake) {}
@@ -121,6 +122,8 @@ final class CommandReader {
       throw new BadInput(
           "The scheduler chooses a rebalance's moves, so leave \"moves\" out. To choose a host"
               + " yourself, use \"move\" with \"to\".");
+    } else if (!COPY.matcher(command.getOrigin().getCopy()).matches()) {
+      throw new BadInput("The name of a site's copy may have 1,000 printable characters.");
     } else if (command.getReindex() && !command.getSetPreparing()) {
       throw new BadInput("\"reindex\" goes only with \"set_preparing\": true.");
     } else if (command.hasSetSchedule() && schedule.getAllFields().isEmpty()) {
@@ -150,6 +153,7 @@ final class CommandReader {
     checkTime(schedule.getStartEpochMs());
     checkDeadline(schedule.hasDeadlineEpochMs(), schedule.getDeadlineEpochMs());
     checkTime(evacuate.getStartEpochMs());
+    checkTime(command.getOrigin().getExportedEpochMs());
   }
 
   private static void check(AskDrain drain) {

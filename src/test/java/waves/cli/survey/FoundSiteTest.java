@@ -9,7 +9,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.scheduler.api.FoundHosts;
+import waves.control.ledger.LedgerFixture;
 import waves.site.Power;
+import waves.site.SiteChange;
 import waves.site.Site;
 import waves.site.SiteReader;
 import waves.site.SiteWriter;
@@ -22,9 +24,34 @@ class FoundSiteTest {
     var host =
         new FoundHosts.FoundHost("h", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(guest));
     SiteWriter.write(
-        FoundSite.of(new FoundHosts(List.of(host), List.of()), List.of(), _ -> {}), folder);
+        FoundSite.of(new FoundHosts(List.of(host), List.of()), null, List.of(), _ -> {}), folder);
 
     assertThat(SiteReader.read(folder).limits().compression()).isFalse();
+  }
+
+  @Test
+  void anExportKeepsTheRulesInForceAndTakesWhatTheAgentsSee(@TempDir Path folder) throws IOException {
+    Site inForce = LedgerFixture.SITE;
+    var moved = new FoundHosts.FoundGuest("db1", "", 6L << 30, 0, 0, "", Power.ON);
+    var booted = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "", Power.ON);
+    var known = new FoundHosts.FoundHost("b1", "", "", 64L << 30, 4, 0, 0, "", List.of(moved));
+    var joined = new FoundHosts.FoundHost("b3", "new", "r", 8L << 30, 4, 1e9, 0, "", List.of(booted));
+    List<String> notes = new ArrayList<>();
+
+    SiteWriter.write(
+        FoundSite.of(new FoundHosts(List.of(known, joined), List.of("a1")), inForce, List.of(), notes::add),
+        1_234_567,
+        folder);
+
+    Site written = SiteReader.read(folder);
+    assertThat(notes).isEmpty();
+    assertThat(SiteReader.exportedEpochMs(folder)).isEqualTo(1_234_567);
+    assertThat(SiteChange.ofSettings(inForce, written)).isEmpty();
+    assertThat(written.hosts()).containsAll(inForce.hosts()).hasSize(inForce.hosts().size() + 1);
+    assertThat(written.vms())
+        .contains(inForce.vms().getFirst(), inForce.vms().get(1).on("b1").withMemory(6L << 30))
+        .extracting(Vm::name)
+        .containsExactly("lone", "db1", "db2", "spare", "web");
   }
 
   @Test
@@ -45,7 +72,7 @@ class FoundSiteTest {
     var other =
         new FoundHosts.FoundHost("b", "hall", "rack", 8L << 30, 4, 1e9, 0, "cpus=4", List.of());
     SiteWriter.write(
-        FoundSite.of(new FoundHosts(List.of(own, other), List.of()), List.of(), _ -> {}), folder);
+        FoundSite.of(new FoundHosts(List.of(own, other), List.of()), null, List.of(), _ -> {}), folder);
 
     assertThat(folder.resolve("hosts.csv"))
         .content()
@@ -60,7 +87,7 @@ class FoundSiteTest {
         new FoundHosts.FoundHost("h", "hall", "rack", 8L << 30, 4, 1e9, 0, "", List.of(paused));
     List<String> notes = new ArrayList<>();
 
-    Site site = FoundSite.of(new FoundHosts(List.of(host), List.of()), List.of(), notes::add);
+    Site site = FoundSite.of(new FoundHosts(List.of(host), List.of()), null, List.of(), notes::add);
     assertThat(site.vms()).extracting(Vm::vcpus).containsExactly(1.0);
     assertThat(notes).singleElement().asString().contains("One vCPU is assumed");
   }
@@ -74,12 +101,12 @@ class FoundSiteTest {
         new FoundHosts.FoundHost(
             "b", "hall", "rack", 8L << 30, 4, 1e9, 0, "huge2048k_mib=6592 mib=1600", List.of());
 
-    Site site = FoundSite.of(new FoundHosts(List.of(plain, paged), List.of()), List.of(), _ -> {});
+    Site site = FoundSite.of(new FoundHosts(List.of(plain, paged), List.of()), null, List.of(), _ -> {});
     assertThat(site.hosts())
         .map(host -> host.dedicated().toString())
         .containsExactly("", "mib=1500");
     assertThat(site.vms().getFirst().rules().dedicated()).hasToString("mib=1024");
-    site = FoundSite.of(new FoundHosts(List.of(plain), List.of()), List.of(), _ -> {});
+    site = FoundSite.of(new FoundHosts(List.of(plain), List.of()), null, List.of(), _ -> {});
     assertThat(site.vms().getFirst().rules().dedicated()).hasToString("");
   }
 }

@@ -12,7 +12,7 @@ class SendersTest {
 
   @Test
   void aCommandThatCommitsAfterItsSendersRevocationDoesNothing() {
-    long revokedMs = fixture.command(Command.newBuilder().setRevoke("operator:ops")).getEpochMs();
+    long revokedMs = fixture.command(Command.newBuilder().setUser("ana").setRevoke("operator:ops")).getEpochMs();
 
     Reply reply = fixture.command(pause(revokedMs));
 
@@ -20,6 +20,16 @@ class SendersTest {
     assertThat(fixture.ledger.settings().getPaused()).isFalse();
     assertThat(fixture.ledger.history().action("pause")).isNull();
     assertThat(fixture.command(pause(revokedMs + 1)).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+  }
+
+  @Test
+  void theLastOperatorCannotBeRevoked() {
+    LedgerFixture.assertRefused(fixture.send("revoke: 'operator:ops'"), "only operator", "waves certs");
+
+    fixture.give("user: 'ana' revoke: 'operator:ops'");
+    LedgerFixture.assertRefused(fixture.send("user: 'ana' revoke: 'operator:ana'"), "only operator");
+
+    fixture.give("user: 'bo' set_paused: true", "user: 'ana' revoke: 'operator:ana'");
   }
 
   @Test

@@ -28,8 +28,13 @@ public final class Intake {
    * @param next is {@code old} if the two are the same
    * @param rows the VMs whose rows were added, changed or dropped
    * @param hosts the same for hosts
+   * @param changes the same value by value, which is worked out when it is first asked for
    */
-  public record Difference(SiteIndex old, SiteIndex next, List<String> rows, List<String> hosts) {
+  public record Difference(SiteIndex old, SiteIndex next, List<String> rows, List<String> hosts, Supplier<FilesChanges> changes) {
+    Difference(SiteIndex old, SiteIndex next, List<String> rows, List<String> hosts) {
+      this(old, next, rows, hosts, Suppliers.memoize(() -> FilesChanges.between(old, next, rows, hosts)));
+    }
+
     public boolean isNone() {
       return old.equals(next);
     }
@@ -153,7 +158,7 @@ public final class Intake {
 
   /** Compares ahead of the ledger. If that has other files by then, it compares again. */
   public void compareWith(SiteIndex old) {
-    from(old);
+    from(old).changes().get();
   }
 
   /** Whether these are the files that it has made of those. */

@@ -104,6 +104,15 @@ public final class RowTable<K, V> {
     view = Collections.unmodifiableMap(others);
   }
 
+  /** In a table that keeps its order, makes this the newest row, and drops the oldest if too many. */
+  public void putLast(K key, V row, int mostRows) {
+    remove(key);
+    put(key, row);
+    if (size() > mostRows) {
+      remove(keys().iterator().next());
+    }
+  }
+
   /** What the entry at hand has changed here so far. */
   public List<RowChange<K, V>> changes() {
     return noted == null ? List.of() : noted.list();
