@@ -1,5 +1,6 @@
 package waves.agent.qemu;
 
+import java.util.stream.Collectors;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.net.URI;
@@ -55,6 +56,33 @@ public record HostUri(
     this(path, option, List.of(), Map.of(), Map.of(), Map.of(), Set.of(), only);
   }
 
+  /**
+   * Gives a host's URI a place for the disks of one store, instead of any that it had.
+   *
+   * @param store empty for the local disks
+   */
+  public static URI withDisks(URI uri, String store, String place) {
+    if (uri.isOpaque() || uri.getQuery() == null) {
+      throw new BadInput("The hypervisor %s takes no disk folders.".formatted(uri));
+    }
+    String option = store.isEmpty() ? "&disks=" : "&store=" + store + ":";
+    String[] values = uri.getQuery().split("(?=" + ONLY + ")", 2);
+    String query =
+        Splitter.on(BETWEEN_OPTIONS)
+            .splitToStream(values[0])
+            .filter(given -> !given.startsWith(option))
+            .collect(Collectors.joining("", "", option + place + (values.length > 1 ? values[1] : "")));
+    return uriOf(uri.getScheme(), uri.getPath(), query);
+  }
+
+  private static URI uriOf(String scheme, String path, String query) {
+    try {
+      return new URI(scheme, null, path, query, null);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
   /** One driver's words for the parts. */
   public record Form(String scheme, String pathLabel, String optionName, String optionLabel) {
     public URI write(HostUri parts) {
@@ -65,11 +93,7 @@ public record HostUri(
               + String.join("", parts.same.stream().map(SAME::concat).toList())
               + ONLY
               + parts.only;
-      try {
-        return new URI(scheme, null, parts.path.toString(), query, null);
-      } catch (URISyntaxException e) {
-        throw new IllegalArgumentException(e);
-      }
+      return uriOf(scheme, parts.path.toString(), query);
     }
 
     public HostUri read(URI uri) {

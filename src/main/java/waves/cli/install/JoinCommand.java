@@ -47,13 +47,11 @@ import waves.site.BadInput;
     header = "Make this machine a host or a scheduler of a cluster, and start its service.",
     description =
         "A host makes its own key, which never leaves it. It is safe to repeat, and then keeps the"
-            + " settings that you do not give again.",
+            + " settings that you do not give again. A host that has joined may leave out the invitation.",
     sortOptions = false)
 final class JoinCommand implements Callable<Integer> {
   private static final Path SERVICES_FOLDER = Path.of("/etc/waves");
   private static final int STREAM_PORT = 7410;
-  private static final List<Path> LIBVIRT_SOCKETS =
-      List.of(Path.of("/run/libvirt/virtqemud-sock"), Path.of("/run/libvirt/libvirt-sock"));
 
   @Parameters(
       index = "0",
@@ -77,11 +75,7 @@ final class JoinCommand implements Callable<Integer> {
   @Option(names = "--host", paramLabel = "NAME", description = "Default: this machine's name.")
   @Nullable String host;
 
-  @Option(
-      names = "--hypervisor",
-      paramLabel = "URI",
-      description = "As for `waves agent`. Default: this machine's libvirt.")
-  @Nullable URI hypervisor;
+  @Mixin HypervisorOptions hypervisor;
 
   @Option(
       names = "--listen",
@@ -112,6 +106,8 @@ final class JoinCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
+  private @Nullable Path newDiskFolder;
+
   record Applicant(String invite) {}
 
   record Member(String identity, String folder, boolean started) {}
@@ -123,7 +119,7 @@ final class JoinCommand implements Callable<Integer> {
       String bound = JoinToken.boundTo(hostName(folder), Keys.kept(newKeyFile(folder)).getPublic());
       output.print(new Applicant(bound), words -> words.println(bound));
       return Exit.OK;
-    } else if (printKey || invitation == null) {
+    } else if (printKey || (invitation == null && folder.setting(Role.AGENT, "HOST").isEmpty())) {
       throw new BadInput("Give either an INVITATION from `waves invite`, or --print-key.");
     }
     Path starter =
@@ -131,9 +127,11 @@ final class JoinCommand implements Callable<Integer> {
     if (out == null && !Files.isExecutable(starter)) {
       throw new BadInput("Services run from the package or the archive. From a clone, give --out.");
     }
-    String text = read(invitation);
+    String text = invitation == null ? null : read(invitation);
     Identity joined;
-    if (text.startsWith("{")) {
+    if (text == null) {
+      joined = changeSettings(folder);
+    } else if (text.startsWith("{")) {
       SchedulerKeys keys = SchedulerKeys.parse(text);
       Map<String, String> options =
           options(
@@ -151,6 +149,9 @@ final class JoinCommand implements Callable<Integer> {
     }
     if (out == null) {
       var start = new ProcessBuilder(starter.toString(), joined.role().word()).inheritIO();
+      if (newDiskFolder != null) {
+        start.command().add(newDiskFolder.toString());
+      }
       if (start.start().waitFor() != 0) {
         throw new IOException(
             "The files are in %s, but the service did not start.".formatted(folder.path()));
@@ -194,12 +195,7 @@ final class JoinCommand implements Callable<Integer> {
     folder.requireOpenTo(token.authority());
     ClusterFile cluster = ClusterFile.parse(token.cluster().getBytes(UTF_8), folder.clusterFile());
     String name = hostName(folder);
-    Map<String, String> settings;
-    try {
-      settings = settings(name, cluster, folder);
-    } catch (IllegalArgumentException e) {
-      throw new BadInput(String.valueOf(e.getMessage()), e);
-    }
+    Map<String, String> settings = checkedSettings(name, cluster, folder);
 
     Identity agent = Identity.agent(name);
     Path file = agent.file(folder.credentials());
@@ -229,17 +225,35 @@ final class JoinCommand implements Callable<Integer> {
     return agent;
   }
 
+  /** A host that has joined needs no invitation to change how its agent runs. */
+  private Identity changeSettings(MachineFolder folder) throws IOException {
+    String name = folder.setting(Role.AGENT, "HOST").orElseThrow();
+    if (!name.equals(hostName(folder))) {
+      throw new BadInput(
+          "This host has joined as %s. For another name, give an INVITATION from `waves invite`."
+              .formatted(name));
+    }
+    folder.set(Role.AGENT, checkedSettings(name, ClusterOptions.read(folder.clusterFile()), folder));
+    return Identity.agent(name);
+  }
+
+  private Map<String, String> checkedSettings(String name, ClusterFile cluster, MachineFolder folder)
+      throws IOException {
+    try {
+      return settings(name, cluster, folder);
+    } catch (IllegalArgumentException e) {
+      throw new BadInput(String.valueOf(e.getMessage()), e);
+    }
+  }
+
   /** The variables that change: those that were given, and defaults for those that are missing. */
   private Map<String, String> settings(String name, ClusterFile cluster, MachineFolder folder)
       throws IOException {
     Map<String, String> settings = new LinkedHashMap<>();
     settings.put("HOST", name);
-    if (hypervisor != null) {
-      HypervisorDriver.of(hypervisor).check(hypervisor);
-      settings.put("HYPERVISOR", hypervisor.toString());
-    } else if (folder.setting(Role.AGENT, "HYPERVISOR").isEmpty()) {
-      settings.put("HYPERVISOR", "libvirt:" + libvirtSocket() + "?folder=/run/waves-libvirt");
-    }
+    var driven = hypervisor.choose(folder.setting(Role.AGENT, "HYPERVISOR").map(URI::create));
+    settings.put("HYPERVISOR", driven.uri().toString());
+    newDiskFolder = driven.newDiskFolder();
     settings.put("LISTEN", listenAddress(cluster, folder));
     settings.putAll(
         options(
@@ -285,14 +299,6 @@ final class JoinCommand implements Callable<Integer> {
 
   private static String machineName() throws IOException {
     return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-  }
-
-  private static Path libvirtSocket() {
-    return LIBVIRT_SOCKETS.stream()
-        .filter(Files::exists)
-        .findFirst()
-        .orElseThrow(
-            () -> new BadInput("libvirt does not run here. Start it, or give --hypervisor."));
   }
 
   private String listenAddress(ClusterFile cluster, MachineFolder folder) throws IOException {

@@ -291,8 +291,7 @@ final class SurveyCommand extends SteeringCommand {
     Builder command = waves.control.proto.Command.newBuilder();
     ask(command, client);
     command.setUser(cluster.credentials(cluster.cluster()).identity().name());
-    LedgerCopy ledger = client.ledger();
-    Ack ack = ledger.tryOut(command.build());
+    Ack ack = WhatIf.tryOut(client.ledger(), command.build());
     print(
         ack,
         out -> {

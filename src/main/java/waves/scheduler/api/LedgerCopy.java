@@ -1,9 +1,6 @@
 package waves.scheduler.api;
 
 import org.jspecify.annotations.Nullable;
-import waves.control.proto.Command;
-import waves.control.proto.Entry;
-import waves.control.proto.Reply;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -130,17 +127,6 @@ public record LedgerCopy(
             .filter(other -> other.streamFormat != source.streamFormat)
             .map(Abilities::host)
             .collect(ImmutableSet.toImmutableSet()));
-  }
-
-  /** The answer that the cluster would give to this command, which is not sent. */
-  public Ack tryOut(Command command) {
-    return Ack.of(command.getId(), apply(open(), command));
-  }
-
-  /** Applies a command to a ledger that {@link #open} gave. */
-  Reply apply(Ledger opened, Command command) {
-    var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs);
-    return Objects.requireNonNull(opened.apply(entry.setCommand(command).build()).reply());
   }
 
   /**

@@ -78,6 +78,16 @@ public record WhatIf(
         copy, client.measurements(), copy.sampled() ? client.traffic() : null, leastRoundTripS);
   }
 
+  /** The answer that the cluster would give to this command, which is not sent. */
+  public static Ack tryOut(LedgerCopy copy, Command command) {
+    return Ack.of(command.getId(), applyTo(copy.open(), command, copy.epochMs()));
+  }
+
+  private static Reply applyTo(Ledger own, Command command, long epochMs) {
+    var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs);
+    return requireNonNull(own.apply(entry.setCommand(command).build()).reply());
+  }
+
   /** With these files as the request's inventory. */
   public Result evacuate(Site files, Evacuate request) {
     return evacuate(request.toBuilder().setInventory(Inventories.encode(files)).build());
@@ -147,7 +157,7 @@ public record WhatIf(
     /** A plan is of the files as they are. Whether they are stale is for the cluster to say. */
     private Reply apply(Command.Builder command) {
       command.getOriginBuilder().setOverwrite(true);
-      return copy.apply(ledger, command.build());
+      return applyTo(ledger, command.build(), copy.epochMs());
     }
 
     /** By VM, for all that would then be due. */
