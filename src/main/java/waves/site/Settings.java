@@ -89,7 +89,7 @@ record Settings(
                   limits(top),
                   evacuation(top),
                   top.has("compression"),
- top.has("exported_at") ? top.parsed("exported_at", Times::epochMs, 0L) : 0);
+                  top.has("exported_at") ? top.parsed("exported_at", Times::epochMs, 0L) : 0);
           numbers.finish();
           return settings;
         });

@@ -48,7 +48,8 @@ class PausedGuestsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 93_000_041}) // In the last, the leader changes at a commit.
+  @ValueSource(
+      longs = {1, 2, 3, 4, 5, 6, 93_000_041}) // In the last, the leader changes at a commit.
   void promisesHoldUnderFaults(long seed) {
     assertThat(new Ordeal(Ordeal.Kind.PAUSED, seed, Policies.waves(Order.GRAPH)).run().failures())
         .isEmpty();

@@ -1,6 +1,5 @@
 package waves.agent.qemu;
 
-import java.util.stream.Collectors;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.net.URI;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.storage.DeviceSettings;
 import waves.site.BadInput;
@@ -71,7 +71,8 @@ public record HostUri(
         Splitter.on(BETWEEN_OPTIONS)
             .splitToStream(values[0])
             .filter(given -> !given.startsWith(option))
-            .collect(Collectors.joining("", "", option + place + (values.length > 1 ? values[1] : "")));
+            .collect(
+                Collectors.joining("", "", option + place + (values.length > 1 ? values[1] : "")));
     return uriOf(uri.getScheme(), uri.getPath(), query);
   }
 

@@ -22,7 +22,8 @@ public final class Overwrite {
     String copy = site.toRealPath().toString();
     return FilesOrigin.newBuilder()
         .setCopy(
-            Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(copy, '?'), MOST_COPY_CHARS, ""))
+            Ascii.truncate(
+                CharMatcher.javaIsoControl().replaceFrom(copy, '?'), MOST_COPY_CHARS, ""))
         .setExportedEpochMs(SiteReader.exportedEpochMs(site))
         .setOverwrite(given)
         .build();

@@ -61,7 +61,8 @@ final class HypervisorOptions {
     for (String store : stores) {
       List<String> parts = Splitter.on(':').limit(2).splitToList(store);
       if (parts.size() < 2 || parts.getFirst().isEmpty()) {
-        throw new BadInput("--store %s should be NAME:DIR, such as nfs-a:/mnt/nfs-a.".formatted(store));
+        throw new BadInput(
+            "--store %s should be NAME:DIR, such as nfs-a:/mnt/nfs-a.".formatted(store));
       }
       uri = HostUri.withDisks(uri, parts.getFirst(), parts.getLast());
     }

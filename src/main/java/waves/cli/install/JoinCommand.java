@@ -26,7 +26,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import waves.agent.hypervisor.HypervisorDriver;
 import waves.cli.common.ClusterOptions;
 import waves.cli.common.Exit;
 import waves.cli.common.Output;
@@ -47,7 +46,8 @@ import waves.site.BadInput;
     header = "Make this machine a host or a scheduler of a cluster, and start its service.",
     description =
         "A host makes its own key, which never leaves it. It is safe to repeat, and then keeps the"
-            + " settings that you do not give again. A host that has joined may leave out the invitation.",
+            + " settings that you do not give again. A host that has joined may leave out the"
+            + " invitation.",
     sortOptions = false)
 final class JoinCommand implements Callable<Integer> {
   private static final Path SERVICES_FOLDER = Path.of("/etc/waves");
@@ -233,12 +233,13 @@ final class JoinCommand implements Callable<Integer> {
           "This host has joined as %s. For another name, give an INVITATION from `waves invite`."
               .formatted(name));
     }
-    folder.set(Role.AGENT, checkedSettings(name, ClusterOptions.read(folder.clusterFile()), folder));
+    folder.set(
+        Role.AGENT, checkedSettings(name, ClusterOptions.read(folder.clusterFile()), folder));
     return Identity.agent(name);
   }
 
-  private Map<String, String> checkedSettings(String name, ClusterFile cluster, MachineFolder folder)
-      throws IOException {
+  private Map<String, String> checkedSettings(
+      String name, ClusterFile cluster, MachineFolder folder) throws IOException {
     try {
       return settings(name, cluster, folder);
     } catch (IllegalArgumentException e) {

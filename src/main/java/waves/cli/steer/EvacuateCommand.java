@@ -1,6 +1,5 @@
 package waves.cli.steer;
 
-import waves.cli.common.Overwrite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import waves.cli.common.AcceptUnknown;
 import waves.cli.common.Ahead;
+import waves.cli.common.Overwrite;
 import waves.cli.common.Watch;
 import waves.cli.common.When;
 import waves.cli.plan.Like;

@@ -1,15 +1,15 @@
 package waves.cli.steer;
 
-import waves.cli.common.Overwrite;
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import waves.cli.common.Exit;
+import waves.cli.common.Overwrite;
 import waves.cli.status.DisksCommand;
 import waves.cli.status.SteeringCommand;
 import waves.control.ledger.inventory.Inventories;
@@ -112,6 +112,9 @@ final class PrepareCommand extends SteeringCommand {
     String id = givenId == null ? UUID.randomUUID().toString() : givenId + "-survey";
     return cluster.send(
         client,
-        waves.control.proto.Command.newBuilder().setId(id).setSurvey(Inventories.encode(site)).setOrigin(overwrite.origin(folder)));
+        waves.control.proto.Command.newBuilder()
+            .setId(id)
+            .setSurvey(Inventories.encode(site))
+            .setOrigin(overwrite.origin(folder)));
   }
 }

@@ -8,7 +8,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import waves.cli.common.AcceptUnknown;
+import waves.cli.common.Exit;
+import waves.cli.common.Watch;
 import waves.cli.common.When;
+import waves.cli.status.DrainsCommand;
+import waves.cli.status.StatusCommand;
 import waves.cli.status.SteeringCommand;
 import waves.control.ledger.rows.HostDrains;
 import waves.control.proto.Command.Builder;
@@ -46,6 +51,27 @@ final class ReturnCommand extends SteeringCommand {
               + " a whole hall, if no evacuation was asked for.")
   @Nullable String drain;
 
+  @Option(names = "--watch", description = "Then show the progress until the return is over.")
+  boolean watch;
+
+  private @Nullable String undone;
+
+  @Override
+  public int run(ApiClient client) throws IOException, InterruptedException {
+    output.oneLine = watch;
+    undone = drainToUndo(client);
+    int status = super.run(client);
+    if (status != Exit.OK || !watch) {
+      return status;
+    }
+    String name = undone;
+    return new Watch(spec.commandLine().getOut(), output.json)
+        .follow(() ->
+            name == null
+                ? StatusCommand.frame(client.status(), new AcceptUnknown())
+                : DrainsCommand.frame(client.drain(HostDrains.returnOf(name))));
+  }
+
   /** The drain whose VMs are to return, or null for the evacuation's. */
   private @Nullable String drainToUndo(ApiClient client) throws IOException {
     if (drain != null) {
@@ -71,7 +97,7 @@ final class ReturnCommand extends SteeringCommand {
 
   @Override
   public void ask(Builder command, ApiClient client) throws IOException {
-    if (drainToUndo(client) instanceof String name) {
+    if (undone instanceof String name) {
       if (start != null || allowStaging) {
         throw new BadInput(
             "The return of drain %s begins at once, and takes neither --start nor --allow-staging. Leave them out."

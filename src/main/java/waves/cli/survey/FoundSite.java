@@ -1,11 +1,10 @@
 package waves.cli.survey;
 
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import waves.cli.status.StatusText;
 import waves.scheduler.api.FoundHosts;
 import waves.scheduler.api.FoundHosts.FoundGuest;
@@ -41,7 +41,13 @@ final class FoundSite {
   private static final double RESERVE = 1.0 / 16;
 
   private static final Site NO_RULES =
-      new Site(List.of(), Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS), Evacuation.NONE, List.of(), List.of(), List.of());
+      new Site(
+          List.of(),
+          Limits.usual(ASSUMED_UPLINK_GBPS * Units.GBPS),
+          Evacuation.NONE,
+          List.of(),
+          List.of(),
+          List.of());
 
   private FoundSite() {}
 
@@ -71,7 +77,9 @@ final class FoundSite {
     known.vms().forEach(vm -> vms.put(vm.name(), vm));
     note(
         found.hosts(),
-        host -> host.guests().stream().anyMatch(guest -> guest.vcpus() == 0 && !vms.containsKey(guest.vm())),
+        host ->
+            host.guests().stream()
+                .anyMatch(guest -> guest.vcpus() == 0 && !vms.containsKey(guest.vm())),
         "One vCPU is assumed, unless a cloud knows better, for each paused guest of",
         notes);
     boolean hugePages =
@@ -113,8 +121,11 @@ final class FoundSite {
         .withUuid(found.uuid().isEmpty() ? row.uuid() : found.uuid())
         .withGuesses(
             row.dirtyBytesPerS(),
-            row.hotBytes() instanceof Long hot ? Long.valueOf(Math.min(hot, found.memoryBytes())) : null)
-        .withDisks(found.disks().bytes() > 0 ? row.disks().withBytes(found.disks().bytes()) : row.disks());
+            row.hotBytes() instanceof Long hot
+                ? Long.valueOf(Math.min(hot, found.memoryBytes()))
+                : null)
+        .withDisks(
+            found.disks().bytes() > 0 ? row.disks().withBytes(found.disks().bytes()) : row.disks());
   }
 
   private static Host host(FoundHost host) {

@@ -1,8 +1,5 @@
 package waves.cli.survey;
 
-import waves.cli.common.Overwrite;
-import waves.control.proto.FilesOrigin;
-import waves.site.Host;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -27,6 +24,7 @@ import waves.cli.common.AcceptUnknown;
 import waves.cli.common.Ahead;
 import waves.cli.common.Exit;
 import waves.cli.common.NewFolder;
+import waves.cli.common.Overwrite;
 import waves.cli.common.Progress;
 import waves.cli.status.StatusText;
 import waves.cli.status.SteeringCommand;
@@ -34,6 +32,7 @@ import waves.cli.text.PlanText;
 import waves.control.leader.seeds.SeedFinding;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command.Builder;
+import waves.control.proto.FilesOrigin;
 import waves.control.proto.Inventory;
 import waves.planner.assessment.Assessment;
 import waves.planner.model.Compression;
@@ -51,6 +50,7 @@ import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.api.WhatIf;
 import waves.site.BadInput;
+import waves.site.Host;
 import waves.site.OnDisk;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -88,7 +88,9 @@ final class SurveyCommand extends SteeringCommand {
   @Option(
       names = "--link",
       paramLabel = "HALL,HALL,GBPS",
-      description = "A link of that site, in place of those in force. They are named link-1, link-2 and so on.")
+      description =
+          "A link of that site, in place of those in force. They are named link-1, link-2 and so"
+              + " on.")
   List<String> links = List.of();
 
   @Option(
@@ -139,7 +141,11 @@ final class SurveyCommand extends SteeringCommand {
   public int run(ApiClient client) throws IOException, InterruptedException {
     if (givenSite != null && newSite == null && links.isEmpty()) {
       return survey(client, givenSite);
-    } else if (newSite != null && givenSite == null && !writeLab && trafficFile == null && !dryRun) {
+    } else if (newSite != null
+        && givenSite == null
+        && !writeLab
+        && trafficFile == null
+        && !dryRun) {
       return writeSite(client, newSite);
     }
     throw new BadInput(
@@ -158,19 +164,25 @@ final class SurveyCommand extends SteeringCommand {
     SiteWriter.write(site, inForce == null ? 0 : ledger.epochMs(), folder);
     Set<String> listed = site.hosts().stream().map(Host::name).collect(Collectors.toSet());
     List<String> leftOut = found.unheard().stream().filter(host -> !listed.contains(host)).toList();
-    var written = new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
+    var written =
+        new Written(folder.toString(), site.vms().size(), site.hosts().size(), found.unheard());
     print(
         written,
         out -> {
           out.printf(
               "%s: %,d VMs on %,d hosts, with %s. Check it, then run: waves survey %1$s%n",
-              folder, written.vms(), written.hosts(), inForce == null ? "no declared groups and the usual limits" : "the rules in force");
+              folder,
+              written.vms(),
+              written.hosts(),
+              inForce == null ? "no declared groups and the usual limits" : "the rules in force");
           if (!leftOut.isEmpty()) {
             out.println("PROBLEM  Left out, as they do not report: " + StatusText.names(leftOut));
           }
           List<String> kept = found.unheard().stream().filter(listed::contains).toList();
           if (!kept.isEmpty()) {
-            out.println("PROBLEM  Written as they were last known, as they do not report: " + StatusText.names(kept));
+            out.println(
+                "PROBLEM  Written as they were last known, as they do not report: "
+                    + StatusText.names(kept));
           }
         });
     return found.unheard().isEmpty() ? Exit.OK : Exit.FAILED;
@@ -269,7 +281,7 @@ final class SurveyCommand extends SteeringCommand {
     List<VmStatus> cold = known.get().vms().stream().filter(vm -> vm.coldMove() != null).toList();
     var survey =
         new Survey(
- ack.changes(),
+            ack.changes(),
             problems,
             known.get().status().verdict().caveats().stream()
                 .filter(caveat -> caveat.kind() == Verdict.Kind.SCHEDULERS)

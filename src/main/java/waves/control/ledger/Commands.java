@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.site.Problems;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Sets;
@@ -37,6 +36,7 @@ import waves.planner.work.Controls;
 import waves.planner.work.Goal;
 import waves.site.Host;
 import waves.site.Link;
+import waves.site.Problems;
 import waves.site.Shell;
 import waves.site.Units;
 

@@ -22,7 +22,8 @@ final class Costs {
 
   /** A decision may come before its leader has heard the source, so it notes what it charged. */
   static Attempt.Builder noting(Attempt attempt, Cost cost) {
-    Attempt.Builder next = attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS()).setIdle(cost.getIdle());
+    Attempt.Builder next =
+        attempt.toBuilder().setReadyAfterS(cost.getReadyAfterS()).setIdle(cost.getIdle());
     next.setChargedBytes(cost.getSentBytes()).setChargedWireBytes(cost.getWireBytes());
     return cost.getThrottleSoFar() ? next.setChargedThrottleS(cost.getThrottleS()) : next;
   }

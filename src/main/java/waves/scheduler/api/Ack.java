@@ -1,7 +1,7 @@
 package waves.scheduler.api;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import waves.control.proto.Reply;
 
 /**
@@ -42,6 +42,6 @@ public record Ack(
         reply.getVms(),
         reply.getEpochMs(),
         List.copyOf(reply.getContinuingList()),
- List.copyOf(reply.getChangesList()));
+        List.copyOf(reply.getChangesList()));
   }
 }

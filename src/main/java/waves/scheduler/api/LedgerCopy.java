@@ -1,6 +1,5 @@
 package waves.scheduler.api;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import waves.control.leader.seeds.SeedFinding;
 import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Census;

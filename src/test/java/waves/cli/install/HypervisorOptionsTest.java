@@ -35,13 +35,17 @@ class HypervisorOptionsTest {
 
     assertThat(choice.newDiskFolder()).isEqualTo(disks);
     assertThat(choice.uri().getQuery())
-        .isEqualTo("folder=/run/w&store=a:/mnt/a&disks=" + disks + "&store=b:/mnt/b&only=web&disks=x");
-    assertThat(choose("--store=a:/mnt/new").uri().getQuery()).contains("&store=a:/mnt/new").doesNotContain("/mnt/a");
+        .isEqualTo(
+            "folder=/run/w&store=a:/mnt/a&disks=" + disks + "&store=b:/mnt/b&only=web&disks=x");
+    assertThat(choose("--store=a:/mnt/new").uri().getQuery())
+        .contains("&store=a:/mnt/new")
+        .doesNotContain("/mnt/a");
   }
 
   @Test
   void aFolderThatCannotServeIsRefused() {
-    assertThatThrownBy(() -> choose("--disks=" + folder.resolve("none"))).hasMessageContaining("not a folder");
+    assertThatThrownBy(() -> choose("--disks=" + folder.resolve("none")))
+        .hasMessageContaining("not a folder");
     assertThatThrownBy(() -> choose("--store=/mnt/b")).hasMessageContaining("NAME:DIR");
     assertThatThrownBy(() -> choose("--store=b:relative")).hasMessageContaining("absolute path");
   }

@@ -104,12 +104,15 @@ class JoinIT {
     String asOlga = " --for 1s --as " + OPERATOR;
     operator(cluster, "survey " + site + asOlga);
     Path newer = folder.resolve("newer");
-    assertThat(operator(cluster, "survey --write-site " + newer + asAna)).contains("rules in force");
+    assertThat(operator(cluster, "survey --write-site " + newer + asAna))
+        .contains("rules in force");
     assertThat(operator(cluster, "survey --dry-run " + newer + asAna)).contains("change nothing");
     Path yaml = newer.resolve("site.yaml");
     Files.writeString(yaml, Files.readString(yaml).replace("downtime_ms: 300", "downtime_ms: 100"));
     String change = "max_downtime_ms goes from \"300\" to \"100\"";
-    assertThat(operator(cluster, "survey --dry-run " + newer + asAna)).startsWith("exit 0").contains(change);
+    assertThat(operator(cluster, "survey --dry-run " + newer + asAna))
+        .startsWith("exit 0")
+        .contains(change);
     assertThat(operator(cluster, "survey " + newer + asAna)).contains(change);
 
     for (String command : List.of("survey ", "survey --dry-run ")) {
@@ -202,7 +205,9 @@ class JoinIT {
     assertThat(join(token, "a-1")).contains("a-1 has been revoked");
     assertThat(folder.resolve("a-1")).isEmptyDirectory();
     assertThat(join(invite("a-1"), "a-1")).startsWith("exit 0");
-    assertThat(operator(cluster, "revoke " + OPERATOR)).startsWith("exit 2").contains("only operator");
+    assertThat(operator(cluster, "revoke " + OPERATOR))
+        .startsWith("exit 2")
+        .contains("only operator");
     cluster.credentials(Identity.operator("ana"));
     assertThat(operator(cluster, "revoke --as operator:ana " + OPERATOR)).startsWith("exit 0");
     assertThat(join(token, "a-2")).contains(OPERATOR + " is revoked");

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import waves.scheduler.api.FoundHosts;
 import waves.control.ledger.LedgerFixture;
+import waves.scheduler.api.FoundHosts;
 import waves.site.Power;
-import waves.site.SiteChange;
 import waves.site.Site;
+import waves.site.SiteChange;
 import waves.site.SiteReader;
 import waves.site.SiteWriter;
 import waves.site.Vm;
@@ -30,16 +30,19 @@ class FoundSiteTest {
   }
 
   @Test
-  void anExportKeepsTheRulesInForceAndTakesWhatTheAgentsSee(@TempDir Path folder) throws IOException {
+  void anExportKeepsTheRulesInForceAndTakesWhatTheAgentsSee(@TempDir Path folder)
+      throws IOException {
     Site inForce = LedgerFixture.SITE;
     var moved = new FoundHosts.FoundGuest("db1", "", 6L << 30, 0, 0, "", Power.ON);
     var booted = new FoundHosts.FoundGuest("web", "", 1L << 30, 1, 0, "", Power.ON);
     var known = new FoundHosts.FoundHost("b1", "", "", 64L << 30, 4, 0, 0, "", List.of(moved));
-    var joined = new FoundHosts.FoundHost("b3", "new", "r", 8L << 30, 4, 1e9, 0, "", List.of(booted));
+    var joined =
+        new FoundHosts.FoundHost("b3", "new", "r", 8L << 30, 4, 1e9, 0, "", List.of(booted));
     List<String> notes = new ArrayList<>();
 
     SiteWriter.write(
-        FoundSite.of(new FoundHosts(List.of(known, joined), List.of("a1")), inForce, List.of(), notes::add),
+        FoundSite.of(
+            new FoundHosts(List.of(known, joined), List.of("a1")), inForce, List.of(), notes::add),
         1_234_567,
         folder);
 
@@ -72,7 +75,8 @@ class FoundSiteTest {
     var other =
         new FoundHosts.FoundHost("b", "hall", "rack", 8L << 30, 4, 1e9, 0, "cpus=4", List.of());
     SiteWriter.write(
-        FoundSite.of(new FoundHosts(List.of(own, other), List.of()), null, List.of(), _ -> {}), folder);
+        FoundSite.of(new FoundHosts(List.of(own, other), List.of()), null, List.of(), _ -> {}),
+        folder);
 
     assertThat(folder.resolve("hosts.csv"))
         .content()
@@ -101,7 +105,8 @@ class FoundSiteTest {
         new FoundHosts.FoundHost(
             "b", "hall", "rack", 8L << 30, 4, 1e9, 0, "huge2048k_mib=6592 mib=1600", List.of());
 
-    Site site = FoundSite.of(new FoundHosts(List.of(plain, paged), List.of()), null, List.of(), _ -> {});
+    Site site =
+        FoundSite.of(new FoundHosts(List.of(plain, paged), List.of()), null, List.of(), _ -> {});
     assertThat(site.hosts())
         .map(host -> host.dedicated().toString())
         .containsExactly("", "mib=1500");

@@ -113,7 +113,10 @@ public final class LedgerFixture {
       command.setId("command-" + epochMs);
     }
     return Objects.requireNonNull(
-        apply(Entry.newBuilder().setCommand(command.getUser().isEmpty() ? command.setUser("ops") : command)).reply());
+        apply(
+                Entry.newBuilder()
+                    .setCommand(command.getUser().isEmpty() ? command.setUser("ops") : command))
+            .reply());
   }
 
   /** A command in protobuf's text format. */

@@ -12,7 +12,8 @@ class SendersTest {
 
   @Test
   void aCommandThatCommitsAfterItsSendersRevocationDoesNothing() {
-    long revokedMs = fixture.command(Command.newBuilder().setUser("ana").setRevoke("operator:ops")).getEpochMs();
+    long revokedMs =
+        fixture.command(Command.newBuilder().setUser("ana").setRevoke("operator:ops")).getEpochMs();
 
     Reply reply = fixture.command(pause(revokedMs));
 
@@ -24,10 +25,12 @@ class SendersTest {
 
   @Test
   void theLastOperatorCannotBeRevoked() {
-    LedgerFixture.assertRefused(fixture.send("revoke: 'operator:ops'"), "only operator", "waves certs");
+    LedgerFixture.assertRefused(
+        fixture.send("revoke: 'operator:ops'"), "only operator", "waves certs");
 
     fixture.give("user: 'ana' revoke: 'operator:ops'");
-    LedgerFixture.assertRefused(fixture.send("user: 'ana' revoke: 'operator:ana'"), "only operator");
+    LedgerFixture.assertRefused(
+        fixture.send("user: 'ana' revoke: 'operator:ana'"), "only operator");
 
     fixture.give("user: 'bo' set_paused: true", "user: 'ana' revoke: 'operator:ana'");
   }

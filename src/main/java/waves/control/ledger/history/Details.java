@@ -27,7 +27,10 @@ public final class Details {
 
   /** One short line, as an operator would type it. */
   public static String of(Command command) {
-    return Ascii.truncate(words(command) + only(command.getOrigin().getOverwrite(), " --overwrite"), MOST_CHARACTERS, "...");
+    return Ascii.truncate(
+        words(command) + only(command.getOrigin().getOverwrite(), " --overwrite"),
+        MOST_CHARACTERS,
+        "...");
   }
 
   /**
@@ -36,7 +39,12 @@ public final class Details {
    */
   public static long fingerprint(Command command) {
     Command.Builder lasting =
-        command.toBuilder().clearId().clearUser().clearUserIssuedEpochMs().clearAnyway().clearOrigin();
+        command.toBuilder()
+            .clearId()
+            .clearUser()
+            .clearUserIssuedEpochMs()
+            .clearAnyway()
+            .clearOrigin();
     switch (command.getBodyCase()) {
       case SURVEY -> lasting.setSurvey(command.getSurvey().getDefaultInstanceForType());
       case EVACUATE -> lasting.getEvacuateBuilder().clearInventory().clearStartEpochMs();

@@ -30,9 +30,19 @@ public final class Intake {
    * @param hosts the same for hosts
    * @param changes the same value by value, which is worked out when it is first asked for
    */
-  public record Difference(SiteIndex old, SiteIndex next, List<String> rows, List<String> hosts, Supplier<FilesChanges> changes) {
+  public record Difference(
+      SiteIndex old,
+      SiteIndex next,
+      List<String> rows,
+      List<String> hosts,
+      Supplier<FilesChanges> changes) {
     Difference(SiteIndex old, SiteIndex next, List<String> rows, List<String> hosts) {
-      this(old, next, rows, hosts, Suppliers.memoize(() -> FilesChanges.between(old, next, rows, hosts)));
+      this(
+          old,
+          next,
+          rows,
+          hosts,
+          Suppliers.memoize(() -> FilesChanges.between(old, next, rows, hosts)));
     }
 
     public boolean isNone() {
@@ -158,7 +168,7 @@ public final class Intake {
 
   /** Compares ahead of the ledger. If that has other files by then, it compares again. */
   public void compareWith(SiteIndex old) {
-    from(old).changes().get();
+    var _ = from(old).changes().get();
   }
 
   /** Whether these are the files that it has made of those. */

@@ -104,7 +104,9 @@ public final class RowTable<K, V> {
     view = Collections.unmodifiableMap(others);
   }
 
-  /** In a table that keeps its order, makes this the newest row, and drops the oldest if too many. */
+  /**
+   * In a table that keeps its order, makes this the newest row, and drops the oldest if too many.
+   */
   public void putLast(K key, V row, int mostRows) {
     remove(key);
     put(key, row);
