@@ -31,3 +31,5 @@ that a migration gave the disks. This also keeps one compromised agent from supp
 
 libvirt leaves console passwords out unless asked for them. That alone would be unsafe: a guest that is started from such XML has a console with no password. So the agent looks whether
 there is one, and reports an expired password in its place. Secrets in metadata, `sysinfo` or a QEMU command line cannot be recognised, so only operators may read a definition, and the folder is the scheduler's own.
+
+`checks/dead-host` follows the runbook on libvirt guests under emulation. It kills a host and the leader, boots a stored and a transient guest elsewhere from the printed XML, and tries the locked console with a VNC client.

@@ -1,5 +1,6 @@
 package waves.scheduler;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -107,6 +108,7 @@ final class CoreDriver implements Backend, AutoCloseable {
           () -> read(SchedulerCore::readRacksAndDisks, view -> reader(view).snapshot()));
   private final StatusCache statusCache;
   private final WarmReads warmReads;
+  private final AtomicBoolean polled = new AtomicBoolean();
   private final ExecutorService planning =
       Executors.newFixedThreadPool(
           3,
@@ -240,6 +242,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<StatusSnapshot>> snapshotOfRacks() {
+    polled.set(true);
     return rackSnapshots.get();
   }
 
@@ -396,7 +399,8 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   private Optional<StatusSnapshot> glance() {
-    return loop.call(() -> DryRun.isLarge(core.ledger()))
+    // A client that polls keeps the caches warm, and would only wait behind this.
+    return !polled.getAndSet(false) && loop.call(() -> DryRun.isLarge(core.ledger()))
         ? read(SchedulerCore::glance, view -> reader(view).snapshot()).join()
         : Optional.empty();
   }

@@ -1,5 +1,7 @@
 package waves.scheduler;
 
+import com.google.common.collect.Comparators;
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -20,6 +22,9 @@ final class WarmReads implements AutoCloseable {
   private static final int DRY_RUNS = 300;
   private static final Duration BETWEEN_DRY_RUNS = Duration.ofMillis(25);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+  /** A leader rests this many times as long as a status took, so this takes little of a core. */
+  private static final int REST_FOR_WORK = 10;
 
   private final Thread thread;
 
@@ -45,7 +50,7 @@ final class WarmReads implements AutoCloseable {
       for (int dryRuns = 0; ; ) {
         Duration rest = BETWEEN_LOOKS;
         if (leads.getAsBoolean()) {
-          var _ = write(asLeader.get());
+          rest = Comparators.max(rest, timeToWrite(asLeader.get()).multipliedBy(REST_FOR_WORK));
         } else if (dryRuns < DRY_RUNS && write(dryRun.get())) {
           dryRuns++;
           rest = BETWEEN_DRY_RUNS;
@@ -59,6 +64,12 @@ final class WarmReads implements AutoCloseable {
         EventLog.error("warm_up_failed", e);
       }
     }
+  }
+
+  private static Duration timeToWrite(Optional<StatusSnapshot> snapshot) throws IOException {
+    Stopwatch watch = Stopwatch.createStarted();
+    var _ = write(snapshot);
+    return watch.elapsed();
   }
 
   /** Returns whether there was a snapshot to write. */

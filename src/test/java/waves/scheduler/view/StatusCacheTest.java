@@ -76,6 +76,23 @@ class StatusCacheTest implements SchedulerEffects {
   }
 
   @Test
+  void aGlanceLogsNothingAndGathersNoEvidenceOnHostsThatMerelyHoldVms() {
+    Site site = Generator.generate(new Recipe(60, 1, Set.of())).site();
+    List<Host> hosts = new ArrayList<>(site.hosts());
+    hosts.add(changed(hosts.getFirst(), "vacant", "vacant", 8));
+    core.becameLeader(1, 0);
+    survey(site.withHosts(hosts), false);
+    List<String> witnessed = new ArrayList<>();
+
+    core.glance(view -> witnessed.addAll(view.orElseThrow().evidence().keySet()), 0);
+
+    assertThat(log).isEmpty();
+    assertThat(witnessed)
+        .contains("vacant")
+        .doesNotContainAnyElementsOf(site.vms().stream().map(Vm::host).toList());
+  }
+
+  @Test
   void countersAreKnownBeforeAnyInventoryUnlessTheyGiveNoRate() {
     var statusCache = new StatusCache("s0");
     core.becameLeader(1, 0);
