@@ -1,7 +1,7 @@
 package waves.scheduler;
 
-import com.google.common.collect.Comparators;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -47,7 +47,10 @@ class FleetIT {
             .atMost(Duration.ofSeconds(60))
             .until(() -> {
               agent.define(
-                  GuestDefinition.newBuilder().setVm(vm.name()).setXml("<domain/>\n").build());
+                  GuestDefinition.newBuilder()
+                      .setVm(vm.name())
+                      .setXml("<domain>\t</domain>\n")
+                      .build());
               return client.definitions(vm.name(), _ -> {}).size() == 3
                   && client.status().hosts().connected() == 1;
             });
@@ -68,7 +71,7 @@ class FleetIT {
       assertThat(waves(cluster, "hosts", "--host", vm.host()).out()).contains(" silent ");
       assertThat(waves(cluster, "vms", "--host", vm.host()).out()).doesNotContain("running");
       Ran definition = waves(cluster, "definition", vm.name());
-      assertThat(definition.out()).isEqualTo("<domain/>\n");
+      assertThat(definition.out()).isEqualTo("<domain>\t</domain>\n");
       assertThat(definition.err()).contains("waves resolve --host-off " + vm.host());
       assertThat(waves(cluster, "vms", "--rack", "mistyped").status()).isEqualTo(2);
       assertThat(waves(cluster, "definition", "mistyped").status()).isEqualTo(2);

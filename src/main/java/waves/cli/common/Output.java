@@ -1,5 +1,6 @@
 package waves.cli.common;
 
+import com.google.common.base.CharMatcher;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.function.Consumer;
@@ -33,6 +34,8 @@ public final class Output {
   public static String text(Consumer<PrintWriter> words) {
     var text = new StringWriter();
     words.accept(new PrintWriter(text));
-    return text.toString().replaceAll("[\\p{Cc}&&[^\\n]]", "?");
+    return CharMatcher.javaIsoControl()
+        .and(CharMatcher.isNot('\n'))
+        .replaceFrom(text.toString(), '?');
   }
 }

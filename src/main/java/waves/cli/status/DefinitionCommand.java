@@ -1,8 +1,10 @@
 package waves.cli.status;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -40,7 +42,18 @@ final class DefinitionCommand extends ClientCommand {
             .formatted(
                 name, best.host(), When.words(best.seenEpochMs(), System.currentTimeMillis())));
     warn(best, vm);
-    print(best, out -> out.print(best.xml()));
+    if (output.json) {
+      print(best, _ -> {});
+    } else {
+      // A tab in a description is part of the definition, and cannot steer a terminal.
+      PrintWriter out = spec.commandLine().getOut();
+      out.print(
+          Splitter.on('\t')
+              .splitToStream(best.xml())
+              .map(part -> Output.text(text -> text.print(part)))
+              .collect(Collectors.joining("\t")));
+      out.flush();
+    }
     return Exit.OK;
   }
 

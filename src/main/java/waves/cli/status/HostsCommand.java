@@ -41,7 +41,8 @@ final class HostsCommand extends ClientCommand {
         .number("VMS", host -> Integer.toString(host.vms()))
         .number("MEMORY_GIB", host -> Table.tenths(host.memoryBytes() / GIB))
         .number(
-            "MEMORY_USED", host -> percent((double) host.usedMemoryBytes(), (double) host.memoryBytes()))
+            "MEMORY_USED",
+            host -> percent((double) host.usedMemoryBytes(), (double) host.memoryBytes()))
         .number("FREE_GIB", host -> Table.tenths(host.freeMemoryBytes() / GIB))
         .number("VCPUS", host -> Table.tenths(host.vcpus()))
         .number("VCPUS_USED", host -> percent(host.usedVcpus(), host.vcpus()))
