@@ -11,6 +11,8 @@ HALLS = {'c1': 'hall-a', 'c2': 'hall-a', 'c3': 'hall-b', 'c4': 'hall-b'}
 SCHEDULERS = ('s0', 's1', 's2')
 SITE = '/log/waves/site'
 PATIENCE_S = 420
+# What libvirt must say of a server that has this status in Nova.
+STATES = {'ACTIVE': 'running', 'PAUSED': 'paused', 'SHUTOFF': 'shut off'}
 
 
 class Wrong(Exception):
@@ -29,6 +31,7 @@ def until(what, test, every=0.5, seconds=PATIENCE_S):
 class Cluster:
     def __init__(self, run):
         self.run = run
+        self.idle = {}  # The status of each server that is not meant to be ACTIVE.
 
     def command(self, host, *words):
         return [LAB, 'on', self.run, host, *map(str, words)]
@@ -107,7 +110,7 @@ class Cluster:
         return text.count('\n-name guest=') - text.count('\n-incoming ')
 
     def agreed(self):
-        """Waits until every guest runs once and answers, and all the records agree. Returns the servers."""
+        """Waits until every guest exists once, answers unless it is idle, and all the records agree. Returns them."""
         last = {}
 
         def agree():
@@ -117,8 +120,9 @@ class Cluster:
                 last['wrong'] = wrong
                 return False
             last['wrong'] = [(vm, seen) for vm, seen in last['servers'].items() if seen != seen | {
-                'status': 'ACTIVE', 'task': None, 'placement': [seen['host']], 'neutron': {seen['host']: 'ACTIVE'},
-                'libvirt': {seen['host']: 'running'}, 'answers': True}]
+                'status': self.idle.get(vm, 'ACTIVE'), 'task': None, 'placement': [seen['host']],
+                'neutron': {seen['host']: 'ACTIVE'}, 'libvirt': {seen['host']: STATES[self.idle.get(vm, 'ACTIVE')]},
+                'answers': vm not in self.idle}]
             last['wrong'] += [stray for stray in last['strays'].items() if stray[1]]
             last['wrong'] += [path for host in HALLS for path in self.offers(host).glob('[!.]*')]
             return not last['wrong']

@@ -34,6 +34,8 @@ class Destination:
         around(manager.driver, 'check_can_live_migrate_destination', self._check)
         for claim in ('instance_claim', 'rebuild_claim', 'resize_claim'):
             around(manager.rt, claim, functools.partial(self._claim, claim == 'rebuild_claim'))
+        manager.waves_prepare_cold = self._prepare_cold
+        manager.waves_undo_cold = self._undo_cold
         manager.waves_reap = self._reap
         manager.waves_unplug = self._unplug
         manager.waves_runs = lambda context, instance: manager.driver.runs(instance)
@@ -70,6 +72,21 @@ class Destination:
                             instance=instance)
             else:
                 roll_back(context, instance, destroy_disks, migrate_data)
+                LOG.info('waves: rolled back %s', instance.name)
+
+    def _prepare_cold(self, context: Any, instance: Any, disk_info: str, data: Any) -> None:
+        """Gives a shut-off server its folder, backing files and ports here, as for a live migration."""
+        with _turn(instance):
+            if objects.Migration.get_by_id(context, data.migration.id).status != 'migrating':
+                raise exception.MigrationError(reason='the migration has ended')
+            self._manager.driver.pre_live_migration(context, instance, {}, instance.get_network_info(), disk_info, data)
+
+    def _undo_cold(self, context: Any, instance: Any, data: Any) -> None:
+        with _turn(instance):
+            if not self._has_come_since(context, data.migration):
+                self._manager.driver.unplug_vifs(instance, instance.get_network_info())
+                if not data.is_shared_instance_path:
+                    leftovers.remove(context, data.migration)
                 LOG.info('waves: rolled back %s', instance.name)
 
     def _unplug(self, context: Any, instance: Any, data: Any) -> None:

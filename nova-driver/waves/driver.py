@@ -1,4 +1,4 @@
-"""Nova's libvirt driver, with the transfer of each booked live migration left to the host's waves agent."""
+"""Nova's libvirt driver, with the transfer of each booked migration left to the host's waves agent."""
 import contextlib
 import time
 from typing import Any
@@ -10,6 +10,9 @@ from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
 from . import disks, forgotten, leftovers, pool
+from .cold_destination import ColdDestination
+from .cold_records import ColdRecords
+from .cold_source import COLD, ColdSource
 from .destination import GUARD, Destination
 from .hooks import around
 from .offer import Offer, announce, is_from_waves
@@ -30,17 +33,20 @@ class WavesDriver(driver.LibvirtDriver):
         self._manager = self.virtapi._compute
         self._source = Source(self._manager)
         self._destination = Destination(self._manager)
+        self._cold = (ColdSource(self._manager, self._follow), ColdDestination(self._manager))
         if self.image_backend.backend() is imagebackend.Qcow2:
             around(self.image_cache_manager, '_remove_old_enough_file', disks.remove_unless_needed)
         self._to_boot: set[str] = set()
         for offer in Offer.unfinished():
+            if 'cold' in offer.migration() and offer.is_draft():  # Its destination may not have been prepared.
+                offer.ask_back()
             self._follow(offer, offer.migration(), None)
         disks.share_all(self.list_instance_uuids())
         self._lock = announce()
 
     def update_provider_tree(self, provider_tree: Any, nodename: str, allocations: Any = None) -> None:
         super().update_provider_tree(provider_tree, nodename, allocations)
-        provider_tree.add_traits(nodename, GUARD)
+        provider_tree.add_traits(nodename, GUARD, COLD)
         pool.tell()
 
     def live_migration(self, context: Any, instance: Any, dest: str, post_method: Any, recover_method: Any,
@@ -142,7 +148,8 @@ class WavesDriver(driver.LibvirtDriver):
                     forgotten.end_if_moved(self._manager, offer)
             landed = offer.has_landed()
             LOG.info('waves: %s %s', 'landed' if landed else 'withdrew', offer.domain)
-            Records(self._manager, migration, landed, offer.domain in self._to_boot).settle(context)
+            records = ColdRecords if 'cold' in migration else Records
+            records(self._manager, migration, landed, offer.domain in self._to_boot).settle(context)
             self._to_boot.discard(offer.domain)
             offer.close()
             LOG.info('waves: recorded %s', offer.domain)

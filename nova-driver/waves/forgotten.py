@@ -20,7 +20,7 @@ def end_if_moved(manager: Any, offer: Offer) -> None:
     """
     context, saved = nova.context.get_admin_context(), offer.migration()
     try:
-        if 'server' in saved:  # An earlier release did not save it.
+        if 'server' in saved and 'cold' not in saved:  # An earlier release did not save the server.
             data, server = (NovaObject.obj_from_primitive(saved[key], context) for key in ('data', 'server'))
             if (data.is_on_shared_storage()
                     and peer(manager, context, saved['dest']).call(context, 'waves_runs', instance=server)

@@ -35,6 +35,12 @@ class Offer:
     def unfinished() -> list['Offer']:
         return [Offer(path.parent.name) for path in FOLDER.glob('*/migration')]
 
+    @staticmethod
+    def withdrawn_unoffered() -> set['Offer']:
+        """Those whose bookings have been withdrawn, and that Nova's request has not reached."""
+        offers = {Offer(path.parent.name) for path in FOLDER.glob('*/unwanted')}
+        return {offer for offer in offers if not (offer.is_under_way() or offer._path('closed').exists())}
+
     def is_booked(self) -> bool:
         return self._path('booking').exists()
 
@@ -55,6 +61,13 @@ class Offer:
     def open(self) -> None:
         with contextlib.suppress(FileNotFoundError):
             self._rename('draft', 'open')
+
+    def is_draft(self) -> bool:
+        return self._path('draft').exists()
+
+    def discard(self) -> None:
+        """Ends a draft as if it had never been made, so that the leader asks Nova what went wrong."""
+        self._path('migration').unlink(missing_ok=True)
 
     def migration(self) -> dict[str, Any]:
         return self._read('migration')

@@ -47,11 +47,16 @@ def host_of(context: Any, uuid: str) -> Any:
     return None
 
 
-def set_migrating(instance: Any) -> None:
+def set_migrating(instance: Any, task: str = task_states.MIGRATING) -> None:
     """Gives back the task that a reset has cleared. It fails while the server has another."""
-    if instance.task_state != task_states.MIGRATING:
-        instance.task_state = task_states.MIGRATING
+    if instance.task_state != task:
+        instance.task_state = task
         instance.save(expected_task_state=[None])
+
+
+def require_answer(context: Any, host: str) -> None:
+    """Keeps orders from piling up in the queue of a host that is down."""
+    baserpc.BaseAPI(rpcapi.RPC_TOPIC).client.prepare(server=host, timeout=PING_S).call(context, 'ping', arg='')
 
 
 def repeat(step: Callable[[Any], None], uuid: str, context: Any = None) -> None:
@@ -82,11 +87,10 @@ class Records:
         repeat(lambda context: self._try(context, context is not request), self._saved['uuid'], request)
 
     def _await_destination(self, context: Any, instance: Any) -> None:
-        """It binds the ports first, and keeps orders from piling up in the queue of a destination that is down."""
+        """It binds the ports first, since the guest's traffic must not wait."""
         hosts = objects.Migration(source_compute=self._manager.host, dest_compute=self._saved['dest'])
         self._manager.network_api.migrate_instance_start(context, instance, hosts)
-        client = baserpc.BaseAPI(rpcapi.RPC_TOPIC).client
-        client.prepare(server=self._saved['dest'], timeout=PING_S).call(context, 'ping', arg='')
+        require_answer(context, self._saved['dest'])
 
     def _instance(self, context: Any) -> Any:
         """None if it has been deleted and archived."""
@@ -98,13 +102,16 @@ class Records:
         return None
 
     def _try(self, context: Any, is_repeat: bool = False) -> None:
-        manager, dest = self._manager, self._saved['dest']
-        data, volumes = (NovaObject.obj_from_primitive(self._saved[key], context) for key in ('data', 'volumes'))
+        manager, data = self._manager, NovaObject.obj_from_primitive(self._saved['data'], context)
         instance = self._instance(context)
         if instance is None or instance.deleted:
             self._pass_deletion_on(context, instance)
             manager._delete_allocation_after_move(context, instance, data.migration)
-            return
+        else:
+            self._record(context, instance, data, is_repeat)
+
+    def _record(self, context: Any, instance: Any, data: Any, is_repeat: bool) -> None:
+        manager, dest = self._manager, self._saved['dest']
         if is_repeat and self._landed and instance.host == manager.host:
             self._await_destination(context, instance)
             return self._try(context)
@@ -117,6 +124,7 @@ class Records:
             self._stop_if_soft_deleted(context, instance)
             return
         set_migrating(instance)  # Nova's last steps insist on it.
+        volumes = NovaObject.obj_from_primitive(self._saved['volumes'], context)
         if self._landed:
             manager._post_live_migration(context, instance, dest, data.block_migration, data, volumes)
             return self._try(context)  # A deletion that the API took just before the record changed still comes here.

@@ -39,6 +39,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final int scale;
   private final String destination;
   private final long booking;
+  private final Optional<Bookings> bookings;
   private final int sideChannels;
   private final @Nullable DiskSending disks;
   private final Optional<Referring> references;
@@ -51,6 +52,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     super(attempt, host, attempt.getDestination());
     destination = attempt.getDestination();
     booking = attempt.getBooking();
+    bookings = host.hypervisor().capability(Bookings.class);
     sideChannels = attempt.getSideChannels();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
@@ -95,10 +97,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       inOrder(() -> {
         Handshake handshake = hypervisor.capability(Handshake.class).orElseThrow(this::otherKind);
         if (booking != 0) {
-          hypervisor
-              .capability(Bookings.class)
-              .orElseThrow(this::otherKind)
-              .take(id.vm(), booking, id.attempt());
+          bookings.orElseThrow(this::otherKind).take(id.vm(), booking, id.attempt());
         }
         // Disks and references travel in the main channel, among the pages.
         boolean oneChannel =

@@ -67,7 +67,8 @@ final class Belongings {
   }
 
   /**
-   * Returns none for a guest whose control plane provides its files and fixes their paths.
+   * A control plane provides its guests' read-only files and fixes all paths. So such a guest has
+   * none while it runs, and only the images that it writes while it is shut off.
    *
    * @param unflattenable the paths of the disks that it has open, and that hold more than it can
    *     read, as an encrypted one or one with internal snapshots does
@@ -79,7 +80,8 @@ final class Belongings {
     }
     Libvirt libvirt = host.libvirt();
     Element now = Xml.parse(libvirt.xml(domain, 0));
-    if (Offer.isNeededFor(now)) {
+    boolean managed = Offer.isNeededFor(now);
+    if (managed && domain.isActive()) {
       return List.of();
     }
     List<Element> others = new ArrayList<>();
@@ -97,7 +99,10 @@ final class Belongings {
         .find(
             domain.isActive() ? now : null,
             others,
-            path -> hasSnapshots || unflattenable.contains(path));
+            path -> hasSnapshots || unflattenable.contains(path))
+        .stream()
+        .filter(file -> !(managed && file.readOnly()))
+        .toList();
   }
 
   /**

@@ -22,6 +22,7 @@ final class IdleDeparture extends Departure {
   private final QemuCommands qmp;
   private final Outgoing copy;
   private final String digestAtStart;
+  private volatile boolean stopping;
 
   IdleDeparture(Libvirt libvirt, Domain domain, long attempt, Attachment attachment)
       throws IOException {
@@ -53,11 +54,15 @@ final class IdleDeparture extends Departure {
 
   @Override
   Progress progress() throws IOException {
+    if (!stopping) {
+      offer.requireWanted();
+    }
     return copy.progress();
   }
 
   @Override
   void stopAndFinish() throws IOException {
+    stopping = true;
     copy.stop(() -> {
       requireSameDevices();
       notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));

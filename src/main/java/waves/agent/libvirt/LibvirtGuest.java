@@ -502,11 +502,10 @@ final class LibvirtGuest implements DrivenGuest {
             .filter(path -> diskMoves.isBeingFlattened(vm, path))
             .collect(toSet());
     leftBehind = Relocation.leftBehind(chains, copied, domain, client());
-    String offered = attachment.offers.of(vm).xml();
-    if (offered.isEmpty() && Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
-      throw new IOException(
-          vm + " is Nova's, which has not offered it: give the schedulers --cloud");
+    if (Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
+      attachment.offers.of(vm).requireTaken(vm, /* cold= */ false);
     }
+    String offered = attachment.offers.of(vm).xml();
     return new Description(
         new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
         Cpu.of(client(), domain),
@@ -712,7 +711,9 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   boolean isAtRest() throws IOException {
-    return departure == null && state(active()) == State.RUNNING;
+    return departure == null
+        && active() instanceof Domain domain
+        && (state(domain) == State.RUNNING || idleGuests().classify(domain) == Guest.State.PAUSED);
   }
 
   Departure departure() throws IOException {
@@ -1222,10 +1223,9 @@ final class LibvirtGuest implements DrivenGuest {
   private Optional<String> stateObstacle(Domain domain, @Nullable Idle idle) throws IOException {
     if (idle == null) {
       return RunState.obstacle(client().monitor(domain));
-    } else if (Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
+    } else if (idle == Idle.ASLEEP && Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
       return Optional.of(
-          "it is paused or asleep, and a server of Nova's moves only while it runs: run `openstack"
-              + " server unpause`, or wake it");
+          "it is asleep, and Nova does not migrate such a server: wake it with `virsh dompmwakeup`");
     }
     return idle.obstacle(client().monitor(domain));
   }

@@ -341,7 +341,7 @@ final class LibvirtHost extends DrivenHost
   @Override
   public Map<Long, OfferState> keep(List<Booking> bookings) throws IOException {
     attachment.require();
-    return attachment.offers.keep(bookings, vm -> of(vm).isAtRest());
+    return attachment.offers.keep(bookings, vm -> of(vm).isAtRest() || mover.isAtRest(vm));
   }
 
   @Override

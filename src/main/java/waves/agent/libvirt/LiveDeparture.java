@@ -158,9 +158,7 @@ final class LiveDeparture extends Departure {
   Progress progress() throws IOException {
     if (!stopped) {
       requireRunning();
-      if (!offered.isEmpty() && offer.isUnwanted()) {
-        throw new IOException("its control plane has withdrawn the move");
-      }
+      offer.requireWanted();
     }
     return copy.progress();
   }

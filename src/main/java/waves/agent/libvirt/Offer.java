@@ -15,6 +15,7 @@ import java.util.UUID;
 import org.w3c.dom.Element;
 import waves.agent.disk.Folders;
 import waves.agent.hypervisor.Ending;
+import waves.agent.hypervisor.OwnerActedException;
 import waves.control.proto.OfferState;
 import waves.site.Json;
 
@@ -30,6 +31,9 @@ import waves.site.Json;
  * outcome renames that back, or to {@code landed}. So no move that can still commit is ever rolled
  * back. If the log has lost that outcome, the agent makes {@code forgotten}, and the driver looks
  * for the guest at the destination.
+ *
+ * <p>The offer of a cold migration is empty, since the control plane defines the guest anew once it
+ * has landed.
  */
 record Offer(Path folder) {
   /** What the driver knows of a booking. */
@@ -96,6 +100,28 @@ record Offer(Path folder) {
   /** The definition of an offer that an attempt has taken, or empty. */
   String xml() throws IOException {
     return taken().orElse(null) instanceof Path file ? Files.readString(file) : "";
+  }
+
+  /**
+   * Throws unless an attempt has taken an offer of that kind. A guest may stop or start after the
+   * control plane was asked, and its offer is then given up so that it is booked again.
+   */
+  void requireTaken(String vm, boolean cold) throws IOException {
+    if (taken().isEmpty()) {
+      throw new IOException(
+          vm + " is Nova's, which has not offered it: give the schedulers --cloud");
+    } else if (xml().isEmpty() != cold) {
+      askBack();
+      throw new OwnerActedException(
+          "%s was %s after Nova was asked to move it".formatted(vm, cold ? "shut off" : "started"));
+    }
+  }
+
+  /** Throws if the control plane has asked for an offer back that an attempt holds. */
+  void requireWanted() throws IOException {
+    if (isUnwanted() && taken().isPresent()) {
+      throw new IOException("its control plane has withdrawn the move");
+    }
   }
 
   void settle(long attempt, Ending ending) throws IOException {

@@ -241,7 +241,9 @@ record Relocation(Map<Disk, MovedDisk> copies, Map<String, MovedDisk> files) {
 
   /** Nova writes a new definition at every hard reboot, with the paths that the old one had. */
   private void requireSamePaths() throws GuestRefusedException {
-    for (var copy : copies.entrySet()) {
+    Map<Disk, MovedDisk> all = new HashMap<>(copies);
+    files.values().forEach(copy -> all.put(Disk.file(copy.from(), false), copy));
+    for (var copy : all.entrySet()) {
       if (!isFile(copy.getKey(), copy.getValue().to().toString())) {
         throw new GuestRefusedException(
             "its disk would go to %s, but Nova would look for it at %s. Mount the store to which it moves at Nova's folder of instances"

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.w3c.dom.Element;
 import waves.agent.ceph.RbdImage;
 import waves.agent.hypervisor.Compatibility.Way;
@@ -34,6 +35,25 @@ record SameNovaPool(String fsid, String pool) implements Need {
                     disk.protocol().equals(RbdImage.PROTOCOL) && disk.name().contains(ofInstance))
         ? Optional.of(read(offers))
         : Optional.empty();
+  }
+
+  /**
+   * Why this host cannot take a guest whose instance disks are files. The destination judges that
+   * by itself, so that the sources of earlier releases are covered too.
+   */
+  static Optional<String> objectionToFiles(Element domain, Offers offers) throws IOException {
+    String ofInstance = ".*/" + Pattern.quote(Xml.text(domain, "uuid")) + "/disk[^/]*";
+    if (!Offer.isNeededFor(domain)
+        || DomainDisks.of(domain).stream()
+            .noneMatch(disk -> disk.hasPath() && !disk.readOnly() && disk.name().matches(ofInstance))) {
+      return Optional.empty();
+    }
+    SameNovaPool here = read(offers);
+    return here.fsid.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the guest's disks are files, but at its next start Nova would look for them in %s. Choose a host whose Nova has the source's images_type"
+                .formatted(here.place()));
   }
 
   private static SameNovaPool read(Offers offers) throws IOException {

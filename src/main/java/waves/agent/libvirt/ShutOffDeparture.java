@@ -117,6 +117,10 @@ final class ShutOffDeparture implements ReadableByteChannel {
     return new Progress(sent, description.streamBytes() - sent, 1, 0).withIdle(true);
   }
 
+  boolean isFinished() {
+    return over.isDone();
+  }
+
   /** Lets the stream run to its end. */
   void finish() {
     over.complete(true);

@@ -29,6 +29,9 @@ record ShutOffDomain(
     Definition definition,
     String savedXml,
     List<Element> definitions) {
+  /** The backing files that each host's Nova formats for itself, with a random UUID. */
+  private static final String FORMATTED_BY_NOVA = ".*/_base/(ephemeral|swap)_[^/]*";
+
   static ShutOffDomain read(Need.Host host, ShutOffCustody custody) throws IOException {
     Definition stored = new Definitions(host.libvirt()).read(custody.domain());
     if (stored.xml().isEmpty()) {
@@ -100,10 +103,8 @@ record ShutOffDomain(
               + " since. Start it here once, or undefine it here");
     }
     try {
-      if (Offer.isNeededFor(definitions.getLast())) {
-        return Optional.of(
-            "it is shut off, and Nova defines it anew at each start, so only Nova can move it: run"
-                + " `openstack server migrate`");
+      if (isNovas() && obstacleUnderNova().orElse(null) instanceof String why) {
+        return Optional.of(why);
       } else if (!savedXml.isEmpty() && !isThisHostsOwn(host, imageFile())) {
         return Optional.of(
             "its saved image is on shared storage, where the move could not keep one host from"
@@ -116,6 +117,27 @@ record ShutOffDomain(
           "the agent cannot read its %s: give it the capability CAP_DAC_READ_SEARCH"
               .formatted(hidden.getFile()));
     }
+  }
+
+  boolean isNovas() {
+    return Offer.isNeededFor(definitions.getLast());
+  }
+
+  private Optional<String> obstacleUnderNova() throws IOException {
+    if (!savedXml.isEmpty()) {
+      return Optional.of("Nova does not migrate a suspended server: run `openstack server resume`");
+    } else if (Xml.child(Xml.child(definitions.getLast(), "devices"), "tpm") != null) {
+      return Optional.of(
+          "Nova needs its owner's key to define it with its TPM on another host. Its owner must run"
+              + " `openstack server migrate`");
+    }
+    return images().stream()
+        .map(Disk::name)
+        .filter(path -> path.matches(FORMATTED_BY_NOVA) && host.diskFolders().isLocal(path))
+        .findFirst()
+        .map(path ->
+            "its ephemeral or swap disk rests on %s, which differs on each host. Start it so that it moves live, or run `openstack server migrate`"
+                .formatted(path));
   }
 
   /**

@@ -15,6 +15,7 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.MovingGuest;
 import waves.agent.hypervisor.OwnerActedException;
+import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.storage.Tokens;
 import waves.site.Json;
@@ -115,6 +116,8 @@ final class ShutOffGuest implements MovingGuest {
         ShutOffDomain.obstacle(guest.host(), custody, DiskWriters.read(guest.host()));
     if (obstacle.isPresent()) {
       throw new IOException(vm + " cannot move: " + obstacle.get());
+    } else if (guest.isNovas()) {
+      attachment.offers.of(vm).requireTaken(vm, /* cold= */ true);
     }
     return guest.describe(diskMoves.leavingFiles(vm), path -> diskMoves.isBeingFlattened(vm, path));
   }
@@ -134,13 +137,28 @@ final class ShutOffGuest implements MovingGuest {
   }
 
   /** It throws once the guest has run, so that no more is sent in vain. */
-  ShutOffDeparture departure() throws IOException {
+  private ShutOffDeparture departure() throws IOException {
     if (!(departure instanceof ShutOffDeparture under)) {
       throw new IOException(vm + " is not being sent");
     } else if (ran) {
       throw new OwnerActedException(vm + " was started during its move");
     }
     return under;
+  }
+
+  Progress progress() throws IOException {
+    ShutOffDeparture under = departure();
+    if (!under.isFinished()) {
+      attachment.offers.of(vm).requireWanted();
+    }
+    return under.progress();
+  }
+
+  /** Whether the guest is shut off here, with no attempt that sends it or has barred it. */
+  boolean isAtRest() throws IOException {
+    return !(departure instanceof ShutOffDeparture under && under.isOpen())
+        && ask(custody -> custody.classify() == Guest.State.SHUT_OFF && custody.label().isEmpty())
+            .orElse(false);
   }
 
   /** The bar comes before the look that counts, so that no start can go unseen. */

@@ -46,6 +46,10 @@ final class ShutOffMover extends MovingHost implements Handshake, LateEdits, Lef
     return guests.computeIfAbsent(vm, _ -> new ShutOffGuest(vm, attachment, diskMoves));
   }
 
+  boolean isAtRest(String vm) throws IOException {
+    return of(vm).isAtRest();
+  }
+
   void heardQemuOf(String vm) {
     if (guests.get(vm) instanceof ShutOffGuest guest) {
       guest.heardItsQemu();
@@ -133,7 +137,7 @@ final class ShutOffMover extends MovingHost implements Handshake, LateEdits, Lef
 
   @Override
   public Progress progress(String vm) throws IOException {
-    return of(vm).departure().progress();
+    return of(vm).progress();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
+import waves.control.proto.CloudVm;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
@@ -76,12 +77,21 @@ public record Definitions(Ledger ledger) {
   private @Nullable String doubt(String host, String vm, Function<String, Set<String>> definers) {
     Fleet fleet = ledger.fleet();
     VmState known = fleet.find(vm);
-    if ((fleet.findHost(host) instanceof Host listed && listed.managed())
-        || fleet.cloud().host(host) != null
-        || fleet.cloud().vm(vm) != null) {
-      return "a control plane manages %s, and only its running servers are moved; start %s, or migrate it cold there"
+    CloudVm server = fleet.cloud().vm(vm);
+    if (server == null
+        && ((fleet.findHost(host) instanceof Host listed && listed.managed())
+            || fleet.cloud().host(host) != null)) {
+      return "a control plane manages %s, and does not list %s; undefine it, or start it there so that it moves"
           .formatted(host, vm);
+    } else if (server != null && server.getStopped() && !server.getShutOff()) {
+      return "its control plane does not migrate %s while it is suspended, shelved or soft-deleted; resume, offload or delete it there"
+          .formatted(vm);
     } else if (known != null && known.host().name().equals(host) && !isUnproved(known)) {
+      return null;
+    } else if (server != null
+        && server.getHost().equals(host)
+        && (known == null || !known.present() || known.host().name().equals(host))) {
+      // The control plane starts a server only on the host that its record names.
       return null;
     }
     String other =

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.proto.CloudChanges;
@@ -103,7 +104,7 @@ public final class CloudInventory implements CloudFollower.Source {
   public Export export(OpenStack.@Nullable Storage storage, Consumer<String> notes)
       throws IOException {
     var _ = changes();
-    return export(servers.byId().values(), storage, notes);
+    return export(servers.byId().values(), Server::status, storage, notes);
   }
 
   @Override
@@ -152,7 +153,7 @@ public final class CloudInventory implements CloudFollower.Source {
     }
     if (relabel) {
       labelsByHost.clear();
-      export(List.of(), OpenStack.Storage.SHARED, _ -> {})
+      export(List.of(), Server::status, OpenStack.Storage.SHARED, _ -> {})
           .hosts()
           .forEach(host -> labelsByHost.put(host.name(), host.labels()));
     }
@@ -203,8 +204,10 @@ public final class CloudInventory implements CloudFollower.Source {
       }
     }
     // The agents find out for themselves which disks are local.
+    // A server that is shut off needs of its next host what it would need if it ran.
+    Function<Server, String> status = server -> server.isShutOff() ? "ACTIVE" : server.status();
     List<Export.Guest> guests =
-        present.isEmpty() ? List.of() : export(present, OpenStack.Storage.SHARED, _ -> {}).vms();
+        present.isEmpty() ? List.of() : export(present, status, OpenStack.Storage.SHARED, _ -> {}).vms();
     for (int i = 0; i < guests.size(); i++) {
       CloudVm vm = row(present.get(i), guests.get(i));
       needed.addAll(vm.getNeedsList());
@@ -237,11 +240,12 @@ public final class CloudInventory implements CloudFollower.Source {
         .setObstacle(guest.coldMove())
         .setTask(server.task())
         .setHost(server.host())
-        .setStopped(!guest.live())
+        .setStopped(!guest.live() || server.isShutOff())
+        .setShutOff(server.isShutOff())
         .build();
   }
 
-  /** A stopped server keeps its room in Placement, though no agent lists it. */
+  /** A stopped server keeps its room in Placement, though plans give it none. */
   private void followHosts(CloudChanges.Builder changes) {
     ListMultimap<String, Server> stopped = ArrayListMultimap.create();
     for (CloudVm vm : vms.values()) {
@@ -285,7 +289,7 @@ public final class CloudInventory implements CloudFollower.Source {
   }
 
   private Export export(
-      Collection<Server> some, OpenStack.@Nullable Storage storage, Consumer<String> notes) {
+      Collection<Server> some, Function<Server, String> status, OpenStack.@Nullable Storage storage, Consumer<String> notes) {
     // A size that some host does not allow becomes a need, which the other hosts meet by a label.
     List<Size> large =
         sizes.stream()
@@ -316,7 +320,7 @@ public final class CloudInventory implements CloudFollower.Source {
           ImmutableMap.<String, Object>builder()
               .put("id", server.id())
               .put("name", server.domain())
-              .put("status", server.status())
+              .put("status", status.apply(server))
               .put("host", server.host())
               .put("flavor_id", flavor.get("id"))
               .put("image_id", server.image())
@@ -359,6 +363,8 @@ public final class CloudInventory implements CloudFollower.Source {
           .formatted(Problems.quote(group.name()));
     } else if (servers.hasNamesake(server)) {
       return "a server of another cell has the same name in libvirt";
+    } else if (server.isShutOff() && server.hasVolumes()) {
+      return "it has Cinder volumes, which waves does not attach anew. Start it so that it moves live, or run `openstack server migrate`";
     }
     return server.locked() && !admin ? "it is locked" : "";
   }

@@ -24,6 +24,9 @@ final class Hypervisors {
   /** The trait by which a driver says that it refuses arrivals on a host that is called empty. */
   static final String GUARD = "CUSTOM_WAVES_GUARD";
 
+  /** The trait of a driver that leaves cold migrations to the agent too. */
+  static final String COLD = "CUSTOM_WAVES_COLD";
+
   /**
    * One host, by the name of its compute service.
    *
@@ -132,13 +135,13 @@ final class Hypervisors {
             stock.at("/MEMORY_MB/max_unit").asLong(),
             Math.max(stock.at("/VCPU/max_unit").asLong(), stock.at("/PCPU/max_unit").asLong())),
         traits(cloud, provider)
-            .filter(trait -> !trait.equals("COMPUTE_STATUS_DISABLED") && !trait.equals(GUARD))
+            .filter(trait -> !Set.of("COMPUTE_STATUS_DISABLED", GUARD, COLD).contains(trait))
             .sorted()
             .toList());
   }
 
-  static boolean isGuarded(CloudClient cloud, String provider) throws IOException {
-    return traits(cloud, "/resource_providers/" + provider).anyMatch(GUARD::equals);
+  static boolean hasTrait(CloudClient cloud, String provider, String trait) throws IOException {
+    return traits(cloud, "/resource_providers/" + provider).anyMatch(trait::equals);
   }
 
   private static Stream<String> traits(CloudClient cloud, String path) throws IOException {

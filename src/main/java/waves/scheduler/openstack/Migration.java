@@ -20,16 +20,19 @@ import waves.control.proto.Booking;
 record Migration(
     long id,
     String uuid,
-    boolean live,
+    String type,
     String status,
     String source,
     String destination,
     String user,
     Instant created) {
   /** Stands for the record of a server that has none. */
-  static final Migration NONE = new Migration(0, "", false, "none", "", "", "", Instant.EPOCH);
+  static final Migration NONE = new Migration(0, "", "", "none", "", "", "", Instant.EPOCH);
 
-  private static final Set<String> AT_SOURCE = Set.of("queued", "preparing", "running");
+  private static final Set<String> AT_SOURCE = Set.of("queued", "preparing", "running", "migrating", "post-migrating");
+
+  /** The driver confirms a cold migration of waves at once, so only others' reach these. */
+  private static final Set<String> LEFT_TO_OWNER = Set.of("finished", "confirming", "reverting", "reverted");
 
   /** A server's records, the newest first. The last is {@link #NONE}. */
   static List<Migration> of(CloudClient cloud, String server) throws IOException {
@@ -55,7 +58,7 @@ record Migration(
     return new Migration(
         json.path("id").asLong(),
         json.path("uuid").asText(""),
-        json.path("migration_type").asText().equals("live-migration"),
+        json.path("migration_type").asText(),
         json.path("status").asText(),
         json.path("source_compute").asText(""),
         json.path("dest_compute").asText(""),
@@ -63,9 +66,13 @@ record Migration(
         Instant.parse(json.path("created_at").asText().replaceFirst("Z?$", "Z")));
   }
 
+  boolean live() {
+    return type.equals("live-migration");
+  }
+
   /** Whether it goes, or may yet go, the booking's way. Somebody else's may too. */
   boolean hasRouteOf(Booking booking) {
-    return live
+    return (live() || (type.equals("migration") && !LEFT_TO_OWNER.contains(status)))
         && source.equals(booking.getSource())
         && (destination.isEmpty() || destination.equals(booking.getDestination()));
   }
@@ -80,10 +87,15 @@ record Migration(
    * calls it reverted before that.
    */
   boolean needsItsSource() {
-    return !live && !Set.of("confirmed", "error", "failed").contains(status);
+    return !live() && !Set.of("confirmed", "cancelled", "error", "failed").contains(status);
   }
 
   boolean isOpen() {
-    return isAtSource() || status.equals("accepted");
+    return isAtSource() || isBeingScheduled();
+  }
+
+  /** Whether it has yet to reach its source. */
+  boolean isBeingScheduled() {
+    return status.equals("accepted") || status.equals("pre-migrating");
   }
 }

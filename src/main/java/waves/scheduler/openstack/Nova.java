@@ -159,7 +159,7 @@ public final class Nova implements Cloud {
       reconciler = new Reconciler(cloud, booking, seen.migrations);
       seen.pastConductor |=
           booking.getStage() == Booking.Stage.LANDED
-              || (isAnswer() && !newest.status().equals("accepted"));
+              || (isAnswer() && !newest.isBeingScheduled());
     }
 
     @Nullable Server server() throws IOException {
@@ -207,7 +207,9 @@ public final class Nova implements Cloud {
         return !isOwn(newest);
       }
       return !((inherited || seen.askedAfter >= 0)
-          && lastRequest().path("user_id").asText().equals(user));
+          && lastRequest() instanceof JsonNode request
+          && request.path("user_id").asText().equals(user)
+          && !request.path("action").asText().equals("resize"));
     }
 
     /** A source may queue or prepare a migration for any time, so no wait proves that one lost. */
@@ -228,7 +230,7 @@ public final class Nova implements Cloud {
                 .formatted(Problems.quote(server.host()), booking.getSource()));
       } else if (!server.task().isEmpty()) {
         return Standing.guestRefused(busy(server));
-      } else if (!server.status().equals("ACTIVE")) {
+      } else if (!Set.of("ACTIVE", "PAUSED", "SHUTOFF").contains(server.status())) {
         return Standing.guestRefused("its status in Nova is " + server.status());
       } else if (isDown(booking.getSource())) {
         return Standing.guestRefused(
@@ -239,24 +241,43 @@ public final class Nova implements Cloud {
         return Standing.hostRefused(
             destination == null ? "Nova has no host of that name" : destination.closed());
       }
-      return destination.enabled()
-          ? request()
-          : Standing.pending(destination.host() + " is not yet enabled in Nova");
+      if (!destination.enabled()) {
+        return Standing.pending(destination.host() + " is not yet enabled in Nova");
+      }
+      return server.isShutOff() ? requestCold() : requestLive();
+    }
+
+    private Standing requestLive() throws IOException {
+      seen.ports = reconciler.activePorts();
+      return request("os-migrateLive", Map.of("host", booking.getDestination(), "block_migration", "auto"));
+    }
+
+    /** An earlier driver would let Nova copy the disks by itself, outside any budget. */
+    private Standing requestCold() throws IOException {
+      for (String host : List.of(booking.getSource(), booking.getDestination())) {
+        if (!(inventory.providerOf(host) instanceof String provider)) {
+          return Standing.pending("Placement has yet to list " + host);
+        } else if (!Hypervisors.hasTrait(cloud, provider, Hypervisors.COLD)) {
+          String why =
+              "the driver of %s cannot move a server that is shut off; upgrade waves-nova there, and restart nova-compute"
+                  .formatted(host);
+          return host.equals(booking.getSource()) ? Standing.guestRefused(why) : Standing.hostRefused(why);
+        }
+      }
+      return request("migrate", Map.of("host", booking.getDestination()));
     }
 
     /** Nova takes a request only for a server with no task, so a repeat begins no second move. */
-    private Standing request() throws IOException {
-      seen.ports = reconciler.activePorts();
+    private Standing request(String action, Map<String, String> order) throws IOException {
       long askedBefore = seen.askedAfter;
       seen.askedAfter = newest.id();
       seen.answer = 0;
-      var order = Map.of("host", booking.getDestination(), "block_migration", "auto");
       try {
         cloud.call(
             NOVA,
             "POST",
             path + "/action",
-            Map.of("os-migrateLive", order),
+            Map.of(action, order),
             CloudClient.TIMEOUT.minus(spent.elapsed()),
             CloudClient.requestId(booking.getId()));
         seen.accepted();
@@ -298,11 +319,11 @@ public final class Nova implements Cloud {
       return cloud.get(NOVA, path + "/os-instance-actions").path("instanceActions");
     }
 
-    /** The action that began the server's latest live migration. */
+    /** The action that began the server's latest migration or resize. */
     private JsonNode lastRequest() throws IOException {
       return actions()
           .valueStream()
-          .filter(action -> action.path("action").asText().equals("live-migration"))
+          .filter(action -> action.path("action").asText().matches("live-migration|migrate|resize"))
           .findFirst()
           .orElse(MissingNode.getInstance());
     }
@@ -315,6 +336,7 @@ public final class Nova implements Cloud {
       boolean sinceBooked = newest.created().getEpochSecond() >= booking.getBookedEpochMs() / 1000;
       if (server.isMigrating()
           && hasOpenRecord()
+          && newest.live()
           && newest.isAtSource()
           && (isAnswer() || (isOwn(newest) && sinceBooked))
           && seen.takeTurnToAbort()) {
@@ -342,7 +364,7 @@ public final class Nova implements Cloud {
     private Standing settle(Server server) throws IOException {
       if (isMovedByOthers(server)) {
         return seen.migrations.isEmpty() ? Standing.DONE : Standing.pending(busy(server));
-      } else if (isUnderWay(server) && !isLost(server)) {
+      } else if (isUnderWay(server) && (isCold(server) || !isLost(server))) {
         return isDown(server.host())
             ? Standing.cannotMend(
                 "Nova cannot end its migration until the nova-compute of %s runs"
@@ -375,6 +397,11 @@ public final class Nova implements Cloud {
       }
       noteIfAbandoned();
       return Standing.DONE;
+    }
+
+    /** The source's driver ends a cold migration that is lost, as no API could keep the server stopped. */
+    private boolean isCold(Server server) {
+      return server.isMigrating() ? server.isMigratingCold() : !newest.live();
     }
 
     /** An error that a tenant's own action brought about is not for a move to hide. */

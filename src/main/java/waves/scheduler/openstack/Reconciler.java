@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -177,15 +178,17 @@ record Reconciler(CloudClient cloud, Booking booking, Set<String> migrations) {
 
   /** It comes last, since Nova takes other requests for the server from then on. */
   void addReset(Server server, Repairs repairs) {
-    if (server.running() && Set.of("active", "error").contains(server.vmState())) {
+    boolean paused = server.vmState().equals("paused");
+    if (paused || (server.running() && Set.of("active", "error").contains(server.vmState()))) {
+      String path = Server.path(server.id()) + "/action";
       repairs.steps.put(
           "reset its state from " + server.status(),
-          () ->
-              cloud.call(
-                  NOVA,
-                  "POST",
-                  Server.path(server.id()) + "/action",
-                  Map.of("os-resetState", Map.of("state", "active"))));
+          () -> cloud.call(NOVA, "POST", path, Map.of("os-resetState", Map.of("state", "active"))));
+      if (paused) { // A reset can only call it active, and its owner could then not unpause it.
+        repairs.steps.put(
+            "record that it is paused",
+            () -> cloud.call(NOVA, "POST", path, Collections.singletonMap("pause", null)));
+      }
     } else {
       repairs.beyond.add(
           "Nova has it as %s, and does not see it run. If it runs: openstack server set --state active %s"

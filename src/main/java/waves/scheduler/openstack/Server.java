@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param domain its name in libvirt
  * @param node the hypervisor on its host
  * @param macs the hardware addresses of its ports
+ * @param hasVolumes whether any of Cinder's is attached
  * @param flavor as it was when the server got it
  */
 record Server(
@@ -27,6 +28,7 @@ record Server(
     String task,
     boolean running,
     boolean locked,
+    boolean hasVolumes,
     String project,
     String image,
     String pinnedZone,
@@ -47,6 +49,7 @@ record Server(
         json.path("OS-EXT-STS:task_state").asText(""),
         json.path("OS-EXT-STS:power_state").asInt() == 1,
         json.path("locked").asBoolean(),
+        !json.path("os-extended-volumes:volumes_attached").isEmpty(),
         json.path("tenant_id").asText(""),
         json.at("/image/id").asText(""),
         json.path("pinned_availability_zone").asText(""),
@@ -78,8 +81,18 @@ record Server(
     return domain.isEmpty();
   }
 
+  /** Whether a live migration, a cold one or a resize is under way. */
   boolean isMigrating() {
-    return task.equals("migrating");
+    return task.equals("migrating") || isMigratingCold();
+  }
+
+  boolean isMigratingCold() {
+    return task.startsWith("resize_");
+  }
+
+  /** It stays so during a cold migration, for which Nova shows another status. */
+  boolean isShutOff() {
+    return vmState.equals("stopped");
   }
 
   Hypervisors.Size size() {

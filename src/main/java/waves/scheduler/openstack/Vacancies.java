@@ -146,7 +146,7 @@ final class Vacancies {
     Standing standing = judge(compute, consumers);
     if (standing.equals(Standing.DONE)
         && !isOff(compute)
-        && !Hypervisors.isGuarded(cloud, provider)) {
+        && !Hypervisors.hasTrait(cloud, provider, Hypervisors.GUARD)) {
       standing =
           Standing.cannotMend(
               "nothing keeps Nova's late builds off %s; install this release's waves-nova there, and restart nova-compute"

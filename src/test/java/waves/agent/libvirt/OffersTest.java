@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.hypervisor.Bookings;
 import waves.agent.hypervisor.Ending;
 import waves.control.proto.Booking;
@@ -87,6 +89,23 @@ class OffersTest {
     assertThat(keep(BOOKING)).containsEntry(7L, OfferState.CLOSED);
     assertThat(keep()).isEmpty();
     assertThat(offers.folder()).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOfferIsGivenUpIfItsGuestHasStoppedOrStartedSince(boolean cold) throws IOException {
+    driverOffers();
+    Files.writeString(file("open"), cold ? "" : "<domain/>");
+    assertThatIOException().isThrownBy(() -> offer.requireTaken(VM, cold));
+    offer.take(7, 1);
+    offer.requireTaken(VM, cold);
+    offer.requireWanted();
+
+    assertThatIOException()
+        .isThrownBy(() -> offer.requireTaken(VM, !cold))
+        .withMessageContaining(cold ? "was started" : "was shut off");
+    assertThatIOException().isThrownBy(offer::requireWanted);
+    assertThat(keep(BOOKING)).containsEntry(7L, OfferState.CLOSING);
   }
 
   private void driverOffers() throws IOException {

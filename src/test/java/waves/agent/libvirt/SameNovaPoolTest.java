@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Element;
 import waves.site.Json;
 
 final class SameNovaPoolTest {
@@ -42,17 +43,37 @@ final class SameNovaPoolTest {
     assertThat(needOf("volumes/volume-" + UUID, nova("a", "vms"))).isEmpty();
   }
 
-  /** The need is passed through JSON, as it is between agents. */
-  private static Optional<SameNovaPool> needOf(String image, Offers source) throws IOException {
-    String definition =
+  @Test
+  void aRootDiskThatIsAFileMayNotGoToANovaThatKeepsDisksInCeph() throws IOException {
+    Element domain =
+        definition(
+            "<disk type='file'><source file='/var/lib/nova/instances/%s/disk'/></disk>".formatted(UUID));
+
+    assertThat(SameNovaPool.objectionToFiles(domain, nova("a", "vms")).orElseThrow())
+        .contains("would look for them in the pool vms of the Ceph cluster a");
+    assertThat(SameNovaPool.objectionToFiles(domain, nova("", ""))).isEmpty();
+    assertThat(SameNovaPool.objectionToFiles(domain, new Offers(root))).isEmpty();
+    assertThat(SameNovaPool.objectionToFiles(onRbd(ROOT_DISK), nova("a", "vms"))).isEmpty();
+  }
+
+  private static Element definition(String disk) throws IOException {
+    return Xml.parse(
         """
         <domain><uuid>%s</uuid>
           <metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'/></metadata>
-          <devices><disk type='network'><source protocol='rbd' name='%s'/></disk></devices>
+          <devices>%s</devices>
         </domain>
         """
-            .formatted(UUID, image);
-    return SameNovaPool.of(Xml.parse(definition), source).orElse(null) instanceof Need need
+            .formatted(UUID, disk));
+  }
+
+  private static Element onRbd(String image) throws IOException {
+    return definition("<disk type='network'><source protocol='rbd' name='%s'/></disk>".formatted(image));
+  }
+
+  /** The need is passed through JSON, as it is between agents. */
+  private static Optional<SameNovaPool> needOf(String image, Offers source) throws IOException {
+    return SameNovaPool.of(onRbd(image), source).orElse(null) instanceof Need need
         ? Optional.of(
             (SameNovaPool) Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(need), Need.class))
         : Optional.empty();

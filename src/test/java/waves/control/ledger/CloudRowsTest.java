@@ -6,6 +6,9 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import static waves.control.ledger.LedgerFixture.row;
 
 import java.util.List;
+import java.util.Set;
+import waves.control.proto.Guest;
+import waves.control.proto.Listing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +87,25 @@ class CloudRowsTest {
     assertThat(fixture.ledger.bookings().all())
         .map(Booking::getStage)
         .containsExactly(Booking.Stage.WITHDRAWN);
+  }
+
+  @Test
+  void aDefinitionOnAHostOfTheCloudIsAVmOnlyIfTheCloudCanMigrateItCold() {
+    log(host("a1", 8 * GIB, 8));
+    Listing.Builder listing = Listing.newBuilder().setAnswered(true);
+    for (String name : List.of("off", "suspended", "unlisted")) {
+      listing.addShutOff(name).addShutOffGuestsBuilder().setVm(name).setShutOff(true);
+    }
+    for (String name : List.of("off", "suspended")) {
+      CloudChanges.Builder listed = server(name);
+      listed.getVmsBuilder(0).setHost("a1").setStopped(true).setShutOff(name.equals("off"));
+      log(listed);
+    }
+
+    // The cloud's record outweighs another host's definition of the same name.
+    assertThat(new Definitions(fixture.ledger).asInService("a1", listing.build(), _ -> Set.of("a1", "b1")).getGuestsList())
+        .map(Guest::getVm)
+        .containsExactly("off");
   }
 
   @Test

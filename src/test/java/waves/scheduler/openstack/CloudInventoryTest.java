@@ -149,6 +149,21 @@ class CloudInventoryTest {
   }
 
   @Test
+  void pausedAndShutOffServersCanMoveUnlessTheLatterHaveVolumes() {
+    mock.setState("1", "PAUSED", "paused");
+    mock.setState("2", "RESIZE", "stopped").put("pinned_availability_zone", "z-a");
+    mock.setState("3", "SHUTOFF", "stopped").withArray("os-extended-volumes:volumes_attached").addObject();
+    mock.setState("4", "SUSPENDED", "suspended");
+    poll();
+
+    assertThat(List.of(vm("1"), vm("2"))).allMatch(vm -> vm.getObstacle().isEmpty());
+    assertThat(vm("2").getNeedsList()).containsExactly("zone=z-a");
+    assertThat(List.of(vm("2"), vm("3"))).allMatch(vm -> vm.getShutOff() && vm.getStopped());
+    assertThat(vm("3").getObstacle()).contains("Cinder volumes");
+    assertThat(vm("4")).returns(true, CloudVm::getStopped).returns(false, CloudVm::getShutOff);
+  }
+
+  @Test
   void hardAffinityHoldsAServerOnlyWhileItHasAMate() {
     group("anti-affinity", "2", "3");
     poll();

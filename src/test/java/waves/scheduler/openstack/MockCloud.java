@@ -66,7 +66,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
   /** The servers of a cell that is down. */
   final Set<String> hidden = ConcurrentHashMap.newKeySet();
 
-  /** The hosts whose driver refuses no arrival. */
+  /** The hosts whose driver refuses no arrival, and makes no cold migration. */
   final Set<String> oldDrivers = ConcurrentHashMap.newKeySet();
 
   volatile String version = "2.100";
@@ -136,6 +136,11 @@ final class MockCloud extends Ticker implements AutoCloseable {
 
   ObjectNode change(String id) {
     return requireNonNull(servers.get(id)).put("updated", now().toString());
+  }
+
+  /** For a server that does not run. */
+  ObjectNode setState(String id, String status, String vmState) {
+    return change(id).put("status", status).put("OS-EXT-STS:vm_state", vmState).put("OS-EXT-STS:power_state", 4);
   }
 
   void task(String id, @Nullable String task) {
@@ -295,7 +300,7 @@ final class MockCloud extends Ticker implements AutoCloseable {
               Lists.newArrayList(
                   Iterables.concat(
                       id.equals("c") ? List.of() : List.of("CUSTOM_FAST", "HW_CPU_X86_SSE"),
-                      oldDrivers.contains(id) ? List.of() : List.of(Hypervisors.GUARD))));
+                      oldDrivers.contains(id) ? List.of() : List.of(Hypervisors.GUARD, Hypervisors.COLD))));
       case "GET allocations/*" ->
           allocations.containsKey(id)
               ? json("{'allocations':{'%s':{'resources':{'VCPU':2}}}}", allocations.get(id))
@@ -381,8 +386,10 @@ final class MockCloud extends Ticker implements AutoCloseable {
     if (body.has("os-resetState")) {
       change(id).put("status", "ACTIVE").put("OS-EXT-STS:vm_state", "active");
       task(id, null);
+    } else if (body.has("pause")) {
+      setState(id, "PAUSED", "paused");
     } else {
-      task(id, "migrating");
+      task(id, body.has("migrate") ? "resize_prep" : "migrating");
     }
     return Map.of();
   }

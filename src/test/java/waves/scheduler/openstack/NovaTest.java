@@ -103,6 +103,52 @@ class NovaTest {
     assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
   }
 
+  private void shutOff() throws IOException {
+    mock.setState("s", "SHUTOFF", "stopped");
+    var _ = nova.inventory().changes();
+  }
+
+  @Test
+  void aShutOffServerIsAskedForOnceAndNeverReset() throws IOException {
+    shutOff();
+    assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
+    assertThat(Server.of(mock.change("s")).task()).isEqualTo("resize_prep");
+    failOver();
+    ObjectNode migration = conduct("pre-migrating", "b").put("migration_type", "migration");
+    mock.task("s", "resize_prep");
+    mock.bindings.remove("b");
+    assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
+
+    assertThat(during(100, plane -> plane.ask(booking, inherited)).why()).contains("lost");
+    assertThat(during(100, plane -> plane.withdraw(booking, inherited)).kind()).isEqualTo(Standing.Kind.PENDING);
+    assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
+
+    migration.put("status", "cancelled");
+    mock.task("s", null);
+    assertThat(during(20, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(mock.allocations).isEqualTo(Map.of("s", "a"));
+    assertThat(Server.of(mock.change("s")).status()).isEqualTo("SHUTOFF");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void noColdMigrationIsAskedOfAnEarlierDriver(String host) throws IOException {
+    shutOff();
+    mock.oldDrivers.add(host);
+
+    assertThat(nova.ask(booking, inherited).why()).startsWith("the driver of " + host);
+    assertThat(mock.writes()).isEmpty();
+  }
+
+  @Test
+  void aPausedServerWhoseRequestIsLostIsPausedAfterItsReset() throws IOException {
+    mock.setState("s", "PAUSED", "paused");
+    askAndConduct("accepted", /* newLeader= */ false);
+
+    assertThat(during(120, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
+    assertThat(Server.of(mock.change("s"))).returns("PAUSED", Server::status).returns("", Server::task);
+  }
+
   @Test
   void aRequestHasAnIdThatNovaAcceptsAndTheDriverKnows() throws IOException {
     assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
