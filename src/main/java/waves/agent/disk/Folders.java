@@ -215,14 +215,14 @@ public record Folders(
   }
 
   /**
-   * The first folder that copying a disk to or from the store writes, and that the agent may not.
+   * The folder in which the agent keeps or would make its hidden one, if it may not write there.
+   * The store's own folder may be closed to it, as Nova's is, whose images are all in subfolders.
    */
   Optional<Path> unwritable(String store) throws IOException {
-    Path own = hidden(store);
-    Path nearestHidden = Files.exists(own) ? own : of(store).resolve(HIDDEN);
-    return Stream.of(of(store), nearestHidden)
-        .filter(folder -> Files.exists(folder) && !Files.isWritable(folder))
-        .findFirst();
+    return Stream.of(hidden(store), of(store).resolve(HIDDEN), of(store))
+        .filter(Files::exists)
+        .findFirst()
+        .filter(folder -> !Files.isWritable(folder));
   }
 
   Mounts.Mount mountOf(String store) throws IOException {
