@@ -51,6 +51,10 @@ class Cluster:
     def proc(self, host):
         return pathlib.Path('/proc', (self.run / host / 'pid').read_text().strip())
 
+    def has(self, setting):
+        """Whether the lab was started with `local-disks`, or with `rbd-disks`."""
+        return (self.proc('c1') / 'root/etc' / setting).exists()
+
     def start_waves(self, group, link_gbps):
         """The files name the halls and one declared group. All else comes from the cloud."""
         site = self.run / SITE[1:]

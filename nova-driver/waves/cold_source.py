@@ -95,29 +95,33 @@ class ColdSource:
 
     def _watch_for_lost_requests(self) -> None:
         """A conductor or a destination that dies with a request leaves a task which no API could clear."""
-        before: set[Offer] = set()
+        seen: set[object] = set()
         while True:
             time.sleep(LOST_AFTER_S)
-            now = Offer.withdrawn_unoffered()
-            for offer in now & before:
-                try:
-                    self._end_lost_request(nova.context.get_admin_context(), offer)
-                except Exception:
-                    LOG.exception('waves: cannot end the lost migration of %s yet', offer.domain)
-            before = now
+            try:
+                seen = self._end_lost_requests(nova.context.get_admin_context(), seen)
+            except Exception:
+                LOG.exception('waves: cannot look for lost migrations')
 
-    def _end_lost_request(self, context: Any, offer: Offer) -> None:
-        manager = self._manager
-        for server in objects.InstanceList.get_by_host(context, manager.host, expected_attrs=[]):
-            if server.name == offer.domain:
-                lost = [move for move in migrations_of(context, server.uuid)
-                        if move.migration_type == 'migration' and move.status == 'pre-migrating']
-                for migration in lost:
+    def _end_lost_requests(self, context: Any, seen: set[object]) -> set[object]:
+        """Ends those that have not changed since the last look, and returns what it has seen in this one."""
+        manager, domains = self._manager, {offer.domain for offer in Offer.withdrawn_unoffered()}
+        servers = objects.InstanceList.get_by_host(context, manager.host, expected_attrs=[]) if domains else []
+        now: set[object] = set()
+        for server in (server for server in servers if server.name in domains):
+            waiting = [move for move in migrations_of(context, server.uuid) if move.status == 'pre-migrating']
+            state = (server.uuid, server.task_state, server.updated_at, *(move.id for move in waiting))
+            now.add(state)
+            if state not in seen:
+                continue
+            for migration in waiting:
+                if migration.migration_type == 'migration':
                     LOG.warning('waves: migration %s is lost', migration.uuid, instance=server)
                     cancel(manager, context, migration, 'cancelled')
-                if not lost and server.task_state == task_states.RESIZE_PREP:
-                    server.task_state = None
-                    server.save(expected_task_state=[task_states.RESIZE_PREP])
+            if not waiting and server.task_state == task_states.RESIZE_PREP:
+                server.task_state = None
+                server.save(expected_task_state=[task_states.RESIZE_PREP])
+        return now
 
 
 def _recover(recover: Any, context: Any, instance: Any) -> None:
