@@ -60,8 +60,10 @@ class ColdSource:
                 timeout=conf.long_rpc_timeout, call_monitor_timeout=conf.rpc_response_timeout).call(
                 context, 'waves_prepare_cold', instance=instance, data=data,
                 disk_info=disks.mark(json.dumps(images), migration.dest_compute))
-        except Exception:
-            repeat(lambda context: cancel(manager, context, migration, 'error', data), instance.uuid, context)
+        except Exception as failure:
+            # A folder that the destination had before is not this migration's to remove.
+            prepared = None if isinstance(failure, exception.DestinationDiskExists) else data
+            repeat(lambda context: cancel(manager, context, migration, 'error', prepared), instance.uuid, context)
             if data is not None:
                 offer.discard()
             raise  # Nova keeps the cause among the server's actions, where the leader reads it.
