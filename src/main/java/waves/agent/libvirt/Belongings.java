@@ -96,13 +96,13 @@ final class Belongings {
             host.diskFolders(),
             libvirt,
             path -> !host.places().isShared(path) && !host.volumes().isVouched(path))
-        .find(
-            domain.isActive() ? now : null,
-            others,
-            path -> hasSnapshots || unflattenable.contains(path))
-        .stream()
-        .filter(file -> !(managed && file.readOnly()))
-        .toList();
+            .find(
+                domain.isActive() ? now : null,
+                others,
+                path -> hasSnapshots || unflattenable.contains(path))
+            .stream()
+            .filter(file -> !(managed && file.readOnly()))
+            .toList();
   }
 
   /**

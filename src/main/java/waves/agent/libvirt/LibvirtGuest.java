@@ -1225,7 +1225,8 @@ final class LibvirtGuest implements DrivenGuest {
       return RunState.obstacle(client().monitor(domain));
     } else if (idle == Idle.ASLEEP && Offer.isNeededFor(Xml.parse(client().xml(domain, 0)))) {
       return Optional.of(
-          "it is asleep, and Nova does not migrate such a server: wake it with `virsh dompmwakeup`");
+          "it is asleep, and Nova does not migrate such a server: wake it with `virsh"
+              + " dompmwakeup`");
     }
     return idle.obstacle(client().monitor(domain));
   }

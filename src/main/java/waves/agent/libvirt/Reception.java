@@ -97,7 +97,9 @@ final class Reception {
       check.admitToRead(backing);
     }
     requireAllThatItNeeds(live, host);
-    if (SameNovaPool.objectionToFiles(Xml.parse(description.begun().xml()), host.offers()).orElse(null) instanceof String why) {
+    if (SameNovaPool.objectionToFiles(Xml.parse(description.begun().xml()), host.offers())
+            .orElse(null)
+        instanceof String why) {
       throw GuestRefusedException.because(vm, why);
     }
     Domain present = libvirt.find(vm).orElse(null);

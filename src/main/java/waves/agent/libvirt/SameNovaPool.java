@@ -45,7 +45,8 @@ record SameNovaPool(String fsid, String pool) implements Need {
     String ofInstance = ".*/" + Pattern.quote(Xml.text(domain, "uuid")) + "/disk[^/]*";
     if (!Offer.isNeededFor(domain)
         || DomainDisks.of(domain).stream()
-            .noneMatch(disk -> disk.hasPath() && !disk.readOnly() && disk.name().matches(ofInstance))) {
+            .noneMatch(
+                disk -> disk.hasPath() && !disk.readOnly() && disk.name().matches(ofInstance))) {
       return Optional.empty();
     }
     SameNovaPool here = read(offers);

@@ -207,7 +207,9 @@ public final class CloudInventory implements CloudFollower.Source {
     // A server that is shut off needs of its next host what it would need if it ran.
     Function<Server, String> status = server -> server.isShutOff() ? "ACTIVE" : server.status();
     List<Export.Guest> guests =
-        present.isEmpty() ? List.of() : export(present, status, OpenStack.Storage.SHARED, _ -> {}).vms();
+        present.isEmpty()
+            ? List.of()
+            : export(present, status, OpenStack.Storage.SHARED, _ -> {}).vms();
     for (int i = 0; i < guests.size(); i++) {
       CloudVm vm = row(present.get(i), guests.get(i));
       needed.addAll(vm.getNeedsList());
@@ -289,7 +291,10 @@ public final class CloudInventory implements CloudFollower.Source {
   }
 
   private Export export(
-      Collection<Server> some, Function<Server, String> status, OpenStack.@Nullable Storage storage, Consumer<String> notes) {
+      Collection<Server> some,
+      Function<Server, String> status,
+      OpenStack.@Nullable Storage storage,
+      Consumer<String> notes) {
     // A size that some host does not allow becomes a need, which the other hosts meet by a label.
     List<Size> large =
         sizes.stream()
@@ -364,7 +369,8 @@ public final class CloudInventory implements CloudFollower.Source {
     } else if (servers.hasNamesake(server)) {
       return "a server of another cell has the same name in libvirt";
     } else if (server.isShutOff() && server.hasVolumes()) {
-      return "it has Cinder volumes, which waves does not attach anew. Start it so that it moves live, or run `openstack server migrate`";
+      return "it has Cinder volumes, which waves does not attach anew. Start it so that it moves"
+                 + " live, or run `openstack server migrate`";
     }
     return server.locked() && !admin ? "it is locked" : "";
   }

@@ -29,10 +29,12 @@ record Migration(
   /** Stands for the record of a server that has none. */
   static final Migration NONE = new Migration(0, "", "", "none", "", "", "", Instant.EPOCH);
 
-  private static final Set<String> AT_SOURCE = Set.of("queued", "preparing", "running", "migrating", "post-migrating");
+  private static final Set<String> AT_SOURCE =
+      Set.of("queued", "preparing", "running", "migrating", "post-migrating");
 
   /** The driver confirms a cold migration of waves at once, so only others' reach these. */
-  private static final Set<String> LEFT_TO_OWNER = Set.of("finished", "confirming", "reverting", "reverted");
+  private static final Set<String> LEFT_TO_OWNER =
+      Set.of("finished", "confirming", "reverting", "reverted");
 
   /** A server's records, the newest first. The last is {@link #NONE}. */
   static List<Migration> of(CloudClient cloud, String server) throws IOException {

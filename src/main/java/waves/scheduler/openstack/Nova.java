@@ -158,8 +158,7 @@ public final class Nova implements Cloud {
       all.stream().filter(this::isOwn).limit(3).forEach(one -> seen.migrations.add(one.uuid()));
       reconciler = new Reconciler(cloud, booking, seen.migrations);
       seen.pastConductor |=
-          booking.getStage() == Booking.Stage.LANDED
-              || (isAnswer() && !newest.isBeingScheduled());
+          booking.getStage() == Booking.Stage.LANDED || (isAnswer() && !newest.isBeingScheduled());
     }
 
     @Nullable Server server() throws IOException {
@@ -249,7 +248,8 @@ public final class Nova implements Cloud {
 
     private Standing requestLive() throws IOException {
       seen.ports = reconciler.activePorts();
-      return request("os-migrateLive", Map.of("host", booking.getDestination(), "block_migration", "auto"));
+      return request(
+          "os-migrateLive", Map.of("host", booking.getDestination(), "block_migration", "auto"));
     }
 
     /** An earlier driver would let Nova copy the disks by itself, outside any budget. */
@@ -261,7 +261,9 @@ public final class Nova implements Cloud {
           String why =
               "the driver of %s cannot move a server that is shut off; upgrade waves-nova there, and restart nova-compute"
                   .formatted(host);
-          return host.equals(booking.getSource()) ? Standing.guestRefused(why) : Standing.hostRefused(why);
+          return host.equals(booking.getSource())
+              ? Standing.guestRefused(why)
+              : Standing.hostRefused(why);
         }
       }
       return request("migrate", Map.of("host", booking.getDestination()));
@@ -399,7 +401,10 @@ public final class Nova implements Cloud {
       return Standing.DONE;
     }
 
-    /** The source's driver ends a cold migration that is lost, as no API could keep the server stopped. */
+    /**
+     * The source's driver ends a cold migration that is lost, as no API could keep the server
+     * stopped.
+     */
     private boolean isCold(Server server) {
       return server.isMigrating() ? server.isMigratingCold() : !newest.live();
     }

@@ -72,8 +72,7 @@ public final class OpenStack {
       Set.of("SHUTOFF", "SUSPENDED", "SHELVED", "SHELVED_OFFLOADED", "DELETED", "SOFT_DELETED");
 
   /** Nova does not migrate a server in these states, or it would not arrive as it was. */
-  private static final Set<String> UNFIT =
-      Set.of("ERROR", "UNKNOWN", "RESCUE", "VERIFY_RESIZE");
+  private static final Set<String> UNFIT = Set.of("ERROR", "UNKNOWN", "RESCUE", "VERIFY_RESIZE");
 
   /**
    * Older clients print lists and maps as text, such as {@code net=10.0.0.1, 10.0.0.2; ext=...}.

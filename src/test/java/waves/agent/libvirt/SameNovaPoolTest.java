@@ -47,7 +47,8 @@ final class SameNovaPoolTest {
   void aRootDiskThatIsAFileMayNotGoToANovaThatKeepsDisksInCeph() throws IOException {
     Element domain =
         definition(
-            "<disk type='file'><source file='/var/lib/nova/instances/%s/disk'/></disk>".formatted(UUID));
+            "<disk type='file'><source file='/var/lib/nova/instances/%s/disk'/></disk>"
+                .formatted(UUID));
 
     assertThat(SameNovaPool.objectionToFiles(domain, nova("a", "vms")).orElseThrow())
         .contains("would look for them in the pool vms of the Ceph cluster a");
@@ -68,7 +69,8 @@ final class SameNovaPoolTest {
   }
 
   private static Element onRbd(String image) throws IOException {
-    return definition("<disk type='network'><source protocol='rbd' name='%s'/></disk>".formatted(image));
+    return definition(
+        "<disk type='network'><source protocol='rbd' name='%s'/></disk>".formatted(image));
   }
 
   /** The need is passed through JSON, as it is between agents. */

@@ -7,8 +7,6 @@ import static waves.control.ledger.LedgerFixture.row;
 
 import java.util.List;
 import java.util.Set;
-import waves.control.proto.Guest;
-import waves.control.proto.Listing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +17,9 @@ import waves.control.proto.CloudHost;
 import waves.control.proto.CloudVm;
 import waves.control.proto.Entry;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Guest;
 import waves.control.proto.Inventory;
+import waves.control.proto.Listing;
 
 class CloudRowsTest {
   private final LedgerFixture fixture = new LedgerFixture();
@@ -103,7 +103,10 @@ class CloudRowsTest {
     }
 
     // The cloud's record outweighs another host's definition of the same name.
-    assertThat(new Definitions(fixture.ledger).asInService("a1", listing.build(), _ -> Set.of("a1", "b1")).getGuestsList())
+    assertThat(
+            new Definitions(fixture.ledger)
+                .asInService("a1", listing.build(), _ -> Set.of("a1", "b1"))
+                .getGuestsList())
         .map(Guest::getVm)
         .containsExactly("off");
   }

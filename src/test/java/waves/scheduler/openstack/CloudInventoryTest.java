@@ -152,7 +152,9 @@ class CloudInventoryTest {
   void pausedAndShutOffServersCanMoveUnlessTheLatterHaveVolumes() {
     mock.setState("1", "PAUSED", "paused");
     mock.setState("2", "RESIZE", "stopped").put("pinned_availability_zone", "z-a");
-    mock.setState("3", "SHUTOFF", "stopped").withArray("os-extended-volumes:volumes_attached").addObject();
+    mock.setState("3", "SHUTOFF", "stopped")
+        .withArray("os-extended-volumes:volumes_attached")
+        .addObject();
     mock.setState("4", "SUSPENDED", "suspended");
     poll();
 

@@ -140,7 +140,10 @@ final class MockCloud extends Ticker implements AutoCloseable {
 
   /** For a server that does not run. */
   ObjectNode setState(String id, String status, String vmState) {
-    return change(id).put("status", status).put("OS-EXT-STS:vm_state", vmState).put("OS-EXT-STS:power_state", 4);
+    return change(id)
+        .put("status", status)
+        .put("OS-EXT-STS:vm_state", vmState)
+        .put("OS-EXT-STS:power_state", 4);
   }
 
   void task(String id, @Nullable String task) {
@@ -300,7 +303,9 @@ final class MockCloud extends Ticker implements AutoCloseable {
               Lists.newArrayList(
                   Iterables.concat(
                       id.equals("c") ? List.of() : List.of("CUSTOM_FAST", "HW_CPU_X86_SSE"),
-                      oldDrivers.contains(id) ? List.of() : List.of(Hypervisors.GUARD, Hypervisors.COLD))));
+                      oldDrivers.contains(id)
+                          ? List.of()
+                          : List.of(Hypervisors.GUARD, Hypervisors.COLD))));
       case "GET allocations/*" ->
           allocations.containsKey(id)
               ? json("{'allocations':{'%s':{'resources':{'VCPU':2}}}}", allocations.get(id))

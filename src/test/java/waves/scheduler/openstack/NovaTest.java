@@ -120,7 +120,8 @@ class NovaTest {
     assertThat(nova.ask(booking, inherited)).isEqualTo(Standing.DONE);
 
     assertThat(during(100, plane -> plane.ask(booking, inherited)).why()).contains("lost");
-    assertThat(during(100, plane -> plane.withdraw(booking, inherited)).kind()).isEqualTo(Standing.Kind.PENDING);
+    assertThat(during(100, plane -> plane.withdraw(booking, inherited)).kind())
+        .isEqualTo(Standing.Kind.PENDING);
     assertThat(mock.writes()).containsExactly("POST /v2.1/servers/s/action");
 
     migration.put("status", "cancelled");
@@ -146,7 +147,9 @@ class NovaTest {
     askAndConduct("accepted", /* newLeader= */ false);
 
     assertThat(during(120, plane -> plane.withdraw(booking, inherited))).isEqualTo(Standing.DONE);
-    assertThat(Server.of(mock.change("s"))).returns("PAUSED", Server::status).returns("", Server::task);
+    assertThat(Server.of(mock.change("s")))
+        .returns("PAUSED", Server::status)
+        .returns("", Server::task);
   }
 
   @Test

@@ -67,7 +67,8 @@ final class CloudLimits {
         vm == null || vm.getObstacle().isEmpty()
             ? null
             : new Obstacle(
-                "the cloud will not move it %s: %s".formatted(vm.getShutOff() ? "cold" : "live", vm.getObstacle()),
+                "the cloud will not move it %s: %s"
+                    .formatted(vm.getShutOff() ? "cold" : "live", vm.getObstacle()),
                 Shell.command("openstack server show", vm.getUuid()));
     Refusal refusal = vm == null ? null : byNeeds.computeIfAbsent(vm.getNeedsList(), this::refusal);
     boolean changed = put(guests, name, obstacle);
