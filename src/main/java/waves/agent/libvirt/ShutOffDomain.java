@@ -131,7 +131,7 @@ record ShutOffDomain(
           "Nova needs its owner's key to define it with its TPM on another host. Its owner must run"
               + " `openstack server migrate`");
     }
-    return images().stream()
+    return images(Set.of()).stream()
         .map(Disk::name)
         .filter(path -> path.matches(FORMATTED_BY_NOVA) && host.diskFolders().isLocal(path))
         .findFirst()

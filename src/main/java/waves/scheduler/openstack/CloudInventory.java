@@ -370,7 +370,7 @@ public final class CloudInventory implements CloudFollower.Source {
       return "a server of another cell has the same name in libvirt";
     } else if (server.isShutOff() && server.hasVolumes()) {
       return "it has Cinder volumes, which waves does not attach anew. Start it so that it moves"
-                 + " live, or run `openstack server migrate`";
+          + " live, or run `openstack server migrate`";
     }
     return server.locked() && !admin ? "it is locked" : "";
   }
