@@ -53,12 +53,21 @@ def move(vms, back=False, first=False):
             ["move", *vms] + ["--back"] * back + ["--first"] * first)
 
 
-def drain(name, hosts=(), racks=(), to=(), at_once=0, priority=0):
+def move_to(vm, host):
+    return {"move": {"vms": [vm], "to": host}}, ["move", vm, "--to", host]
+
+
+def rebalance(name):
+    return {"rebalance": {"hall": name}}, ["rebalance", "--hall", name]
+
+
+def drain(name, hosts=(), racks=(), to=(), at_once=0, priority=0, put_back=False):
     options = {"--host": ",".join(hosts), "--rack": ",".join(racks), "--to": ",".join(to), "--at-once": at_once,
                "--priority": priority}
     return ({"drain": {"name": name, "hosts": hosts, "racks": racks, "to_halls": to, "at_once": at_once,
-                       "priority": priority}},
-            ["drain", "--name", name] + [f"{option}={value}" for option, value in options.items() if value])
+                       "priority": priority} | ({"put_back": True} if put_back else {})},
+            ["drain", "--name", name] + [f"{option}={value}" for option, value in options.items() if value]
+            + ["--put-back"] * put_back)
 
 
 def give_back(name, host):

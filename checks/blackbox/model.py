@@ -10,6 +10,10 @@ class Drain(NamedTuple):
     hosts: set
     at_once: int
     to_halls: list
+    put_back_to: frozenset = frozenset()
+
+    def may_refill(self, host):
+        return host in self.put_back_to - self.hosts
 
     def asks(self, source, host):
         return source in self.hosts and hall.HALL_OF[host] in (self.to_halls or [hall.HALL_OF[source]])
@@ -28,7 +32,7 @@ def replay(h):
     now = {"paused": False, "cordoned": set(), "excluded": set(), "staging": set(), "share": hall.SHARE, "budgets": {},
            "due": {vm: {None} for vm in h.vms}, "halls": h.hall.halls, "evacuation": 1, "drains": {},
            "acknowledged": None, "start": None, "deadline": None, "windows": {}, "compression": True,
-           "preparing": False,
+           "preparing": False, "targets": {}, "rebalanced": set(),
            "limits": {name: (hall.PAUSE_LIMIT_S, vm.throttle_pct / 100) for name, vm in h.vms.items()}}
     found = [now]
     for action in h.log:
@@ -70,7 +74,12 @@ def apply(h, now, command, at_ms):
         now.update(start=body["start_epoch_ms"], deadline=body["deadline_epoch_ms"])
     elif kind == "drain":
         hosts = [host for host in h.hall.hosts if host in body["hosts"] or hall.RACK_OF[host] in body["racks"]]
-        now["drains"].setdefault(body["name"], Drain(set(hosts), body["at_once"] or len(hosts), body["to_halls"]))
+        now["drains"].setdefault(body["name"], Drain(set(hosts), body["at_once"] or len(hosts), body["to_halls"],
+                                                     frozenset(hosts if body.get("put_back") else ())))
+    elif kind == "move" and "to" in body:
+        now["targets"].update({vm: body["to"] for vm in body["vms"]})
+    elif kind == "rebalance":
+        now["rebalanced"].add(body["hall"])
     elif kind == "steer_drain":
         held = now["drains"][body["name"]].hosts
         held -= {body["done"]} if "done" in body else set(held)

@@ -1,6 +1,6 @@
 """Items on drains of hosts, held against what the hypervisors saw."""
 from .. import hall
-from ..history import Unknown
+from ..history import Unknown, taken
 from ..item import item, unless
 from .guests import copies, forge
 
@@ -31,7 +31,7 @@ def holds(now, name, host):
     return name in now["drains"] and host in now["drains"][name].hosts
 
 
-@item("empty-hosts", stow_away(-0.01), stow_away(5), only=DRAINS)
+@item("empty-hosts", stow_away(-0.01), stow_away(5), only=[*DRAINS, "targets"])
 def empty_hosts(h):
     """A host that a drain calls empty holds no copy, and is sent none until that drain may have given it back."""
     held = list(copies(h))
@@ -96,3 +96,42 @@ def drains_end(h):
         most = sum(len(h.hall.unit(vm)) if drain["to_halls"] else 1 for vm, held in served if any(held))
         yield unless(drain["left"] == 0 and 0 < least <= drain["moved"] <= most,
                      lambda: f"after {least} to {most} moves, it ended as {drain}")
+
+
+def hosts_at(h, stage):
+    return {vm["vm"]: vm["host"] for vm in h.staged(stage, "/v1/vms")["body"]}
+
+
+def hops(h, vm, first_stage, last_stage):
+    """The hosts to which the VM switched over between two stages."""
+    began, ended = h.staged(first_stage, "/v1/vms")["done"], h.staged(last_stage, "/v1/vms")["sent"]
+    return [pause.host for pause in h.switchovers if pause.vm == vm and began < pause.ended < ended]
+
+
+def add_a_hop(stage):
+    def doctor(h):
+        at = h.staged(stage, "/v1/vms")["sent"]
+        source = hosts_at(h, stage)["resident"]
+        forge(h, "Stopped", "resident", source, at - 2e-4)
+        forge(h, "Running", "resident", "b-2" if source == "b-3" else "b-3", at - 1e-4)
+    return doctor
+
+
+@item("targets", add_a_hop("placed"), add_a_hop("patched"), add_a_hop("rebalanced-again"), only=["targets"])
+def targets(h):
+    """A VM goes straight to its target, one that is put back moves twice, and a second rebalance moves none."""
+    asked = {vm: call["request"]["move"]["to"] for call in h.sent("move") if taken(call)
+             for vm in call["request"]["move"]["vms"]}
+    for vm, own in hosts_at(h, "placed").items():
+        went = hops(h, vm, "surveyed", "placed")
+        yield unless(went == ([asked[vm]] if vm in asked else []), lambda: f"{vm} went to {went} for {asked}")
+        went = hops(h, vm, "placed", "patched")
+        yield unless(went[1:] == [own] if hall.RACK_OF[own] == "rack-b1" else not went,
+                     lambda: f"{vm} of {own} went to {went} while its rack was patched")
+        went = hops(h, vm, "rebalanced", "rebalanced-again")
+        yield unless(not went, lambda: f"a second rebalance sent {vm} to {went}")
+    even = hosts_at(h, "rebalanced")
+    loads = [sum(h.vms[vm].gib for vm in even if even[vm] == host) / hall.HOST_GIB
+             for host in h.hall.hosts if hall.HALL_OF[host] == hall.TARGET]
+    yield unless(all(abs(load - sum(loads) / len(loads)) <= 0.1 + 1e-9 for load in loads),
+                 lambda: f"the rebalance left loads of {loads}")

@@ -202,6 +202,10 @@ def obeyed(h):
         return (not now["paused"] and pause.vm not in now["excluded"]
                 and not any(drain.surely_has_out(pause.host) for drain in now["drains"].values())
                 and (here != there and now["halls"][0] in (here, there) and there in now["due"][pause.vm]
+                     or now["targets"].get(pause.vm) == pause.host
+                     or here == there and here in now["rebalanced"]
+                     or any(drain.may_refill(pause.host) for drain in now["drains"].values())
+                     and pause.host in h.hosts(pause.vm, h.zero, pause.began)
                      or any(drain.asks(source, pause.host) for drain in now["drains"].values()
                             for mate in (h.hall.unit(pause.vm) if here != there else [pause.vm])
                             for source in h.hosts(mate, pause.began, pause.began) - {pause.host})))

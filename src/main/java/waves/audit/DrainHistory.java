@@ -60,6 +60,9 @@ final class DrainHistory {
   /** Empty where it names none. */
   final List<String> toHalls;
 
+  /** Whether its guests are to return to their hosts. */
+  final boolean putsBack;
+
   /** Whether it surely opened a drain, and did not repeat one that was open. */
   final boolean certain;
 
@@ -107,6 +110,10 @@ final class DrainHistory {
                 one.action() == Action.DRAIN_TO && one.sentS() == asked.sentS() && isNamedIn(one))
             .flatMap(one -> one.names().stream().skip(1))
             .toList();
+    putsBack =
+        later.stream()
+            .anyMatch(one ->
+                one.action() == Action.PUT_BACK && one.sentS() == asked.sentS() && isNamedIn(one));
     for (Request one : later) {
       if ((one.action() == Action.END_DRAIN || one.action() == Action.GIVE_BACK)
           && isNamedIn(one)) {
@@ -328,6 +335,10 @@ final class DrainHistory {
         .map(files -> Sets.difference(rack, files.leftOut))
         .filter(listed -> listed.size() <= atOnce)
         .flatMap(Set::stream);
+  }
+
+  boolean surelyGaveBack(String host) {
+    return surelyBackS.containsKey(host);
   }
 
   /** The earliest that the host can have been given back. */

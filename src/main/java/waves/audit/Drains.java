@@ -74,38 +74,35 @@ record Drains(Night night) {
       GuestHistory guest, String to, double fromS, double toS, Predicate<Request> stands) {
     String vm = guest.vm().name();
     boolean crosses = !night.hall(guest.hostAt(fromS)).equals(night.hall(to));
-    return !night.drains.isEmpty()
-        && night.requests.stream()
-            .filter(back ->
-                back.action() == Action.MOVE_BACK
-                    && back.outcome() != Outcome.REFUSED
-                    && back.sentS() <= toS
-                    && stands.test(back))
-            .filter(back ->
-                guest.pauses.stream()
-                    .noneMatch(move ->
-                        move.moved()
-                            && back.atS() < move.stopS()
-                            && move.resumeS() < fromS
-                            && (night.hall(move.to()).equals(night.hall(to))
-                                || !mayBeADrains(guest, move))))
-            .filter(back ->
-                night.requests.stream()
-                    .noneMatch(cancel ->
-                        cancel.action() == Action.CANCEL
-                            && cancel.outcome() == Outcome.ACKNOWLEDGED
-                            && cancel.names().contains(vm)
-                            && back.atS() < cancel.sentS()
-                            && cancel.atS() < fromS))
-            .anyMatch(back ->
-                night
-                    .named(
-                        crosses
-                            ? night.groups.possibleUnit(vm, back.sentS(), back.atS())
-                            : Set.of(vm))
-                    .stream()
-                    .filter(named -> back.names().contains(named.vm().name()))
-                    .anyMatch(named -> mayHaveLeft(named, night.hall(to), back.atS())));
+    return night.requests.stream()
+        .filter(back ->
+            back.action() == Action.MOVE_BACK
+                && back.outcome() != Outcome.REFUSED
+                && back.sentS() <= toS
+                && stands.test(back))
+        .filter(back ->
+            guest.pauses.stream()
+                .noneMatch(move ->
+                    move.moved()
+                        && back.atS() < move.stopS()
+                        && move.resumeS() < fromS
+                        && (night.hall(move.to()).equals(night.hall(to))
+                            || !mayBeADrains(guest, move))))
+        .filter(back ->
+            night.requests.stream()
+                .noneMatch(cancel ->
+                    cancel.action() == Action.CANCEL
+                        && cancel.outcome() == Outcome.ACKNOWLEDGED
+                        && cancel.names().contains(vm)
+                        && back.atS() < cancel.sentS()
+                        && cancel.atS() < fromS))
+        .anyMatch(back ->
+            night
+                .named(
+                    crosses ? night.groups.possibleUnit(vm, back.sentS(), back.atS()) : Set.of(vm))
+                .stream()
+                .filter(named -> back.names().contains(named.vm().name()))
+                .anyMatch(named -> mayHaveLeft(named, night.hall(to), back.atS())));
   }
 
   private boolean mayHaveLeft(GuestHistory guest, String hall, double byS) {
@@ -115,9 +112,12 @@ record Drains(Night night) {
   }
 
   private boolean mayBeADrains(GuestHistory guest, GuestHistory.Pause move) {
-    return mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS())
-        .findAny()
-        .isPresent();
+    return mayAsk(guest, move.from(), move.to(), move.stopS(), move.resumeS()).findAny().isPresent()
+        || mayTarget(guest, move.to(), move.stopS(), move.resumeS());
+  }
+
+  boolean mayTarget(GuestHistory guest, String to, double fromS, double toS) {
+    return TargetedMoves.of(night).mayAsk(guest.vm().name(), to, fromS, toS).findAny().isPresent();
   }
 
   /** Whether any may have had the host of the VM or of a mate. */

@@ -88,6 +88,7 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
     double toS = move.resumeS();
     Vm vm = guest.vm();
     return !new Drains(night).mayUndo(guest, move.to(), fromS, toS)
+        && !new Drains(night).mayTarget(guest, move.to(), fromS, toS)
         && new Drains(night)
             .mayAsk(guest, move.from(), move.to(), fromS, toS)
             .toList()
@@ -116,6 +117,7 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
     }
     if (shown.waiting().stream().anyMatch(host -> drain.surelyHolds(host, last.sentS(), last.atS()))
         && DrainHistory.out(shown).size() < drain.atOnce
+        && !(drain.putsBack && hasGuestsAway())
         && drain.paused().most(last.sentS(), last.atS()) == 0
         && night.steering.paused().most(last.sentS(), last.atS()) == 0) {
       findings.lack("drain %s may take out one of %s, and does not", drain.name, shown.waiting());
@@ -130,6 +132,17 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
             drain.name, host, shown.emptying().get(host));
       }
     }
+  }
+
+  /** A drain that puts its guests back may wait for one that has yet to return. */
+  private boolean hasGuestsAway() {
+    return night.guests().stream()
+        .anyMatch(guest ->
+            guest.pauses.stream()
+                .anyMatch(move ->
+                    move.moved()
+                        && drain.mayHold(move.from(), move.stopS(), move.resumeS())
+                        && !guest.host().equals(move.from())));
   }
 
   /** Whether files may list it though it does not run, and the operator has not said so since. */

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.ImageState;
@@ -70,7 +71,19 @@ final class Hindsight {
         _ ->
             WindowsCheck.hasOpened(night, unit, sinceS)
                 && (isSplit(unit) || !WindowsCheck.hasClosed(night, unit, night.endS + WINDOW_S))
-                && judge(toMove(unit, hall), hall));
+                && judge(toMove(unit, hall), hall, _ -> true));
+  }
+
+  /**
+   * The same for a guest that may go only to these hosts of one hall. Its windows count from
+   * another time, so it must have none.
+   */
+  boolean couldHaveMovedTo(GuestHistory guest, List<GuestHistory> unit, List<String> hosts) {
+    String hall = night.hall(hosts.getFirst());
+    return (unit.size() == 1 || night.hall(guest.host()).equals(hall))
+        && unit.stream().noneMatch(one -> one.vm().rules().hasWindow())
+        && !new Drains(night).mayHoldAMate(guest.vm().name(), night.endS, night.endS)
+        && judge(List.of(guest), hall, hosts::contains);
   }
 
   /**
@@ -102,7 +115,7 @@ final class Hindsight {
                     night.steering.budgetBytesPerS(hop.link()).least(sinceS, night.endS)));
   }
 
-  private boolean judge(List<GuestHistory> members, String hall) {
+  private boolean judge(List<GuestHistory> members, String hall, Predicate<String> allowed) {
     double roomBytesPerS =
         members.stream()
             .map(guest -> night.hall(guest.host()))
@@ -118,7 +131,7 @@ final class Hindsight {
     for (GuestHistory guest : largestFirst) {
       Vm vm = guest.vm();
       Host from = night.host(guest.host());
-      Host to = place(vm, hall, placed);
+      Host to = place(vm, hall, allowed, placed);
       if (to == null
           || failed(from)
           || vm.coldMoveReason() != null
@@ -166,10 +179,11 @@ final class Hindsight {
     return peak * (1 - night.steering.maxThrottle(vm).least(sinceS, night.endS));
   }
 
-  private @Nullable Host place(Vm vm, String hall, ListMultimap<String, Vm> placed) {
+  private @Nullable Host place(
+      Vm vm, String hall, Predicate<String> allowed, ListMultimap<String, Vm> placed) {
     return night.site.hosts().stream()
         .filter(host -> !night.behind(host.name()) || night.firstEvacuatedS > night.endS)
-        .filter(host -> host.hall().equals(hall))
+        .filter(host -> host.hall().equals(hall) && allowed.test(host.name()))
         .filter(host -> !new Drains(night).mayClose(host.name(), sinceS, night.endS))
         .filter(host -> takes(host, vm, placed))
         .filter(host -> !failed(host) && !hadBadDisk(host, vm))

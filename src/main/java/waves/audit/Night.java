@@ -162,7 +162,7 @@ public final class Night {
         Stream.of(
                 Set.of(Action.EVACUATE, Action.EVACUATE_HOSTS),
                 site.hasEvacuation()
-                    ? Set.of(Action.MOVE, Action.DRAIN)
+                    ? Set.of(Action.MOVE, Action.MOVE_TO, Action.DRAIN)
                     : Set.of(Action.HALLS, Action.DRAIN))
             .flatMapToDouble(actions -> firstS(only(Event.Request.class, events), actions).stream())
             .findFirst();
@@ -325,14 +325,21 @@ public final class Night {
             && back.outcome() == Event.Outcome.ACKNOWLEDGED
             && named(back.names()).stream()
                 .allMatch(guest ->
-                    drains.stream()
-                        .anyMatch(drain ->
-                            !guest.stopsDuring(drain.asked.sentS(), back.atS()).isEmpty()
-                                && named(
-                                        groups.possibleUnit(
-                                            guest.vm().name(), drain.asked.sentS(), back.atS()))
-                                    .stream()
-                                    .anyMatch(mate -> mate.wasOn(drain.hosts, back.atS()))));
+                    requests.stream()
+                            .anyMatch(asked ->
+                                asked.action() == Action.MOVE_TO
+                                    && !guest.stopsDuring(asked.sentS(), back.atS()).isEmpty()
+                                    && groups
+                                        .possibleUnit(guest.vm().name(), asked.sentS(), back.atS())
+                                        .contains(asked.names().getFirst()))
+                        || drains.stream()
+                            .anyMatch(drain ->
+                                !guest.stopsDuring(drain.asked.sentS(), back.atS()).isEmpty()
+                                    && named(
+                                            groups.possibleUnit(
+                                                guest.vm().name(), drain.asked.sentS(), back.atS()))
+                                        .stream()
+                                        .anyMatch(mate -> mate.wasOn(drain.hosts, back.atS()))));
     return mayUndo ? Steering.inDoubt(back) : back;
   }
 

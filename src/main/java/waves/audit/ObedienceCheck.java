@@ -70,6 +70,7 @@ final class ObedienceCheck {
         sources.stream()
                 .anyMatch(from -> drains.mayAsk(guest, from, to, fromS, toS).findAny().isPresent())
             || drains.mayUndo(guest, to, fromS, toS)
+            || drains.mayTarget(guest, to, fromS, toS)
             || (!splits.isEmpty()
                 && (drains.mayHoldAMate(vm.name(), fromS, toS)
                     || drains.mayHaveSentAMateCold(vm.name(), night.hall(to), fromS, toS)));

@@ -35,10 +35,16 @@ final class ProgressCheck {
     }
     var hindsight = new Hindsight(night);
     var chatter = new ChatterLoad(night);
+    var targeted = TargetedMoves.of(night);
     boolean stalled = stalled(night);
     double calmSinceS = calmSinceS(night);
     for (GuestHistory guest : night.guests()) {
-      List<String> halls = dueIn(night, guest);
+      List<String> targets =
+          night.closed
+              ? List.of()
+              : targeted.stillAsk(targeted.run().named(List.of(guest.vm().name())).getFirst());
+      List<String> halls =
+          targets.isEmpty() ? dueIn(night, guest) : List.of(night.hall(targets.getFirst()));
       if (halls == null) {
         continue;
       }
@@ -65,7 +71,12 @@ final class ProgressCheck {
       }
 
       Supplier<Stream<String>> open =
-          () -> halls.stream().filter(hall -> hindsight.couldHaveMoved(unit, hall));
+          () ->
+              halls.stream()
+                  .filter(hall ->
+                      targets.isEmpty()
+                          ? !targeted.mayStillAsk(guest) && hindsight.couldHaveMoved(unit, hall)
+                          : hindsight.couldHaveMovedTo(guest, unit, targets));
       switch (last.standing()) {
         case UNREQUESTED, MOVED -> findings.lack("the request for %s was dropped", vm);
         case BLOCKED -> {

@@ -206,6 +206,8 @@ final class SafeRacksCheck {
       boolean sends =
           switch (request.action()) {
             case MOVE_BACK, INCLUDE -> named;
+            case MOVE_TO -> named && TargetedMoves.of(night).leadsTo(request, read.hall());
+            case REBALANCE -> request.names().stream().allMatch(read.hall()::equals);
             case DRAIN ->
                 night.drains.stream()
                     .filter(drain -> drain.asked.equals(request))

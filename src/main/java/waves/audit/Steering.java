@@ -267,6 +267,12 @@ final class Steering {
         case MOVE -> changes.add(change(request, certain, 1));
         case INCLUDE -> changes.add(change(request, false, 1));
         case HOST_OFF -> changes.add(change(request, false, 0));
+        case MOVE_TO -> {
+          // A move into the hall outranks the request that took the VM out.
+          if (request.value() == 0 && request.names().stream().skip(1).anyMatch(behind::contains)) {
+            changes.add(change(request, false, 0));
+          }
+        }
         case END_EVACUATION -> {
           cancelled = true;
           changes.add(change(request, certain && !mayAMoveStand(requests, request), 0));

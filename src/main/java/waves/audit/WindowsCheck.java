@@ -118,6 +118,14 @@ final class WindowsCheck {
     moves.stream()
         .flatMap(one -> drains.mayAsk(guest, one.from(), one.to(), one.stopS(), one.resumeS()))
         .forEach(drain -> clocks.addAll(clocksOfDrain(night, drain.asked)));
+    moves.stream()
+        .flatMap(one ->
+            TargetedMoves.of(night).mayAsk(guest.vm().name(), one.to(), one.stopS(), one.resumeS()))
+        .forEach(asked ->
+            clocks.addAll(
+                asked.action() == Action.DRAIN
+                    ? clocksOfDrain(night, asked)
+                    : List.of(Range.closed(asked.sentS(), asked.atS()))));
     // A return from several halls starts the clock afresh, within its evacuation.
     night.requests.stream()
         .filter(back ->

@@ -22,6 +22,8 @@ import waves.control.proto.CommandOrBuilder;
 import waves.control.proto.Evacuate;
 import waves.control.proto.HostSpec;
 import waves.control.proto.Inventory;
+import waves.control.proto.MoveVms;
+import waves.control.proto.Rebalance;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
@@ -51,10 +53,13 @@ public final class Asks {
   public static List<Ask> of(CommandOrBuilder command, Supplier<Site> site) {
     return switch (command.getBodyCase()) {
       case EVACUATE -> evacuate(command.getEvacuate(), site);
+      case REBALANCE -> rebalance(command.getRebalance());
       case MOVE ->
-          one(
-              command.getMove().getBack() ? Action.MOVE_BACK : Action.MOVE,
-              command.getMove().getVmsList());
+          !command.getMove().getTo().isEmpty()
+              ? moveTo(command.getMove(), site.get())
+              : one(
+                  command.getMove().getBack() ? Action.MOVE_BACK : Action.MOVE,
+                  command.getMove().getVmsList());
       case CANCEL -> cancel(command.getCancel(), site);
       case EXCLUDE ->
           one(
@@ -83,7 +88,7 @@ public final class Asks {
       case SET_BUDGET -> budget(command.getSetBudget(), site);
       case SET_VM_LIMITS -> limits(command.getSetVmLimits(), site);
       case SURVEY -> inventory(command.getSurvey(), site);
-      case REBALANCE, RESOLVE_VM, LEAVE, REVOKE, BODY_NOT_SET -> List.of();
+      case RESOLVE_VM, LEAVE, REVOKE, BODY_NOT_SET -> List.of();
     };
   }
 
@@ -101,10 +106,43 @@ public final class Asks {
     if (asked.getHostsCount() == 0 && !site.stores().isEmpty()) {
       asks.add(new Ask(Action.DRAIN_WHOLE, List.of(name), wholeHall ? 1 : 0));
     }
+    if (asked.getPutBack()) {
+      asks.add(new Ask(Action.PUT_BACK, List.of(name), 0));
+    }
     if (asked.getToHallsCount() > 0) {
       asks.add(new Ask(Action.DRAIN_TO, after(name, asked.getToHallsList()), 0));
     }
     return asks;
+  }
+
+  private static List<Ask> moveTo(MoveVms asked, Site site) {
+    String to = asked.getTo();
+    List<String> hosts =
+        site.hosts().stream()
+            .filter(host ->
+                Stream.of(
+                        host.name(),
+                        "host:" + host.name(),
+                        host.rack(),
+                        "rack:" + host.rack(),
+                        host.rackKey(),
+                        "rack:" + host.rackKey(),
+                        host.hall(),
+                        "hall:" + host.hall())
+                    .anyMatch(to::equals))
+            .map(Host::name)
+            .toList();
+    return asked.getVmsList().stream()
+        .map(vm -> new Ask(Action.MOVE_TO, after(vm, hosts), 0))
+        .toList();
+  }
+
+  private static List<Ask> rebalance(Rebalance asked) {
+    return asked.getMovesCount() == 0
+        ? one(Action.REBALANCE, asked.getHall().isEmpty() ? List.of() : List.of(asked.getHall()))
+        : asked.getMovesList().stream()
+            .map(move -> new Ask(Action.MOVE_TO, List.of(move.getVm(), move.getToHost()), 1))
+            .toList();
   }
 
   private static List<String> after(String first, List<String> rest) {

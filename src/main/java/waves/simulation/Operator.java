@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,13 +20,16 @@ import waves.audit.evidence.Event.Standing;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
 import waves.control.proto.Command;
+import waves.control.proto.Rebalance;
 import waves.control.proto.Reply;
 import waves.control.replica.SchedulerCore;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
+import waves.scheduler.view.Previews;
 import waves.scheduler.view.StatusCache;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
+import waves.site.BadInput;
 import waves.site.Site;
 
 /**
@@ -65,6 +69,50 @@ final class Operator {
   /** Gives a command, and hands on its reply, or null if none came in time. */
   void ask(Command.Builder body, Consumer<@Nullable Reply> then) {
     ask(body, PATIENCE_S, then);
+  }
+
+  /**
+   * Has a leader choose a rebalance's moves, as the API does, and then gives the command if there
+   * are any.
+   */
+  void rebalance(Rebalance asked, double patienceS, Consumer<@Nullable Reply> then) {
+    var answered = new AtomicBoolean();
+    scene.agenda.after(
+        patienceS,
+        () -> {
+          if (!answered.getAndSet(true)) {
+            then.accept(null);
+          }
+        });
+    persist(
+        answered::get,
+        (replica, core) ->
+            core.read(
+                view -> {
+                  if (view.isEmpty() || answered.getAndSet(true)) {
+                    return;
+                  }
+                  Command.Builder command = Command.newBuilder().setRebalance(asked);
+                  try {
+                    command.setRebalance(
+                        Previews.withMoves(
+                            asked,
+                            Previews.of(view.get(), command.build(), replica.epochMs()).get()));
+                  } catch (BadInput refused) {
+                    then.accept(
+                        Reply.newBuilder()
+                            .setResult(Reply.Result.REFUSED)
+                            .setMessage(String.valueOf(refused.getMessage()))
+                            .build());
+                    return;
+                  }
+                  if (command.getRebalance().getMovesCount() == 0) {
+                    then.accept(Reply.newBuilder().setResult(Reply.Result.ACCEPTED).build());
+                  } else {
+                    scene.agenda.after(0, () -> ask(command, patienceS, then));
+                  }
+                },
+                replica.node.nowS()));
   }
 
   /** The same, and returns its id. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
@@ -39,14 +40,17 @@ record ScriptEffects(Simulation simulation) implements ScriptPlayer.Effects {
 
   @Override
   public void ask(Command.Builder command, Consumer<String> answered) {
-    simulation.operator.ask(
-        command,
-        PATIENCE_S,
+    Consumer<@Nullable Reply> then =
         reply ->
             answered.accept(
                 reply == null || reply.getResult() == Reply.Result.ACCEPTED
                     ? ""
-                    : reply.getMessage()));
+                    : reply.getMessage());
+    if (command.hasRebalance()) {
+      simulation.operator.rebalance(command.getRebalance(), PATIENCE_S, then);
+    } else {
+      simulation.operator.ask(command, PATIENCE_S, then);
+    }
   }
 
   @Override

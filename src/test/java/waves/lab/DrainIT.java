@@ -38,6 +38,7 @@ import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
 import waves.site.Json;
+import waves.site.SiteReader;
 
 /** Drains of hosts on a lab, during a night and through the death of the leader. */
 @Timeout(600)
@@ -140,6 +141,46 @@ class DrainIT {
     assertThat(client.vms()).extracting(VmStatus::hall).containsOnly("new");
     finish(start("lab", "down", out()), 0);
     finish(start("audit", out()), 0);
+  }
+
+  @Test
+  void routineWorkIsPreviewedScheduledAndLeavesEachVmWhereItWasAskedToBe() throws Exception {
+    client.survey(SiteReader.read(out().resolve("site")));
+    await().atMost(PATIENCE).until(() -> client.status().hosts().connected() == 4);
+    assertThat(steer("move", "vm-9", "--to", "b2", "--watch"))
+        .contains("move-vm-9: ended; 1 moved");
+    assertThat(finish(command("move", "vm-9", "--to", "nowhere"), 2))
+        .contains("no host, rack or hall named");
+    List<String> before = client.vms().stream().map(VmStatus::host).toList();
+    assertThat(client.vm("vm-9").host()).isEqualTo("b2");
+
+    assertThat(steer("drain", "--rack", "r2", "--at-once", 1, "--put-back", "--dry-run"))
+        .contains("TURN", "8 moves of 2 GiB", "2 turns");
+    assertThat(finish(command("drain", "--hall", "new", "--dry-run"), 2))
+        .contains("would be refused");
+    assertThat(steer("rebalance", "--dry-run")).contains("Hall \"new\"", "Nothing would move");
+    assertThat(steer("rebalance", "--watch")).contains("nothing moves");
+
+    Object[] patch = {
+      "drain",
+      "--rack",
+      "r2",
+      "--at-once",
+      1,
+      "--put-back",
+      "--when-empty",
+      "/bin/true",
+      "--start",
+      "+8s"
+    };
+    Process patching = command(patch);
+    await().atMost(PATIENCE).until(() -> client.drains().size() == 2);
+    assertThat(client.drain("r2").state()).isEqualTo(DrainStatus.State.SCHEDULED);
+    assertThat(finish(patching, 0)).contains("r2: ended; 8 moved");
+    DrainStatus patched = client.drain("r2");
+    assertThat(patched.firstMoveEpochMs()).isGreaterThan(patched.askedEpochMs() + 5_000);
+    assertThat(client.vms()).map(VmStatus::host).isEqualTo(before);
+    assertThat(steer("history")).contains("move --to b2 vm-9", "--put-back", "rebalance");
   }
 
   @Test

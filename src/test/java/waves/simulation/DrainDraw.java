@@ -14,7 +14,7 @@ import waves.site.Site;
 import waves.world.Script;
 
 /** Draws drains that overlap each other and the night, and an operator's changes to them. */
-record DrainDraw(Site site, SplittableRandom random) {
+record DrainDraw(Site site, SplittableRandom random, boolean putsBack) {
   private static final int MOST_DRAINS = 5;
 
   List<ScriptedCommand> until(double endS) {
@@ -23,7 +23,9 @@ record DrainDraw(Site site, SplittableRandom random) {
       Host host = any(site.hosts());
       AskDrain drain = drain("drain-" + left, host);
       Double backAfterS =
-          drain.getAtOnce() > 0 || random.nextInt(4) == 0 ? random.nextDouble(8) : null;
+          drain.getAtOnce() > 0 || drain.getPutBack() || random.nextInt(4) == 0
+              ? random.nextDouble(8)
+              : null;
       double atS = random.nextDouble(0.8 * endS);
       commands.add(at(atS, Command.newBuilder().setDrain(drain), backAfterS));
       while (random.nextBoolean()) {
@@ -60,6 +62,7 @@ record DrainDraw(Site site, SplittableRandom random) {
     if (random.nextInt(3) == 0) {
       site.halls().stream().filter(_ -> random.nextBoolean()).forEach(drain::addToHalls);
     }
+    drain.setPutBack(putsBack && random.nextInt(4) > 0);
     return drain.setWithinS(random.nextBoolean() ? 0 : random.nextDouble(300)).build();
   }
 

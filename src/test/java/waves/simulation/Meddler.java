@@ -23,12 +23,14 @@ import waves.control.proto.Exclude;
 import waves.control.proto.Inventory;
 import waves.control.proto.MoveVms;
 import waves.control.proto.ProgramRun;
+import waves.control.proto.Rebalance;
 import waves.control.proto.Reply;
 import waves.control.proto.SetBudget;
 import waves.control.proto.SetSchedule;
 import waves.control.proto.SetVmLimits;
 import waves.control.proto.SteerDrain;
 import waves.planner.work.Goal;
+import waves.site.Host;
 import waves.site.Link;
 import waves.site.Site;
 import waves.site.Vm;
@@ -198,6 +200,50 @@ final class Meddler {
       default -> command.setSurvey(files.rewritten());
     }
     ask(command);
+  }
+
+  /** Sends a VM to a host, a rack or a hall, rebalances, or gets in the way of either. */
+  void target() {
+    Host host = any(site.hosts());
+    String vm =
+        anyRecent(
+            event -> event instanceof Event.Receiving move ? move.vm() : null,
+            any(site.vms()).name());
+    Command.Builder command = Command.newBuilder();
+    switch (random.nextInt(14)) {
+      case 0, 1 -> {
+        unanswered++;
+        simulation.operator.rebalance(
+            Rebalance.newBuilder().setHall(random.nextBoolean() ? "" : host.hall()).build(),
+            Operator.PATIENCE_S,
+            _ -> unanswered--);
+        return;
+      }
+      case 2 -> command.getCancelBuilder().addVms(vm);
+      case 3 -> {
+        undo.add(Command.newBuilder().setCordon(Cordon.newBuilder().setHost(host.name())));
+        command.getCordonBuilder().setHost(host.name()).setCordoned(true);
+      }
+      default ->
+          command
+              .getMoveBuilder()
+              .addVms(random.nextInt(3) == 0 ? vm : any(site.vms()).name())
+              .setFirst(random.nextInt(4) == 0)
+              .setTo(
+                  any(
+                      List.of(
+                          "host:" + host.name(),
+                          "host:" + host.name(),
+                          "rack:" + host.rackKey(),
+                          "hall:" + host.hall())));
+    }
+    ask(command);
+  }
+
+  /** Takes back every restriction, and asks for nothing. */
+  void liftRestrictions() {
+    awaitAnswers();
+    undo.forEach(this::insist);
   }
 
   private void retarget() {

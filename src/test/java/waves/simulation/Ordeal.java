@@ -21,8 +21,10 @@ import waves.audit.evidence.Event;
 import waves.control.guests.PausedGuests;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
+import waves.control.proto.Command;
 import waves.control.proto.Guest;
 import waves.site.Site;
 import waves.site.Units;
@@ -45,6 +47,7 @@ final class Ordeal {
   private static final double ENDLESS_S = 20_000;
   private static final double DISK_IS_SEEN_S = 3;
   private static final double SECOND_THOUGHTS_PER_S = 0.5;
+  private static final double TARGETS_PER_S = 0.4;
   private static final int RETRY_S = 60;
   private static final double MOST_ROUND_TRIP_S = 0.05;
 
@@ -79,7 +82,12 @@ final class Ordeal {
     /** A night with paused guests, some of which their owners resume. Half of them move disks. */
     PAUSED,
     /** A night with shut-off guests, which owners start and stop. Half of them move disks. */
-    COLD
+    COLD,
+    /**
+     * Moves to targets, rebalances, and drains that put their VMs back. Half of them are beside a
+     * night, as {@link #MIXED} is, and the rest are routine work with no evacuation.
+     */
+    TARGETS
   }
 
   /** How a trial went. */
@@ -107,6 +115,7 @@ final class Ordeal {
   final Simulation simulation;
 
   private final Kind kind;
+  private final boolean isRoutine;
   private final SplittableRandom random;
   private final LoggedCosts costs;
   private final World world;
@@ -118,6 +127,7 @@ final class Ordeal {
 
   Ordeal(Kind kind, long seed, Parts parts) {
     this.kind = kind;
+    isRoutine = kind == Kind.TARGETS && seed % 2 == 0;
     random = new SplittableRandom(seed);
     World hall = hall(kind, seed);
     hall = hasSeveralDisks(kind, seed) ? new StorageDraw(random).withStores(hall) : hall;
@@ -130,7 +140,7 @@ final class Ordeal {
     simulation.troubleNetwork(TROUBLE_S, 5 * MEAN_FAULT_GAPS_S.get(random.nextInt(3)));
     drains =
         hasDrains(kind, seed)
-            ? new DrainDraw(world.site(), random.split()).until(TROUBLE_S)
+            ? new DrainDraw(world.site(), random.split(), kind == Kind.TARGETS).until(TROUBLE_S)
             : List.of();
     simulation.script(drains, _ -> {});
     costs = new LoggedCosts(simulation);
@@ -188,6 +198,9 @@ final class Ordeal {
         || (kind == Kind.CLOUD && seed % 5 == 0)) {
       traits.add(Trait.DISKS);
     }
+    if (kind == Kind.TARGETS && seed % 5 == 0) {
+      traits.add(Trait.DISKS);
+    }
     if (kind == Kind.PAUSED) {
       traits.addAll(seed % 2 == 0 ? Set.of(Trait.PAUSED, Trait.DISKS) : Set.of(Trait.PAUSED));
     }
@@ -209,7 +222,10 @@ final class Ordeal {
   }
 
   private static boolean hasDrains(Kind kind, long seed) {
-    return kind == Kind.DRAINS || kind == Kind.MIXED || (kind != Kind.NIGHT && seed % 3 == 0);
+    return kind == Kind.DRAINS
+        || kind == Kind.MIXED
+        || kind == Kind.TARGETS
+        || (kind != Kind.NIGHT && seed % 3 == 0);
   }
 
   private static boolean hasSeveralDisks(Kind kind, long seed) {
@@ -223,19 +239,26 @@ final class Ordeal {
   }
 
   Result run() {
-    simulation.begin(simulation.evacuation());
+    simulation.begin(
+        isRoutine
+            ? Command.newBuilder().setSurvey(Inventories.encode(world.site()))
+            : simulation.evacuation());
     var meddler = new Meddler(simulation, random.split());
     var follower = new EventFollower(simulation);
     double steeringPerS = random.nextInt(3) * 0.2;
     double upsetsPerS = UPSETS_PER_S.get(random.nextInt(UPSETS_PER_S.size()));
     for (double atS = 0; atS < TROUBLE_S; atS += 0.25) {
-      if (random.nextDouble() < steeringPerS * 0.25) {
+      if (random.nextDouble() < steeringPerS * 0.25 && !isRoutine) {
         meddler.steer();
       }
-      if (random.nextDouble() < upsetsPerS * 0.25) {
+      if (random.nextDouble() < upsetsPerS * 0.25 && !isRoutine) {
         meddler.upset();
       }
-      if (kind == Kind.MIXED && random.nextDouble() < SECOND_THOUGHTS_PER_S * 0.25) {
+      if (kind == Kind.TARGETS && random.nextDouble() < TARGETS_PER_S * 0.25) {
+        meddler.target();
+      }
+      if ((kind == Kind.MIXED || (kind == Kind.TARGETS && !isRoutine))
+          && random.nextDouble() < SECOND_THOUGHTS_PER_S * 0.25) {
         meddler.reconsider();
       }
       meddler.read();
@@ -247,7 +270,11 @@ final class Ordeal {
     while (simulation.injector.calmS() < 1) {
       simulation.pass(1);
     }
-    meddler.relent();
+    if (isRoutine) {
+      meddler.liftRestrictions();
+    } else {
+      meddler.relent();
+    }
     meddler.resume(drains);
     simulation.runOut((nightS, vmsLeft) -> {
       checkState(nightS < ENDLESS_S, "the night never ends");

@@ -333,6 +333,13 @@ public sealed interface Event {
     MOVE,
     /** Move the named VMs back to the hall that they came from. */
     MOVE_BACK,
+    /**
+     * Move the VM of the first name to one of the hosts that follow, and to another hall with its
+     * group. With the value 1, a rebalance has chosen that, and may drop it.
+     */
+    MOVE_TO,
+    /** Even out the named hall, or every hall, by moves that the client does not know. */
+    REBALANCE,
     /** Cancel the named VMs, with their declared groups, or all of them. */
     CANCEL,
     /** The same, and for later evacuations too. */
@@ -390,6 +397,10 @@ public sealed interface Event {
      * so their stores too.
      */
     DRAIN_WHOLE,
+    /**
+     * It comes with {@link #DRAIN}, whose guests are to return to their hosts once those are back.
+     */
+    PUT_BACK,
     /** End the named drain, which gives all its hosts back. */
     END_DRAIN,
     /**

@@ -281,6 +281,27 @@ public final class Fleet {
         waiting.put(vm.name(), mate);
       }
     }
+    waiting.putAll(waitingForDrainedMates(_ -> true));
+    return waiting;
+  }
+
+  /**
+   * By VM whose group is to move to a target in another hall, such a member that a drain moves
+   * within this hall first.
+   */
+  private Map<String, String> waitingForDrainedMates(Predicate<String> such) {
+    Map<String, String> waiting = new TreeMap<>();
+    for (VmState vm : get(index.undoing)) {
+      if (vm.goal() == null
+          && vm.move().isTargeted()
+          && vm.undoing()
+          && !vm.move().hall().equals(vm.host().hall())) {
+        members(vm.group()).stream()
+            .filter(mate -> get(mate).staysInHall() && such.test(mate))
+            .findFirst()
+            .ifPresent(mate -> waiting.put(vm.name(), mate));
+      }
+    }
     return waiting;
   }
 
@@ -363,21 +384,28 @@ public final class Fleet {
       List<String> members = members(split.getGroup());
       String stuck = Iterables.find(members, blocked::containsKey, null);
       if (stuck != null && blocked.get(stuck) instanceof Obstacle own) {
-        var obstacle =
-            new Obstacle(
-                "it waits for %s of group %s, which is blocked: %s"
-                    .formatted(stuck, split.getGroup(), own.reason()),
-                own.fix());
+        Obstacle obstacle = behind(stuck, own);
         get(members).stream()
             .filter(VmState::awaitsMates)
             .forEach(vm -> waiting.put(vm.name(), obstacle));
       }
+    }
+    if (!blocked.isEmpty()) {
+      waitingForDrainedMates(blocked::containsKey)
+          .forEach((vm, mate) -> waiting.put(vm, behind(mate, requireNonNull(blocked.get(mate)))));
     }
     if (waiting.isEmpty()) {
       return blocked;
     }
     waiting.putAll(blocked);
     return waiting;
+  }
+
+  private Obstacle behind(String mate, Obstacle own) {
+    return new Obstacle(
+        "it waits for %s of group %s, which is blocked: %s"
+            .formatted(mate, get(mate).group(), own.reason()),
+        own.fix());
   }
 
   /** Whether an entry of that time would end the wait for a VM. */

@@ -142,7 +142,7 @@ public final class NoRoom {
                 .orElse(
                     "has no room for its %s and %.0f vCPUs"
                         .formatted(Units.size(misfit.memoryBytes()), Math.ceil(misfit.vcpus())));
-    return "it is to move to %s, which %s; mend that, send it elsewhere with `waves move --to`, or cancel its move"
+    return "%s %s; send the VM elsewhere with `waves move --to`, or cancel its move"
         .formatted(target.words(), why);
   }
 

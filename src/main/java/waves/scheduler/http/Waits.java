@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import waves.site.BadInput;
 
 /** Waits on the scheduler for a request, and turns a failure into its HTTP answer. */
 final class Waits {
@@ -21,6 +22,7 @@ final class Waits {
       throw switch (e.getCause()) {
         case Refusal refusal -> refusal;
         case Backend.NotInForce pending -> pending;
+        case BadInput refused -> refused;
         case NoSuchElementException unknown ->
             new Refusal(HttpStatus.NOT_FOUND, String.valueOf(unknown.getMessage()));
         case null, default -> new IllegalStateException(e);

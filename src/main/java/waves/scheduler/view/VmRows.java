@@ -113,7 +113,8 @@ record VmRows(
         || vm.drainsOnly()
         || vm.heldBy() != null
         || vm.awaitsMates()
-        || isRetreating(vm)) {
+        || isRetreating(vm)
+        || matesMovingBack.containsKey(vm.name())) {
       return obstacle(vm) != null ? State.BLOCKED : State.WAITING;
     } else if (!vm.drains().isEmpty() && !vm.excluded()) {
       return ofDrains(vm).allMatch(request -> request.holds().contains(Hold.CANCEL))
@@ -218,8 +219,8 @@ record VmRows(
       reason =
           new Reason(
               drain.kind() == Kind.MOVE_BACK && vm.move().isTargeted()
-                  ? "%s It is to move to %s, for \"%s\"."
-                      .formatted(reason.text(), vm.move().target().words(), nameOf(drain))
+                  ? "\"%s\" is to move it to %s. %s"
+                      .formatted(nameOf(drain), vm.move().target().words(), reason.text())
                   : "%s Drain %s is to move it.".formatted(reason.text(), nameOf(drain)),
               state == State.CANCELLED ? retry(vm) : reason.fix(),
               reason.routine());
@@ -294,6 +295,7 @@ record VmRows(
         reason.text(),
         inQueue
                 && !vm.drainsOnly()
+                && !vm.hasMove()
                 && !awaitsTurn(vm)
                 && waits.rest() == null
                 && !waits.of(vm.name()).startsWith(Waits.FOR_WINDOW)
@@ -367,7 +369,8 @@ record VmRows(
     }
     if (matesMovingBack.get(vm.name()) instanceof String mate) {
       return new Reason(
-          "Its group leaves the hall together, once %s has moved back within it.".formatted(mate),
+          "Its group leaves the hall together, once %s has moved %swithin it."
+              .formatted(mate, vm.move().isTargeted() ? "" : "back "),
           Shell.command("waves why", mate));
     }
     OpenAttempt earlier = flights.get(vm.name());

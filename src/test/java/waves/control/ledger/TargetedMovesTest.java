@@ -10,10 +10,12 @@ import static waves.control.ledger.LedgerFixture.vm;
 import static waves.control.ledger.LedgerFixture.with;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.control.proto.Request;
+import waves.planner.work.Obstacle;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.Vm;
@@ -162,6 +164,17 @@ rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
     log.give("cordon { host: 'a3' }");
     log.cross("lone", "a3", false);
     assertThat(request("move-lone").getEndedEpochMs()).isPositive();
+  }
+
+  @Test
+  void aGroupWaitsForAMemberThatALaterDrainMovesAndIsBlockedWithIt() {
+    log.give("move { vms: 'db1' to: 'b2' }", "drain { hosts: 'a2' }");
+    Fleet fleet = log.ledger.fleet();
+    assertThat(fleet.waitingForMovesBack()).isEqualTo(Map.of("db1", "db2"));
+    assertThat(fleet.withWaitingMates(Map.of("db2", new Obstacle("no room", null))))
+        .containsKey("db1");
+    log.cross("db2", "a3", false);
+    assertThat(List.of("db1", "db2")).map(log::boundFor).containsOnly(List.of("new"));
   }
 
   @Test
