@@ -23,5 +23,5 @@ A first fix let a group with only one running member choose as a lone VM does. I
 | A group stayed bound for a full hall after a landing had freed room in its own. | It is judged after landings and churn too, and not only after commands and findings (`aGroupStaysInItsHallOnceAGuestHasLeftRoomThere`). |
 | A group with room for one member of two stayed blocked. | The same (`aGroupLeavesItsHallOnceAMateHasTakenTheLastRoomThere`). The first member then moves twice. To turn while it copies would free its room, and undo the judgement. |
 
-The log does not know that a host is silent, so a group whose only room is on one waits for it, or for a cordon.
-`AbsentVmsTest.aGroupGoesToItsDrainsOtherHallIfItsOnlyRoomAtHomeIsSilent` is expected to fail.
+The log did not know that a host was silent, so a group whose only room was on one waited for it. A silence of 10 s is now [announced](../headline.md) in the log, and that host's room no longer counts
+(`AbsentVmsTest.aGroupGoesToItsDrainsOtherHallIfItsOnlyRoomAtHomeIsSilent`). A host that refuses the guest is still not logged.

@@ -1,6 +1,6 @@
 # A region loses too much link time when its leader is frozen
 
-**Partly open. Found by** `bench/ten-times --region`. On [separate machines](../region-across-machines.md) a freeze of 5 s cost 23 s in one run, and over 43 in another.
+**Found by** `bench/ten-times --region`. On [separate machines](../region-across-machines.md) a freeze of 5 s cost 23 s in one run, and over 43 in another.
 On one machine it cost 32 s. No command was lost.
 
 **Cause.** In that last run a follower was elected within a second, and led only 20 s later. It had restarted half a minute before, and was still replaying its log.
@@ -14,5 +14,5 @@ waits for two more spans of patience, during which they replay.
 
 **Test.** `FollowerIT.aReplicaWithMuchToReplayLetsOthersStandFirst`.
 
-**What is left.** If the replaying replica's log is the longer, Raft lets nobody else win, and the cluster waits for the replay. It would have to hand the lead on once the
-other has its entries, which was not tried. `ReplicatedLogIT.aLongReplayOfTheLongestLogDoesNotLeaveTheClusterWithoutALeader` is expected to fail.
+**A second fix.** If the replaying replica's log is the longer, Raft lets nobody else win. But the winner passes its log on while it replays. So after half a second it steps down if a follower has applied all of that log,
+and stands last for 5 s. In `ReplicatedLogIT.aLongReplayOfTheLongestLogDoesNotLeaveTheClusterWithoutALeader` the other led about a second after the first election. This was not timed at a region's size.

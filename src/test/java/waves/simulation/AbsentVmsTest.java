@@ -97,9 +97,6 @@ class AbsentVmsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "drain-blocks-a-group-though-its-other-hall-has-room",
-      failsWith = "the member's host")
   void aGroupGoesToItsDrainsOtherHallIfItsOnlyRoomAtHomeIsSilent() {
     World world = Drill.hall(1, Drill::inGroup);
     var drill = new Drill(world);

@@ -382,7 +382,6 @@ class LinkLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "busy-guest-stays-on-a-slow-destination", failsWith = "its hosts")
   void aBusyGuestLeavesASlowDestinationForASoundOne() {
     Drill drill = withABusyGuest();
     drill

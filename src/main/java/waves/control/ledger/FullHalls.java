@@ -11,7 +11,7 @@ import waves.site.Vm;
 
 /**
  * A group stays in its hall if its drain allows that. If the drain allows others too, and the hall
- * has no room for a member, the whole group goes to one of those.
+ * has no room for a member, the whole group goes to one of those. Room on a host whose silence has been announced does not count.
  */
 final class FullHalls {
   /** The hosts that seem to suit a member are judged in full, if they are no more than this. */
@@ -93,6 +93,7 @@ final class FullHalls {
   private List<Room> roomsIn(String hall) {
     return fleet.files().hostsOf(hall).stream()
         .filter(host -> ledger.controls().takesVms(host.name()) && !fleet.scopes().closes(host))
+        .filter(host -> !ledger.events().isSilent(host.name()))
         .map(this::roomOn)
         .sorted(Comparator.comparingLong(Room::bytes).reversed())
         .toList();

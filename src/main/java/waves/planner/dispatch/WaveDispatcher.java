@@ -72,6 +72,7 @@ public final class WaveDispatcher implements Dispatcher {
   private final CommitGroups groups;
   private final Windows windows;
   private final SilentDestinations silentDestinations;
+  private final SlowDestinations slowDestinations;
   private final SplitGuard splits;
   private final Launcher launcher;
 
@@ -96,6 +97,7 @@ public final class WaveDispatcher implements Dispatcher {
     groups = new CommitGroups(cluster, sampler, bandwidth);
     chatter = new ChatterGuards(cluster, rooms, groups::crossings);
     silentDestinations = new SilentDestinations(cluster, queue);
+    slowDestinations = new SlowDestinations(cluster);
     windows = new Windows(cluster, queue);
     splits = new SplitGuard(cluster, groups, sampler, bandwidth);
     criticalPaths = new CriticalPaths(cluster, bandwidth, queue, sampler);
@@ -187,7 +189,7 @@ public final class WaveDispatcher implements Dispatcher {
               groups,
               current.book(),
               cluster,
-              host -> silentDestinations.isAvoided(host, nowS),
+              (vm, host) -> silentDestinations.isAvoided(host, nowS) || slowDestinations.wasTooSlow(vm, host),
               nowS));
     }
     sampler.tick(directives.samples, !moves.isEmpty(), nowS);
@@ -285,6 +287,7 @@ public final class WaveDispatcher implements Dispatcher {
     if (current != null) {
       silentDestinations.review(
           groups.all(), current.book(), member -> isTied(member, current), directives.aborts, nowS);
+      slowDestinations.review(groups.all(), current.book(), member -> isTied(member, current), directives.aborts);
       criticalPaths.review(groups.all(), nowS);
     }
     rates.share(groups.all(), directives.paces, nowS);
@@ -401,6 +404,7 @@ public final class WaveDispatcher implements Dispatcher {
     if (ending == Ending.COMMITTED) {
       admissions.committed(nowS);
       explainer.standstill.landed();
+      slowDestinations.landed(name);
       queue.crossed(name, member -> cluster.goal(member.name()) == null);
     }
     if (ending == Ending.REVERTED) {

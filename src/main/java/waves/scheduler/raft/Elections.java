@@ -54,6 +54,7 @@ final class Elections {
                 .setLeadsOrStands(!raft.follows())
                 .setLeaderless(succession.leaderless() && guard.takesPart())
                 .setFitness(vitals.latest())
+                .setAppliedIndex(appliedIndex.getAsLong())
                 .setEager(
                     mayStand(report)
                         && !tenure.distrustsItself()

@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,13 @@ final class Tenure {
   private static final long FIRST_DISTRUST_MS = 60_000;
 
   private static final long LONGEST_DISTRUST_MS = 16 * FIRST_DISTRUST_MS;
+
+  /** An election takes about this long, so a shorter replay is not worth another. */
+  private static final long LONGEST_REPLAY_MS = 500;
+
+  /** A replica that makes way while it replays is passed over for just the election that follows. */
+  private static final long REPLAYING_DISTRUST_MS = 5_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
 
   private final LocalRaft raft;
@@ -92,6 +100,9 @@ final class Tenure {
         stepDownAsUnfit("the disk does not answer");
       } else if (lag.isTooMuch(raft.syncedIndex(), raft.followersIndexes())) {
         stepDownAsUnfit("its disk is slower than the others'");
+      } else if (isReplayingAtLength() && hasFollowerThatIsThrough()) {
+        distrustedUntilMs = Math.max(distrustedUntilMs, PeerHealth.nowMs() + REPLAYING_DISTRUST_MS);
+        stepDown("it is still replaying the log, and a follower has applied all of it");
       } else if (isHandingOver()) {
         if (isWoundDown()) {
           stepDownAsUnfit(handingOver.orElseThrow());
@@ -112,6 +123,24 @@ final class Tenure {
       LOG.info("standing again, since a restarted replica refuses term {}", term);
       submitter.renew(term);
     }
+  }
+
+  /**
+   * Raft lets only the longest log win, even if that replica has just restarted. It leads only once
+   * it has applied its log, but meanwhile it does pass that log on to the others.
+   */
+  private boolean isReplayingAtLength() {
+    return !raft.hasCommittedInTerm() && PeerHealth.nowMs() - sinceMs > LONGEST_REPLAY_MS;
+  }
+
+  private boolean hasFollowerThatIsThrough() {
+    TermIndex end = raft.logEnd();
+    return end.getTerm() == term
+        && peerHealth.since(PeerHealth.nowMs() - HURRIED_REPORT_AGE_MS).values().stream()
+            .anyMatch(other ->
+                other.getEager()
+                    && other.getTerm() == term
+                    && other.getAppliedIndex() >= end.getIndex());
   }
 
   /** The decision stands once it is made, since a leader that winds down stops no more guests. */
@@ -164,6 +193,7 @@ final class Tenure {
   boolean doubts() {
     return raft.leads()
         && (handover.isOutdone()
+            || isReplayingAtLength()
             || !raft.isMajorityWith(raft.followersHeardWithin(2 * Succession.DOUBT_MS)));
   }
 

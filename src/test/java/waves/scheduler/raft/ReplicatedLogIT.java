@@ -85,7 +85,6 @@ class ReplicatedLogIT {
   }
 
   @Test
-  @KnownBug(value = "region-is-slow-after-a-frozen-leader", failsWith = "leads meanwhile")
   void aLongReplayOfTheLongestLogDoesNotLeaveTheClusterWithoutALeader() throws Exception {
     try (Cluster cluster = Cluster.started(root, 3)) {
       String leader = cluster.leader();

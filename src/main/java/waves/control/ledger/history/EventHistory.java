@@ -152,6 +152,13 @@ public final class EventHistory {
     return troubles.has(troubleKey(event));
   }
 
+  /** Whether the host's silence has been announced, and has not ended. */
+  public boolean isSilent(String host) {
+    return troubles.size() > 0
+        && hasTrouble(
+            EventRecord.newBuilder().setTrouble(EventRecord.Trouble.SILENT_HOST).setHost(host).build());
+  }
+
   /** Identifies a trouble by its kind and its subject, which is its VM or else its host. */
   public static String troubleKey(EventRecord event) {
     return event.getTrouble() + "\n" + (event.getVm().isEmpty() ? event.getHost() : event.getVm());
