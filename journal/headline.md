@@ -24,4 +24,5 @@ So the leader asks the owner for a new listing, and the VM counts only if it is 
 A VM that waited for a silent agent was `WAITING` for ever. It is now blocked after 5 minutes, which is longer than most hosts take to boot, and commands do not restart that time.
 
 Only a slow log and mixed agents used to withdraw the forecast. With starved agents it stayed about 37 s ahead while nothing landed. Listing more causes would miss the next one, so `Standstill` judges the forecast itself:
-if moves are under way, no VM has landed for a minute, and the time left has not fallen by 6 s, there is no forecast. A single long copy is no stall, since its forecast falls.
+if moves are being tried, no VM has landed for a minute, and the time left has not fallen by 6 s, there is no forecast. A single long copy is no stall, since its forecast falls.
+A first version counted only moves that were running, and so stayed green in a test in which no stream could open: those moves were parked.

@@ -14,6 +14,7 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.Trouble;
 import waves.scheduler.api.Trouble.Kind;
 import waves.scheduler.api.Verdict;
+import waves.scheduler.view.StatusReader;
 import waves.site.Vm;
 import waves.world.Fault;
 
@@ -131,6 +132,33 @@ class HeadlineTest {
         .singleElement()
         .satisfies(vm -> assertThat(vm.reason()).contains("over 5 minutes", "the agent of a0"));
     assertThat(drill.finish().moved()).isEqualTo(3);
+  }
+
+  @Test
+  void anEvacuationWhoseAgentsNeverRunLongEnoughToOpenAStreamIsStalledUntilTheyRecover() {
+    Drill drill = new Drill(Drill.hall(3)).pass(5);
+    starve(drill, 1).evacuate();
+    Status status = starve(drill, 80).look(StatusReader::snapshot).status();
+    assertThat(status.verdict().headline()).isEqualTo("Stalled");
+    assertThat(status.finishEpochMs()).isNull();
+    assertThat(told(drill)).containsExactly("TROUBLE STALLED");
+
+    assertThat(verdict(drill.pass(120)).headline()).isEqualTo("Done");
+    assertThat(told(drill)).containsExactly("TROUBLE STALLED", "TROUBLE_OVER STALLED");
+  }
+
+  /** Lets every agent run for 5 ms in each 100. */
+  private static Drill starve(Drill drill, int forS) {
+    for (int period = 0; period < 10 * forS; period++) {
+      drill
+          .simulation
+          .halls
+          .hosts
+          .keySet()
+          .forEach(host -> drill.fault(Fault.Action.PAUSE, host, 0.095));
+      drill.pass(0.1);
+    }
+    return drill;
   }
 
   @Test

@@ -11,7 +11,8 @@ import waves.site.Vm;
 
 /**
  * A group stays in its hall if its drain allows that. If the drain allows others too, and the hall
- * has no room for a member, the whole group goes to one of those. Room on a host whose silence has been announced does not count.
+ * has no room for a member, the whole group goes to one of those. Room on a host whose silence has
+ * been announced does not count.
  */
 final class FullHalls {
   /** The hosts that seem to suit a member are judged in full, if they are no more than this. */

@@ -1,11 +1,11 @@
 package waves.planner.dispatch;
 
-import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.planner.api.ClusterView;
@@ -142,14 +142,20 @@ final class DestinationPicker {
    * @param avoided the hosts that take a VM only if it is their own, or no other host can
    */
   static List<Admission> admit(
-      CommitGroups groups, Books book, ClusterView cluster, BiPredicate<String, Host> avoided, double nowS) {
+      CommitGroups groups,
+      Books book,
+      ClusterView cluster,
+      BiPredicate<String, Host> avoided,
+      double nowS) {
     List<Admission> admissions = new ArrayList<>();
     for (CommitGroup group : groups.all()) {
       for (Migration migration : group.members()) {
         if (group.isActive() && migration.askAdmission(nowS)) {
           String vm = migration.vm().name();
           Host to =
-              cluster.mayStart(vm) ? destination(migration, book.of(vm), cluster, host -> avoided.test(vm, host)) : null;
+              cluster.mayStart(vm)
+                  ? destination(migration, book.of(vm), cluster, host -> avoided.test(vm, host))
+                  : null;
           if (to != null) {
             book.pin(vm, to.name());
             migration.route(migration.vm(), to);

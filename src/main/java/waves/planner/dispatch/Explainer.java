@@ -119,13 +119,7 @@ final class Explainer {
       }
     }
     double lastEndS = endsS.values().stream().reduce(leftS, Math::max);
-    boolean working =
-        groups.all().stream()
-            .anyMatch(group ->
-                group.isActive()
-                    && !group.isPaused()
-                    && !blocked.containsKey(group.first().vm().name()));
-    String stuck = standstill.review(working, lastEndS, nowS);
+    String stuck = standstill.review(isTrying(blocked), lastEndS, nowS);
     String known = cluster.stall(nowS) instanceof String cause ? cause : awaitedUpgrade();
     String stall = known != null ? known : stuck;
     if (stall != null) {
@@ -145,6 +139,17 @@ final class Explainer {
         new Outlook.Chatter(
             current == null ? 0 : current.chatter().bytesPerS(),
             replanner.measuredChatterBytesPerS()));
+  }
+
+  /** Whether some move is under way or between attempts, and is neither held nor blocked. */
+  private boolean isTrying(Map<String, Obstacle> blocked) {
+    return groups.all().stream()
+            .anyMatch(group -> !group.isPaused() && !blocked.containsKey(group.first().vm().name()))
+        || queue.aside().stream()
+            .anyMatch(entry ->
+                entry.retries.failures() > 0
+                    && entry.blocked == null
+                    && !cluster.holds(entry.line.drain()));
   }
 
   /** Why some VM cannot move until an agent is upgraded, even if its turn has yet to come. */

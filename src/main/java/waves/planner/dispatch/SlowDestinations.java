@@ -17,7 +17,9 @@ import waves.site.Host;
  * few. Where all are slow, or its source is at fault, it then stays and keeps what it has copied.
  */
 final class SlowDestinations {
-  /** A host's limit lapses while nothing is copied, so a second parking shows that it was no blip. */
+  /**
+   * A host's limit lapses while nothing is copied, so a second parking shows that it was no blip.
+   */
   private static final int TELLING_PARKINGS = 2;
 
   /** Each change of destination sends the guest's memory again. */
@@ -69,7 +71,10 @@ final class SlowDestinations {
       if (count > 0 || parked) {
         parkings.put(move.attempt(), new Parkings(count, parked));
       }
-      if (parked && count >= TELLING_PARKINGS && !isTied.test(member) && mayLeave(member, to, book)) {
+      if (parked
+          && count >= TELLING_PARKINGS
+          && !isTied.test(member)
+          && mayLeave(member, to, book)) {
         leftByVm.put(member.vm().name(), to.name());
         aborts.put(
             move.attempt(),

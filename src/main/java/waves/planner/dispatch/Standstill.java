@@ -23,7 +23,7 @@ final class Standstill {
   /**
    * Says why there is no forecast, if the work has stalled.
    *
-   * @param working some move is under way, and neither a pause nor a known obstacle holds it
+   * @param working some move is being tried, and neither a pause nor a known obstacle holds it
    * @param leftS the forecast of the time that is left
    */
   @Nullable String review(boolean working, double leftS, double nowS) {

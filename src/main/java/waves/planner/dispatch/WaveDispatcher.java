@@ -189,7 +189,8 @@ public final class WaveDispatcher implements Dispatcher {
               groups,
               current.book(),
               cluster,
-              (vm, host) -> silentDestinations.isAvoided(host, nowS) || slowDestinations.wasTooSlow(vm, host),
+              (vm, host) ->
+                  silentDestinations.isAvoided(host, nowS) || slowDestinations.wasTooSlow(vm, host),
               nowS));
     }
     sampler.tick(directives.samples, !moves.isEmpty(), nowS);
@@ -287,7 +288,8 @@ public final class WaveDispatcher implements Dispatcher {
     if (current != null) {
       silentDestinations.review(
           groups.all(), current.book(), member -> isTied(member, current), directives.aborts, nowS);
-      slowDestinations.review(groups.all(), current.book(), member -> isTied(member, current), directives.aborts);
+      slowDestinations.review(
+          groups.all(), current.book(), member -> isTied(member, current), directives.aborts);
       criticalPaths.review(groups.all(), nowS);
     }
     rates.share(groups.all(), directives.paces, nowS);

@@ -1,9 +1,9 @@
 package waves.scheduler.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +32,9 @@ final class Tenure {
   /** An election takes about this long, so a shorter replay is not worth another. */
   private static final long LONGEST_REPLAY_MS = 500;
 
-  /** A replica that makes way while it replays is passed over for just the election that follows. */
+  /**
+   * A replica that makes way while it replays is passed over for just the election that follows.
+   */
   private static final long REPLAYING_DISTRUST_MS = 5_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);

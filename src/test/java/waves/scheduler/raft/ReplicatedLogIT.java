@@ -27,7 +27,6 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import waves.KnownBug;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;

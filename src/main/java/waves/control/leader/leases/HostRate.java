@@ -47,6 +47,12 @@ final class HostRate {
   /** A slow host carries this share of its limit. One behind a lossy path falls short of any. */
   private static final double CARRIED_SHARE = 0.96;
 
+  /**
+   * Or it still loses no more than this part of the share that it lost of its full lease. A slow
+   * host on a loaded machine also stalls, whereas a lossy path takes a like share of every lease.
+   */
+  private static final double RESIDUAL_SHARE = 0.15;
+
   /** Two rates within this factor are taken for the same. */
   private static final double SAME_RATE = 1.2;
 
@@ -249,7 +255,9 @@ final class HostRate {
   }
 
   private boolean bearsOutCut(double carriedBytesPerS) {
-    return forgoneAtCutBytes <= (1 - CARRIED_SHARE) * leasedAtCutBytes
+    double firstLoss = 1 - cutToBytesPerS / failedLeaseBytesPerS;
+    return forgoneAtCutBytes
+            <= Math.max(1 - CARRIED_SHARE, RESIDUAL_SHARE * firstLoss) * leasedAtCutBytes
         && isSameRate(carriedBytesPerS, cutToBytesPerS);
   }
 

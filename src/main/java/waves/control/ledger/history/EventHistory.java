@@ -156,7 +156,10 @@ public final class EventHistory {
   public boolean isSilent(String host) {
     return troubles.size() > 0
         && hasTrouble(
-            EventRecord.newBuilder().setTrouble(EventRecord.Trouble.SILENT_HOST).setHost(host).build());
+            EventRecord.newBuilder()
+                .setTrouble(EventRecord.Trouble.SILENT_HOST)
+                .setHost(host)
+                .build());
   }
 
   /** Identifies a trouble by its kind and its subject, which is its VM or else its host. */

@@ -8,7 +8,6 @@ import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 
 class HostRateTest {
   private static final double LISTED = 2500;
@@ -98,7 +97,6 @@ class HostRateTest {
   }
 
   @Test
-  @KnownBug(value = "slow-host-goes-unnamed-under-load", failsWith = "it is named")
   void soIsOneThatAlsoLosesALittleOfAnyLease() {
     assertThat(isNamedWhileLosing(0.06)).as("it is named").isTrue();
   }
