@@ -53,15 +53,19 @@ public final class SiteCheck {
     var problems = new Problems();
     MissingParts.report(site, "site", problems);
     problems.throwIfAny();
-    return requireSound(site);
-  }
-
-  /** The same for a site that cannot lack a part, which spares a large one half of the time. */
-  public static Site requireSound(Site site) {
-    var problems = new Problems();
     report(site, List.of(), List.of(), problems);
     problems.throwIfAny();
     return site;
+  }
+
+  /**
+   * The same for a site that was decoded from an inventory. It lacks no part and its flows name its
+   * own VMs, and not to look for those spares a region over half of the time.
+   */
+  public static void requireDecoded(Site site) {
+    var problems = new Problems();
+    new SiteCheck(problems, new Places()).all(site, false);
+    problems.throwIfAny();
   }
 
   /** Adds a site's problems, given where each host and each VM was read from. */
@@ -69,12 +73,15 @@ public final class SiteCheck {
     var places = new Places();
     places.hosts.addAll(hosts);
     places.vms.addAll(vms);
-    var check = new SiteCheck(problems, places);
-    check.settings(Settings.of(site));
-    check.hosts(site.hosts());
-    check.vms(site.vms(), true);
-    check.stores(site.stores(), site.evacuation(), site.vms());
-    check.traffic(site.traffic(), true);
+    new SiteCheck(problems, places).all(site, true);
+  }
+
+  private void all(Site site, boolean flowsMayStray) {
+    settings(Settings.of(site));
+    hosts(site.hosts());
+    vms(site.vms(), true);
+    stores(site.stores(), site.evacuation(), site.vms());
+    traffic(site.traffic(), flowsMayStray);
   }
 
   void settings(Settings settings) {

@@ -66,7 +66,7 @@ final class CommandReader {
     check(Intake.inventoryOf(signed));
     Intake intake = Intake.of(signed);
     if (intake != null) {
-      SiteCheck.requireSound(intake.site());
+      SiteCheck.requireDecoded(intake.site());
     }
     checkOptions(signed);
     return new Checked(signed, intake);
