@@ -100,9 +100,11 @@ final class Backlogs {
     return left.longestS(ports, Kind.RACK);
   }
 
-  /** Puts a choice of {@link RawShares} in force. */
-  void sendRaw(Map<String, Double> sharesByVm) {
+  /** Puts a choice of {@link RawShares} in force, and returns whether it differs from the last. */
+  boolean sendRaw(Map<String, Double> sharesByVm) {
+    boolean differs = !sharesByVm.equals(rawShares);
     rawShares = sharesByVm;
+    return differs;
   }
 
   double rawShare(String vm) {

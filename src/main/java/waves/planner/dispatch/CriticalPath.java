@@ -88,14 +88,23 @@ final class CriticalPath {
   /** A unit that a busy spell would block keeps this share of the night in hand to wait one out. */
   private static final double SPELLS_SHARE = 0.12;
 
+  /** What the counted moves leave for the links, the hosts and the racks to do. */
+  private static final class Totals {
+    final Load load = new Load();
+    final Map<HallPair, Double> bytesByPair = new LinkedHashMap<>();
+    double bytes;
+    double portS;
+    double hostS;
+  }
+
   /** One count of the queue, as far as it has come. */
   private static final class Count {
     final List<QueueEntry> lengthy = new ArrayList<>();
-    final Load load = new Load();
-
+    final List<Work> works = new ArrayList<>();
     final RawShares raw = new RawShares();
 
-    final Map<HallPair, Double> bytesByPair = new LinkedHashMap<>();
+    /** By the last count's choice of the guests that cross uncompressed. */
+    final Totals totals = new Totals();
 
     /** The requests that have moves on paths with no room. */
     final Set<String> shut = new HashSet<>();
@@ -103,9 +112,6 @@ final class CriticalPath {
     final RequestEnds requests;
 
     @Nullable QueueEntry last;
-    double bytes;
-    double portS;
-    double hostS;
 
     /** Some VM was planned before its compression had been sampled. */
     boolean guessed;
@@ -234,22 +240,23 @@ final class CriticalPath {
         guessed = count.guessed && cluster.inventory().vms().size() <= 2 * LONGEST_AT_ONCE;
         count.lengthy.sort(Comparator.comparingDouble(entry -> -entry.longestS));
         lengthy = count.lengthy;
-        bytes = count.bytes;
-        countedBytes = count.bytesByPair;
+        countedBytes = count.totals.bytesByPair;
         shut = count.shut;
         usableBytesPerS = mixedBytesPerS();
-        backlogs.sendRaw(count.raw.choose(usableBytesPerS));
+        Totals totals = chooseRaw(count);
+        bytes = totals.bytes;
+        countedBytes = totals.bytesByPair;
         requestsAtS = nowS;
         countedRequestsS = count.requests.leftS(usableBytesPerS);
-        countedPortS = count.portS;
-        countedHostS = count.hostS;
+        countedPortS = totals.portS;
+        countedHostS = totals.hostS;
         countedLeftS = Math.max(countedPortS, bytes / usableBytesPerS);
         double dip =
             sum(halls -> bandwidth.of(halls).now().bytesPerS())
                 / sum(halls -> bandwidth.of(halls).usual().bytesPerS());
         usualLinksS = dip * bytes / usableBytesPerS;
         usualLeftS = Math.max(countedPortS, usualLinksS);
-        backlogs.adopt(count.load, StartRule.CRITICAL_PORT_SHARE * usualLeftS);
+        backlogs.adopt(totals.load, StartRule.CRITICAL_PORT_SHARE * usualLeftS);
         countedRackS = backlogs.busiestRackS();
         for (HallPair halls : pairs) {
           PairRoom paths = bandwidth.of(halls);
@@ -263,6 +270,20 @@ final class CriticalPath {
     leftS =
         Math.max(uncountedS, Math.max(countedPortS - (nowS - countedAtS), bytes / usableBytesPerS));
     endsTogether = leftS < LAST_S && groups.stream().allMatch(CriticalPath::isCheapToPark);
+  }
+
+  /**
+   * Chooses the guests that cross uncompressed, and returns what is left under that choice. Under
+   * the last one, a single host whose guests have just been sampled can seem to need twice the time
+   * that the hall has left. No other host's cores would then count as scarce.
+   */
+  private Totals chooseRaw(Count count) {
+    if (!backlogs.sendRaw(count.raw.choose(usableBytesPerS))) {
+      return count.totals;
+    }
+    var totals = new Totals();
+    count.works.forEach(work -> add(totals, work));
+    return totals;
   }
 
   private static boolean isCheapToPark(CommitGroup group) {
@@ -357,7 +378,7 @@ final class CriticalPath {
     CostModel costs = paths.costs();
     double longestS = 0;
     double portsS = 0;
-    double bytesBefore = count.bytes;
+    double bytesBefore = count.totals.bytes;
     count.guessed |= !entry.unsampled.isEmpty();
     boolean allWait = entry.waitingAt == cluster.revision();
     entry.waitingAt = cluster.revision();
@@ -385,12 +406,12 @@ final class CriticalPath {
     }
     if (roomBytesPerS < usableBytesPerS) {
       portsS =
-          Math.max(portsS, count.bytesByPair.getOrDefault(entry.unit.halls(), 0.0) / roomBytesPerS);
+          Math.max(portsS, count.totals.bytesByPair.getOrDefault(entry.unit.halls(), 0.0) / roomBytesPerS);
     }
     if (longestS > 0 && aside) {
-      count.requests.addAside(entry.requests, count.bytes - bytesBefore, longestS);
+      count.requests.addAside(entry.requests, count.totals.bytes - bytesBefore, longestS);
     } else if (longestS > 0) {
-      count.requests.addQueued(entry.requests, count.bytes - bytesBefore, longestS, portsS);
+      count.requests.addQueued(entry.requests, count.totals.bytes - bytesBefore, longestS, portsS);
     }
     double spellsS = SPELLS_SHARE * sampler.nightS;
     if (entry.strict && Double.isFinite(spellsS) && countedLeftS < 2 * spellsS) {
@@ -455,24 +476,29 @@ final class CriticalPath {
   /** Returns how long its stream or its ports need for it, and for the moves counted before. */
   private double add(Count count, Work work) {
     count.raw.add(work);
+    count.works.add(work);
+    return add(count.totals, work);
+  }
+
+  private double add(Totals totals, Work work) {
     double rawShare = backlogs.rawShare(work.vm());
     double portsS = streamS(work, Double.POSITIVE_INFINITY);
     if (rawShare < 1) {
-      portsS = Math.max(portsS, add(count, work.needs(), (1 - rawShare) * work.bytes()));
+      portsS = Math.max(portsS, add(totals, work.needs(), (1 - rawShare) * work.bytes()));
     }
     if (rawShare > 0) {
-      portsS = Math.max(portsS, add(count, work.needs().raw(), rawShare * work.rawBytes()));
+      portsS = Math.max(portsS, add(totals, work.needs().raw(), rawShare * work.rawBytes()));
     }
-    count.portS = Math.max(count.portS, portsS);
+    totals.portS = Math.max(totals.portS, portsS);
     return portsS;
   }
 
-  private static double add(Count count, Needs path, double more) {
-    count.bytes += more;
-    count.bytesByPair.merge(path.halls(), more, Double::sum);
-    count.load.add(path, more);
-    count.hostS = Math.max(count.hostS, Backlogs.hostS(count.load, path));
-    return count.load.longestS(path);
+  private static double add(Totals totals, Needs path, double more) {
+    totals.bytes += more;
+    totals.bytesByPair.merge(path.halls(), more, Double::sum);
+    totals.load.add(path, more);
+    totals.hostS = Math.max(totals.hostS, Backlogs.hostS(totals.load, path));
+    return totals.load.longestS(path);
   }
 
   /** How long a move takes by itself, with the share that is to cross uncompressed. */

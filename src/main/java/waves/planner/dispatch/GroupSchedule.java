@@ -45,6 +45,9 @@ final class GroupSchedule {
   /** A byte that is sent again takes the busy host's time as well as the links'. */
   private static final double RESEND_WEIGHT = 2;
 
+  /** The links lack work for this long after a move last went uncompressed to fill them. */
+  private static final double LACKING_S = 1;
+
   /** How far the group has come. A member's failure, or a change of room, can take it back. */
   enum Phase {
     /** It cannot converge for now, or may not. What has been copied is kept. */
@@ -219,7 +222,7 @@ final class GroupSchedule {
         // Slow mates are sent uncompressed once the links idle, so it must not wait for them.
         double overS = Math.max(0, plannedS - hallLeftS);
         double dueInS = linkBound && cheap ? 0 : inS - overS;
-        own.runFirstRound(dueInS, feedsBusyHost(member, dueInS), whole || member.failures() > 0);
+        own.runFirstRound(dueInS, gainsByStartingEarly(member, dueInS, nowS), whole || member.failures() > 0);
       } else if (whole) {
         double horizonS =
             linkBound
@@ -240,13 +243,14 @@ final class GroupSchedule {
 
   /**
    * Whether the member should begin this long before its time, because a host or its cores have no
-   * time to lose. What they can carry meanwhile must outweigh what the guest writes while it then
+   * time to lose, or because other moves go uncompressed just to fill the links. What they can carry meanwhile must outweigh what the guest writes while it then
    * waits for its mates.
    */
-  private static boolean feedsBusyHost(Migration member, double earlyS) {
+  private static boolean gainsByStartingEarly(Migration member, double earlyS, double nowS) {
+    PairRoom paths = member.paths();
     if (earlyS <= 0
         || member.isBegun()
-        || !member.paths().backlogs.hasCriticalHost(member.ports())) {
+        || !(paths.backlogs.hasCriticalHost(member.ports()) || nowS - paths.sentRawAtS < LACKING_S)) {
       return false;
     }
     double ownS = member.toGoS();

@@ -31,6 +31,9 @@ final class PairRoom {
   /** Since when some of it has had no use but to send raw. */
   double spareSinceS = Double.POSITIVE_INFINITY;
 
+  /** When a move that could be compressed was last sent raw for that reason. */
+  double sentRawAtS = Double.NEGATIVE_INFINITY;
+
   /** As its {@link CriticalPath} has counted them. */
   Backlogs backlogs = new Backlogs();
 

@@ -184,7 +184,7 @@ final class RateScheduler {
       place.group.convergence().served(serve(place.group) || (first && !yields));
       first = false;
       if (place.precedence.apart()) {
-        speedUp(place.group, false);
+        speedUp(place.group, false, nowS);
       }
     }
     vacancies.allServed();
@@ -199,8 +199,8 @@ final class RateScheduler {
             .map(Place::group)
             .filter(group -> nowS - group.paths().spareSinceS > SPARE_S)
             .toList();
-    roomy.forEach(group -> speedUp(group, true));
-    roomy.forEach(group -> speedUp(group, false));
+    roomy.forEach(group -> speedUp(group, true, nowS));
+    roomy.forEach(group -> speedUp(group, false, nowS));
     stores.served(allocator);
     line.forEach(place -> publish(place.group, paces, nowS));
     vacancies.standBy();
@@ -424,7 +424,7 @@ final class RateScheduler {
    *
    * @param starved only those that have got no rate
    */
-  private void speedUp(CommitGroup group, boolean starved) {
+  private void speedUp(CommitGroup group, boolean starved, double nowS) {
     for (Migration member : group.members()) {
       Needs packed = member.needs();
       double rate = member.bytesPerS();
@@ -438,6 +438,7 @@ final class RateScheduler {
           member.setRate(plain);
         } else if (raw > 0) {
           member.sendRaw();
+          member.paths().sentRawAtS = nowS;
           member.setRate(raw);
         }
       }
