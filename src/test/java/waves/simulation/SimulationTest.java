@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Summary;
@@ -64,6 +65,15 @@ class SimulationTest {
     assertThat(new Ordeal(Ordeal.Kind.MIXED, seed, Policies.waves(Order.GRAPH)).run().failures())
         .as("see bench/faults --mixed %d", seed)
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CACHED, 93000246", // A throttled guest's hypervisor dies while its agent is frozen.
+    "DISKS, 93000281" // A source's clock leaps in a pause while the leader is frozen.
+  })
+  void aCostThatNobodyCouldTimeIsNotReportedAsExact(Ordeal.Kind kind, long seed) {
+    assertThat(new Ordeal(kind, seed, Policies.waves(Order.GRAPH)).run().failures()).isEmpty();
   }
 
   @Test

@@ -148,6 +148,22 @@ final class Meter {
     }
   }
 
+  /**
+   * The copy has failed, which ended its throttle. If this agent has only just woken from a freeze,
+   * that may have been at any time in it, so the freeze is left out and the figure is a lower bound.
+   */
+  void copyFailed(double nowS) {
+    advance(nowS);
+    unsure.replaceAll(stretch -> {
+      if (!stretch.isGap() || stretch.throttle() == 0 || nowS - stretch.untilS() > GAP_S) {
+        return stretch;
+      }
+      throttleS -= stretch.throttleS(stretch.lengthS());
+      throttleMayBeShort = true;
+      return new Stretch(stretch.fromS(), stretch.untilS(), 0, stretch.stopped(), true);
+    });
+  }
+
   /** Takes back the whole pause, since the guest has run all along. */
   void neverStopped(double nowS) {
     ranUntil(nowS);

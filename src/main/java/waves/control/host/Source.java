@@ -347,6 +347,7 @@ final class Source extends Side {
   void failed(String why, double nowS) {
     if (streaming()) {
       noteRate(nowS);
+      meter.copyFailed(nowS);
       heldBack = step == Step.COPYING && throttle.explainsFailure(nowS);
       step = Step.FAILED;
       failure = why;

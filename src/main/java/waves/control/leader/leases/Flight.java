@@ -119,10 +119,15 @@ public final class Flight implements Move {
 
   /** By its source's clock, unless that has leapt: no guest stops before it is told to. */
   public double stoppedForS(double nowS) {
+    return sourceClockLeapt(nowS)
+        ? nowS - switchover.firstOrderedAtS()
+        : reports.source().getStoppedForS();
+  }
+
+  /** If so, {@link #stoppedForS} is only the longest that the guest can have been stopped. */
+  public boolean sourceClockLeapt(double nowS) {
     double sinceOrderS = nowS - switchover.firstOrderedAtS();
-    boolean leapt =
-        sinceOrderS > 0 && reports.source().getStoppedForS() > Timing.MOST_PACE * sinceOrderS;
-    return leapt ? sinceOrderS : reports.source().getStoppedForS();
+    return sinceOrderS > 0 && reports.source().getStoppedForS() > Timing.MOST_PACE * sinceOrderS;
   }
 
   public void checkHosts(double nowS) {

@@ -312,17 +312,18 @@ public final class Flights {
       // Nobody saw when a stopped copy died, nor whether the guest ran at its destination
       // meanwhile.
       boolean died = part.getCopy() == GuestState.ABSENT;
+      boolean untimed = died || (!part.hasAdoptedPauseS() && flight.sourceClockLeapt(nowS));
       settle.addAttempts(
           flight.cost().toBuilder()
               .setCheckFailure(part.getCheckFailure())
               .setCheckPassed(part.getCheckPassed())
               .setUnchecked(part.getUnchecked())
-              .setPauseS(resumed && !died ? pauseS : 0)
+              .setPauseS(resumed && !untimed ? pauseS : 0)
               .setPauseUnknown(
                   resumed
                       && (adopted && !part.hasAdoptedPauseS()
                           ? !flight.pause.neverBegan(flight)
-                          : (died && pauseS > 0) || part.getPauseMayBeShort()))
+                          : (untimed && pauseS > 0) || part.getPauseMayBeShort()))
               .setCopyUndercounted(
                   part.getThrottleMayBeShort()
                       || (adopted
