@@ -115,6 +115,11 @@ final class JoinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var folder = new MachineFolder(out == null ? SERVICES_FOLDER : out);
+    if (invitation != null && invitation.startsWith("--")) {
+      // With no invitation, the first word after -- has taken its place.
+      more = Stream.concat(Stream.of(invitation), more.stream()).toList();
+      invitation = null;
+    }
     if (printKey && invitation == null) {
       String bound = JoinToken.boundTo(hostName(folder), Keys.kept(newKeyFile(folder)).getPublic());
       output.print(new Applicant(bound), words -> words.println(bound));
