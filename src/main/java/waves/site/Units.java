@@ -15,19 +15,27 @@ public final class Units {
   /** Bytes a second in one Mbps. */
   public static final double MBPS = 1e6 / 8;
 
+  private static final List<String> SIZES = List.of("bytes", "KiB", "MiB", "GiB", "TiB", "PiB");
+
   private Units() {}
 
   /** A size in the largest unit of which it has at least one, such as "32 MiB" or "1.5 GiB". */
   public static String size(double bytes) {
-    List<String> units = List.of("bytes", "KiB", "MiB", "GiB", "TiB", "PiB");
-    int unit = 0;
-    double count = bytes;
-    while (Math.abs(count) >= 1024 && unit < units.size() - 1) {
-      count /= 1024;
-      unit++;
-    }
-    return String.format(Locale.ROOT, "%,.1f", count).replaceFirst("\\.0$", "")
-        + " "
-        + units.get(unit);
+    int unit = unitOf(bytes);
+    return count(bytes, unit).replaceFirst("\\.0$", "") + " " + SIZES.get(unit);
+  }
+
+  /** A part and its whole in the unit that fits the whole, such as "0.5 of 32.0 MiB". */
+  public static String partOf(double bytes, double wholeBytes) {
+    int unit = unitOf(wholeBytes);
+    return count(bytes, unit) + " of " + count(wholeBytes, unit) + " " + SIZES.get(unit);
+  }
+
+  private static int unitOf(double bytes) {
+    return Math.clamp(Math.getExponent(bytes) / 10, 0, SIZES.size() - 1);
+  }
+
+  private static String count(double bytes, int unit) {
+    return String.format(Locale.ROOT, "%,.1f", Math.scalb(bytes, -10 * unit));
   }
 }

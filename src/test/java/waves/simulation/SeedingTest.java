@@ -851,7 +851,7 @@ final class SeedingTest {
     drill.simulation.prepare(10, _ -> {});
     assertThat(transfers(drill).all()).hasSize(2);
     assertThat(disks(drill).seeds().getFirst().reason())
-        .contains("need 20.0 GiB on store new, where other seeds leave 10.0");
+        .contains("need 20 GiB on store new, where other seeds leave 10 GiB");
   }
 
   private static ToScheduler withSmallStore(ToScheduler message) {

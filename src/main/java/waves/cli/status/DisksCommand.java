@@ -49,9 +49,9 @@ public final class DisksCommand extends SteeringCommand {
               .setAside()
               .forEach(image ->
                   out.printf(
-                      "  %s: %,.1f GiB on %s, %s%s%n",
+                      "  %s: %s on %s, %s%s%n",
                       image.vm(),
-                      image.bytes() / Units.GIB,
+                      Units.size(image.bytes()),
                       image.host(),
                       image.path(),
                       remark(image)));
@@ -88,8 +88,8 @@ public final class DisksCommand extends SteeringCommand {
     }
     if (disks.setAsideCount() > 0) {
       out.printf(
-          "  Set aside: %,d, with %,.1f GiB, until you run: waves disks --delete-all%n",
-          disks.setAsideCount(), disks.setAsideBytes() / Units.GIB);
+          "  Set aside: %,d, with %s, until you run: waves disks --delete-all%n",
+          disks.setAsideCount(), Units.size(disks.setAsideBytes()));
     }
   }
 

@@ -47,6 +47,7 @@ public final class StatusCommand extends ClientCommand {
       }
       List<VmStatus> vms = client.coldMoves();
       print(vms, out -> vms.forEach(one -> out.println(VmText.coldMove(one))));
+      noteIfNone(vms, "No VM is known to need a cold move.");
       return Exit.OK;
     }
     if (list != null) {
@@ -55,6 +56,7 @@ public final class StatusCommand extends ClientCommand {
       }
       List<VmStatus> vms = client.vms(list);
       print(vms, out -> vms.forEach(one -> out.println(VmText.line(one))));
+      noteIfNone(vms, "No VM is in that state.");
       return Exit.OK;
     }
     String name = vm;
@@ -94,5 +96,12 @@ public final class StatusCommand extends ClientCommand {
         out -> VmText.print(vm, out),
         VmText.line(vm),
         vm.state().underWay() ? Watch.Ending.NOT_YET : ended);
+  }
+
+  /** Standard output stays empty, for scripts that count its lines. */
+  private void noteIfNone(List<VmStatus> vms, String words) {
+    if (vms.isEmpty() && !output.json) {
+      spec.commandLine().getErr().println(words);
+    }
   }
 }

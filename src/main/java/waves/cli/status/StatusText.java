@@ -2,7 +2,6 @@ package waves.cli.status;
 
 import static waves.site.Times.words;
 import static waves.site.Units.GBPS;
-import static waves.site.Units.GIB;
 
 import java.io.PrintWriter;
 import java.util.List;
@@ -16,6 +15,7 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.Trouble;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.VmStatus;
+import waves.site.Units;
 
 /** The evacuation in words, with what needs a person first. */
 public final class StatusText {
@@ -173,7 +173,7 @@ public final class StatusText {
           status.wave() > 0
               ? "; %d of %d waves begun".formatted(status.wave(), status.waves())
               : "";
-      out.printf("  left      %,.0f GiB of memory%s%n", status.bytesLeft() / GIB, wave);
+      out.printf("  left      %s of memory%s%n", Units.size(status.bytesLeft()), wave);
       out.println("  chatter   " + status.chatter().words());
     }
     if (status.memoryBytesPerS() > 0) {

@@ -43,11 +43,11 @@ public final class PlanText {
       return;
     }
     out.printf(
-        "%s: %,d VM%s, %,.0f GiB, from %s to %s.%n",
+        "%s: %,d VM%s, %s, from %s to %s.%n",
         verdict(plan),
         plan.vms(),
         plan.vms() == 1 ? "" : "s",
-        plan.memoryBytes() / Units.GIB,
+        Units.size(plan.memoryBytes()),
         site.evacuation().from(),
         String.join(", ", site.evacuation().targets()));
     plan.unknowns().forEach(unknown -> out.println("  not known " + unknown.reason()));
@@ -71,8 +71,8 @@ public final class PlanText {
     }
     out.printf("  floor     %s, for each VM's memory once and uncompressed%n", time(plan.floorS()));
     out.printf(
-        "  sends     %,.0f GiB of memory, as %,.0f GiB on the wire, beside %.3f TB of chatter%n",
-        plan.sentBytes() / Units.GIB, plan.wireBytes() / Units.GIB, plan.chatterBytes() / 1e12);
+        "  sends     %s of memory, as %s on the wire, beside %.3f TB of chatter%n",
+        Units.size(plan.sentBytes()), Units.size(plan.wireBytes()), plan.chatterBytes() / 1e12);
     out.printf(
         "  rates     %.0f%% of guests measured, %.0f%% guessed, %.0f%% unknown; %s%n",
         100 * plan.measuredShare(),
@@ -97,8 +97,8 @@ public final class PlanText {
     }
     if (plan.diskBytes() > 0) {
       out.printf(
-          "  disks     %,.0f GiB of them cross in the night; to seed that beforehand takes %s%n",
-          plan.diskBytes() / Units.GIB,
+          "  disks     %s of them cross during the evacuation; to seed that beforehand takes %s%n",
+          Units.size(plan.diskBytes()),
           site.limits().compression()
               ? "at most %s, since disks count as raw until their seeds show how they compress"
                   .formatted(time(plan.prepareS()))

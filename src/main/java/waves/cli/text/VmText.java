@@ -2,13 +2,13 @@ package waves.cli.text;
 
 import static java.util.Objects.requireNonNull;
 import static waves.site.Units.GBPS;
-import static waves.site.Units.GIB;
 
 import java.io.PrintWriter;
 import java.util.Locale;
 import waves.cli.common.When;
 import waves.scheduler.api.DiskStatus;
 import waves.scheduler.api.VmStatus;
+import waves.site.Units;
 
 /** One VM, in words for people. */
 public final class VmText {
@@ -60,10 +60,10 @@ public final class VmText {
     out.println(
         switch (vm.power()) {
           case ON ->
-              "  size      %.1f GiB, %.0f vCPUs".formatted(vm.memoryBytes() / GIB, vm.vcpus());
+              "  size      %s, %.0f vCPUs".formatted(Units.size(vm.memoryBytes()), vm.vcpus());
           case SHUT_OFF -> "  power     shut off";
           case SAVED ->
-              "  power     saved, with %.1f GiB of memory".formatted(vm.memoryBytes() / GIB);
+              "  power     saved, with %s of memory".formatted(Units.size(vm.memoryBytes()));
         });
     if (!vm.group().isEmpty()) {
       out.printf("  group     %s%n", vm.group());
@@ -73,12 +73,12 @@ public final class VmText {
         vm.maxDowntimeS() * 1000, vm.maxThrottle() * 100);
     if (vm.attempts() > 0) {
       out.printf(
-          "  attempts  %d: %s%.1f GiB sent (%.1f on the links), longest pause %s, %.1f throttle"
+          "  attempts  %d: %s%s sent (%s on the links), longest pause %s, %.1f throttle"
               + " seconds%s%n",
           vm.attempts(),
           vm.undercounted() ? "at least " : "",
-          vm.sentBytes() / GIB,
-          vm.wireBytes() / GIB,
+          Units.size(vm.sentBytes()),
+          Units.size(vm.wireBytes()),
           vm.pauseS() instanceof Double pauseS ? "%.0f ms".formatted(pauseS * 1000) : "unknown",
           vm.throttleS(),
           copy == null ? "" : ", not counting the copy in flight");
@@ -94,17 +94,17 @@ public final class VmText {
     if (copy.round() == 0) {
       return route + ", not begun";
     }
-    return "%s, round %d, %.1f GiB left at %.2f Gbps%s%s%s"
+    return "%s, round %d, %s left at %.2f Gbps%s%s%s"
         .formatted(
             route,
             copy.round(),
-            copy.remainingBytes() / GIB,
+            Units.size(copy.remainingBytes()),
             copy.memoryBytesPerS() / GBPS,
             copy.memoryBytesPerS() > copy.bytesPerS()
                 ? " (%.2f on the links)".formatted(copy.bytesPerS() / GBPS)
                 : "",
             copy.referredBytes() > 0
-                ? ", %.1f GiB sent as references".formatted(copy.referredBytes() / GIB)
+                ? ", %s sent as references".formatted(Units.size(copy.referredBytes()))
                 : "",
             copy.throttle() > 0 ? ", throttled %.0f%%".formatted(copy.throttle() * 100) : "");
   }

@@ -150,7 +150,8 @@ final class Meter {
 
   /**
    * The copy has failed, which ended its throttle. If this agent has only just woken from a freeze,
-   * that may have been at any time in it, so the freeze is left out and the figure is a lower bound.
+   * that may have been at any time in it, so the freeze is left out and the figure is a lower
+   * bound.
    */
   void copyFailed(double nowS) {
     advance(nowS);

@@ -3,6 +3,7 @@ package waves.control.ledger;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import waves.control.ledger.rows.VmState;
 import waves.control.proto.Action;
 import waves.control.proto.AllowStaging;
 import waves.control.proto.Attempt;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
 import waves.control.proto.DrainPause;
@@ -238,17 +240,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         return withPause(new TargetedMoves(ledger, epochMs).rebalance(command.getRebalance()));
       }
       case CANCEL -> {
-        if (command.getCancel().getEverything()) {
-          ledger
-              .fleet()
-              .hostDrains()
-              .open()
-              .forEach(drain ->
-                  drains.pause(
-                      drain,
-                      DrainPauses.by(DrainPause.Owner.CANCEL_OF_ALL, "all moves were cancelled")));
-        }
-        return requests().cancel(command.getCancel());
+        return cancel(command.getCancel(), drains);
       }
       case EXCLUDE -> {
         return requests().exclude(command.getExclude(), moves.unconfirmed());
@@ -315,6 +307,28 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       case BODY_NOT_SET -> throw new Refusal("the command is empty");
     }
     return Reply.newBuilder();
+  }
+
+  private Reply.Builder cancel(Cancel asked, DrainCommands drains) throws Refusal {
+    List<String> paused = new ArrayList<>();
+    if (asked.getEverything()) {
+      for (var drain : ledger.fleet().hostDrains().open()) {
+        drains.pause(
+            drain, DrainPauses.by(DrainPause.Owner.CANCEL_OF_ALL, "all moves were cancelled"));
+        paused.add(Problems.quote(drain.getName()));
+      }
+    }
+    Reply.Builder reply = requests().cancel(asked);
+    if (!paused.isEmpty()) {
+      addNote(
+          reply,
+          Ascii.truncate(
+              "these drains are paused until `waves drain --resume NAME`: "
+                  + String.join(", ", paused),
+              MOST_REASON_CHARS,
+              "..."));
+    }
+    return reply;
   }
 
   /** A host that the files lack may be declared off too, since it could stand in any rack. */

@@ -406,7 +406,9 @@ final class CriticalPath {
     }
     if (roomBytesPerS < usableBytesPerS) {
       portsS =
-          Math.max(portsS, count.totals.bytesByPair.getOrDefault(entry.unit.halls(), 0.0) / roomBytesPerS);
+          Math.max(
+              portsS,
+              count.totals.bytesByPair.getOrDefault(entry.unit.halls(), 0.0) / roomBytesPerS);
     }
     if (longestS > 0 && aside) {
       count.requests.addAside(entry.requests, count.totals.bytes - bytesBefore, longestS);

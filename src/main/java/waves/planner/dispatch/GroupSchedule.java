@@ -222,7 +222,8 @@ final class GroupSchedule {
         // Slow mates are sent uncompressed once the links idle, so it must not wait for them.
         double overS = Math.max(0, plannedS - hallLeftS);
         double dueInS = linkBound && cheap ? 0 : inS - overS;
-        own.runFirstRound(dueInS, gainsByStartingEarly(member, dueInS, nowS), whole || member.failures() > 0);
+        own.runFirstRound(
+            dueInS, gainsByStartingEarly(member, dueInS, nowS), whole || member.failures() > 0);
       } else if (whole) {
         double horizonS =
             linkBound
@@ -243,14 +244,15 @@ final class GroupSchedule {
 
   /**
    * Whether the member should begin this long before its time, because a host or its cores have no
-   * time to lose, or because other moves go uncompressed just to fill the links. What they can carry meanwhile must outweigh what the guest writes while it then
-   * waits for its mates.
+   * time to lose, or because other moves go uncompressed just to fill the links. What they can
+   * carry meanwhile must outweigh what the guest writes while it then waits for its mates.
    */
   private static boolean gainsByStartingEarly(Migration member, double earlyS, double nowS) {
     PairRoom paths = member.paths();
     if (earlyS <= 0
         || member.isBegun()
-        || !(paths.backlogs.hasCriticalHost(member.ports()) || nowS - paths.sentRawAtS < LACKING_S)) {
+        || !(paths.backlogs.hasCriticalHost(member.ports())
+            || nowS - paths.sentRawAtS < LACKING_S)) {
       return false;
     }
     double ownS = member.toGoS();

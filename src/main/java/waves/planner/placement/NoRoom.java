@@ -150,12 +150,11 @@ public final class NoRoom {
     List<HostCapacity> capacities = book.hall(hall);
     String who = misfit.name() + (job.declared ? " of group " + job.name : "");
     String size =
-        "%.0f GiB and %.0f vCPUs"
-            .formatted(Math.ceil(misfit.memoryBytes() / Units.GIB), Math.ceil(misfit.vcpus()));
+        "%s and %.0f vCPUs".formatted(Units.size(misfit.memoryBytes()), Math.ceil(misfit.vcpus()));
     if (misfit.disks().localBytes() > 0) {
       size +=
-          ", with %,.0f GiB of local disks beside any that are set aside"
-              .formatted(Math.ceil(misfit.disks().localBytes() / Units.GIB));
+          ", with %s of local disks beside any that are set aside"
+              .formatted(Units.size(misfit.disks().localBytes()));
     }
     if (!misfit.rules().dedicated().isEmpty()) {
       size += ", with dedicated " + misfit.rules().dedicated();

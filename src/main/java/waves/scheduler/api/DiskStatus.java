@@ -72,13 +72,13 @@ public record DiskStatus(
       String to =
           (destination == null ? "" : " to " + destination)
               + (store == null ? "" : " (store %s)".formatted(store));
-      return "%s, %,.1f GiB from %s%s%s%s%s"
+      return "%s, %s from %s%s%s%s%s"
           .formatted(
               state.name().toLowerCase(Locale.ROOT),
-              bytes / Units.GIB,
+              Units.size(bytes),
               source,
               to,
-              leftBytes > 0 ? ", %,.1f GiB left".formatted(leftBytes / Units.GIB) : "",
+              leftBytes > 0 ? ", %s left".formatted(Units.size(leftBytes)) : "",
               bytesPerS > 0 ? " at %.2f Gbps".formatted(bytesPerS / Units.GBPS) : "",
               reason == null ? "" : ": " + reason);
     }
@@ -111,13 +111,13 @@ public record DiskStatus(
       double onDiskBytes,
       List<IndexStatus> failures) {
     public String words() {
-      return "%,d of %,d VMs indexed%s%s; %,.1f GiB of their memory is on disk"
+      return "%,d of %,d VMs indexed%s%s; %s of their memory is on disk"
           .formatted(
               indexed,
               vms,
               failed > 0 ? ", %,d FAILED".formatted(failed) : "",
-              leftBytes > 0 ? ", %,.1f GiB left to read".formatted(leftBytes / Units.GIB) : "",
-              onDiskBytes / Units.GIB);
+              leftBytes > 0 ? ", %s left to read".formatted(Units.size(leftBytes)) : "",
+              Units.size(onDiskBytes));
     }
   }
 
@@ -136,19 +136,18 @@ public record DiskStatus(
       }
       return failure != null
           ? "not made: " + failure
-          : "not made yet; waves prepare has %,.1f GiB to read".formatted(leftBytes / Units.GIB);
+          : "not made yet; waves prepare has %s to read".formatted(Units.size(leftBytes));
     }
   }
 
   /** The counts, for people. */
   public String words() {
-    return "%,d of %,d VMs seeded%s; %,.1f of %,.1f GiB left%s"
+    return "%,d of %,d VMs seeded%s; %s left%s"
         .formatted(
             seeded,
             vms,
             blocked > 0 ? ", %,d BLOCKED".formatted(blocked) : "",
-            leftBytes / Units.GIB,
-            bytes / Units.GIB,
+            Units.partOf(leftBytes, bytes),
             bytesPerS > 0 ? ", at %.1f Gbps".formatted(bytesPerS / Units.GBPS) : "");
   }
 }

@@ -41,7 +41,7 @@ public record SignsOfLife(Predicate<InetAddress> isShared) {
         .findFirst()
         .map(address ->
             new Veto(
-                "%s seems to have power: %s answers, so its guests may run. Start its agent, or power it off. If a firewall or another machine answers for it, set \"anyway\". Either way, use a new id"
+                "%s seems to have power: %s answers, so its guests may run. Start its agent, or power it off. If a firewall or another machine answers for it, add --anyway (in the API, \"anyway\" and a new id)"
                     .formatted(host, address),
                 false))
         .orElse(Veto.NONE);

@@ -164,7 +164,7 @@ final class Steering {
       List<String> silent = asked.getBack() ? silentHomes(snapshot, night) : List.of();
       if (!silent.isEmpty()) {
         return new Veto(
-            "original hosts do not answer: %s. Power them on, cordon them, or set \"anyway\", which sends their VMs elsewhere while they are silent. Either way, use a new id"
+            "original hosts do not answer: %s. Power them on, cordon them, or add --anyway (in the API, \"anyway\" and a new id), which sends their VMs elsewhere while they are silent"
                 .formatted(Notice.names(silent)),
             true);
       }
@@ -192,14 +192,14 @@ final class Steering {
   }
 
   private static String unknownWords(Fit plan) {
-    return "%s: %s. To start all the same, set \"anyway\". Either way, use a new id"
+    return "%s: %s. To start all the same, add --anyway (in the API, \"anyway\" and a new id)"
         .formatted(
             Ack.NOT_KNOWN,
             plan.unknowns().stream().map(Unknown::reason).collect(joining("; and ")));
   }
 
   private static String words(Fit plan) {
-    return "the hall does not fit. It is bound by %s. To make it fit: %s. To move all that can move, set \"anyway\". Either way, use a new id"
+    return "the hall does not fit. It is bound by %s. To make it fit: %s. To move all that can move, add --anyway (in the API, \"anyway\" and a new id)"
         .formatted(String.join("; ", plan.binds()), String.join("; ", plan.remedies()));
   }
 }

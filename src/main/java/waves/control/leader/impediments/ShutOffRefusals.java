@@ -72,7 +72,7 @@ final class ShutOffRefusals {
 
   private Refusal ofHostsBelow(long bytes) {
     return new Refusal(
-        "%.1f GiB of memory in all, to start it".formatted(bytes / Units.GIB),
+        "%s of memory in all, to start it".formatted(Units.size(bytes)),
         ledger.fleet().site().hosts().stream()
             .filter(host -> host.memoryBytes() < bytes)
             .map(Host::name)

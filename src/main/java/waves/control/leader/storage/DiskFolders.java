@@ -189,8 +189,8 @@ public final class DiskFolders {
     for (String store : stores) {
       if (freeBytes.get(store) instanceof Long free && free < bytes) {
         return new Obstacle(
-            "its disks need %,.1f GiB on store %s, where other seeds leave %,.1f; free some space there"
-                .formatted(bytes / Units.GIB, store, Math.max(0, free) / Units.GIB),
+            "its disks need %s on store %s, where other seeds leave %s; free some space there"
+                .formatted(Units.size(bytes), store, Units.size(Math.max(0, free))),
             null);
       }
     }
