@@ -15,7 +15,7 @@ final class BriefLock extends ReentrantLock {
   @Override
   public void lock() {
     for (int spin = 0; spin < SPINS; spin++) {
-      if (tryLock()) {
+      if ((spin == 0 || !isLocked()) && tryLock()) {
         return;
       }
       Thread.onSpinWait();

@@ -80,7 +80,7 @@ final class IncomingChannel {
         nowS = stream.settings.nowS();
         slowWriteAtS = nowS > lastAtS + Pumps.PROMPT_CALL_S ? nowS : slowWriteAtS;
         if (nowS > beganAtS + Pumps.PROMPT_CALL_S / 4) {
-          break; // Another pump keeps it supplied, and this one's own connection is waiting.
+          break; // The pump's connections are waiting.
         }
       }
       var _ = reassembly.push(0);

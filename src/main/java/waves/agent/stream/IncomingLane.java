@@ -110,11 +110,6 @@ final class IncomingLane implements Pump.Client {
     return channel;
   }
 
-  @Override
-  public int mostPumps() {
-    return Pumps.mostFor(channel.index);
-  }
-
   /** Has it tell the source what is new. */
   void poke() {
     Pump.Seat known = seat;

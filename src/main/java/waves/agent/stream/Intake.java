@@ -16,9 +16,9 @@ import waves.site.Limits;
  * outbox, or in batches for the {@link Compressor}. What is read ahead counts in the pause, so near
  * the end it is a frame and a moment's sending. Guarded by the stream's lock.
  *
- * <p>On a fast lane the pumps {@linkplain #readForPump read for themselves}, and the channel's own
- * thread sleeps. That thread reads whenever the hypervisor may keep it waiting, and for a main
- * channel that is too fast for one pump.
+ * <p>On a fast lane the pump {@linkplain #readForPump reads for itself}, and the channel's own thread
+ * sleeps. That thread reads whenever the hypervisor may keep it waiting, or the pump alone cannot
+ * keep up with the lease.
  */
 final class Intake {
   private static final double READ_AHEAD_S = 0.002;
@@ -63,13 +63,12 @@ final class Intake {
   private final EffortChooser chooser;
   private final Compressor compressor;
   private final Condition wanted;
-  private final Condition readOver;
   private @Nullable ReadableByteChannel hypervisor;
 
   /** Since when a thread has been reading the hypervisor: infinite if none is. */
   private double readingSinceS = Double.POSITIVE_INFINITY;
 
-  private double slowReadAtS = Double.NEGATIVE_INFINITY;
+  private double helpedUntilS = Double.NEGATIVE_INFINITY;
   private boolean fast;
   private boolean failed;
   private double bytesPerS;
@@ -94,7 +93,6 @@ final class Intake {
     chooser = stage.newChooser();
     compressor = new Compressor(channel, chooser);
     wanted = stream.lock.newCondition();
-    readOver = stream.lock.newCondition();
   }
 
   /** Memory that has left the hypervisor and is not yet in the outbox. */
@@ -113,10 +111,7 @@ final class Intake {
   /** Takes the largest frame and the rate, in real bytes, of the lanes that are sending. */
   void size(int frameBytes, double lanesBytesPerS) {
     bytesPerS = lanesBytesPerS;
-    // Above one thread's rate, pumps that took turns to read would be slower than a reader for
-    // both.
-    boolean onePump = channel.index > 0 || lanesBytesPerS <= Limits.THREAD_BYTES_PER_S;
-    fast = Frames.isLong(frameBytes) && channel.share() > 0 && onePump;
+    fast = Frames.isLong(frameBytes) && channel.share() > 0;
     long bulkBytes =
         (long)
             Math.min(
@@ -134,39 +129,43 @@ final class Intake {
     }
   }
 
-  /** Whether the pumps are to read for themselves: much is to come, and it comes promptly. */
-  boolean isLeftToPumps(double nowS) {
+  /**
+   * Its lane has fallen behind its lease. At a rate that may be too much for one thread, the
+   * channel's own thread then does the reading for a while. That is faster, and takes more CPU.
+   */
+  void fellBehind(double nowS) {
+    if (bytesPerS > Limits.THREAD_BYTES_PER_S) {
+      helpedUntilS = nowS + Pumps.WARY_S;
+    }
+  }
+
+  /** Whether the pump is to read for itself: much is to come, and it comes promptly. */
+  boolean isLeftToPump(double nowS) {
     return fast
+        && !isBeingRead()
         && hypervisor != null
         && !drained
         && !failed
         && !stream.isCompressing()
         && compressor.isEmpty()
         && gatheredBytes == 0
-        && nowS >= slowReadAtS + Pumps.WARY_S
-        && nowS <= readingSinceS + Pumps.PROMPT_CALL_S
+        && nowS >= helpedUntilS
         && stream.bulk(channel);
   }
 
-  /** Whether a pump that {@linkplain #isLeftToPumps reads for itself} needs to, and has room. */
+  /** Whether a pump that {@linkplain #isLeftToPump reads for itself} needs to, and has room. */
   boolean needsRead() {
     return !Frames.isLong(outbox.readyBytes()) && outbox.room(TlsChannel.LEAST_PART_BYTES) > 0;
   }
 
-  /** A pump's errand: reads once, after any other pump of the channel. Called without the lock. */
+  /** A pump's errand: reads once. Called without the lock. */
   void readForPump() {
     stream.lock.lock();
     try {
-      while (isBeingRead() && isLeftToPumps(stream.settings.nowS())) {
-        var _ = readOver.awaitNanos((long) (Pumps.PROMPT_CALL_S * 1e9));
-      }
-      if (!isBeingRead()
-          && !stream.isClosed()
-          && isLeftToPumps(stream.settings.nowS())
-          && needsRead()) {
+      if (!stream.isClosed() && isLeftToPump(stream.settings.nowS()) && needsRead()) {
         readStraight(TlsChannel.LEAST_PART_BYTES);
       }
-    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       failed = true;
       stream.fail(
           e instanceof IOException cause
@@ -207,6 +206,7 @@ final class Intake {
       if (way != Way.WAIT) {
         return way;
       }
+      channel.wakeIfFed(); // The pump may be waiting for bytes that it must now read itself.
       wanted.awaitUninterruptibly();
     }
   }
@@ -224,7 +224,7 @@ final class Intake {
   private Way way() {
     if (drained) {
       return compressor.isEmpty() ? Way.END : Way.WAIT;
-    } else if (failed || isBeingRead() || isLeftToPumps(stream.settings.nowS())) {
+    } else if (failed || isBeingRead() || isLeftToPump(stream.settings.nowS())) {
       return Way.WAIT;
     } else if (!stream.isCompressing()) {
       return compressor.isEmpty() && outbox.room(aheadBytes) > worthBytes ? Way.STRAIGHT : Way.WAIT;
@@ -298,9 +298,8 @@ final class Intake {
     } finally {
       stream.lock.lock();
       double nowS = stream.settings.nowS();
-      slowReadAtS = nowS > readingSinceS + Pumps.PROMPT_CALL_S ? nowS : slowReadAtS;
+      helpedUntilS = nowS > readingSinceS + Pumps.PROMPT_CALL_S ? nowS + Pumps.WARY_S : helpedUntilS;
       readingSinceS = Double.POSITIVE_INFINITY;
-      readOver.signalAll();
     }
     drained = length < 0;
     stream.gave(Math.max(0, length));

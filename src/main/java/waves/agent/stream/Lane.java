@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.site.Framing;
-import waves.site.Limits;
 
 /**
  * A stream's use of one link: its lease, its bucket, and the connections that share them. Guarded
@@ -76,11 +75,9 @@ final class Lane {
     for (OutgoingChannel channel : stream.channels()) {
       double bytesPerS =
           Math.min(channel.share() * pacer.bytesPerS() / cost.scale(), MOST_BYTES_PER_S);
-      double forCores =
-          Math.min(bytesPerS / Limits.THREAD_BYTES_PER_S, Pumps.mostFor(channel.index));
       double forBuffers = ROUND_TRIPS_IN_FLIGHT * pathS * bytesPerS / BYTES_IN_FLIGHT_A_CONNECTION;
       double most = Math.max(1, Math.floor(channel.share() * MOST_CONNECTIONS));
-      double needed = Math.clamp(Math.ceil(Math.max(forCores, forBuffers)), 1, most);
+      double needed = Math.clamp(Math.ceil(forBuffers), 1, most);
       int open = (int) strands.stream().filter(strand -> strand.carries(channel)).count();
       while (open < needed) {
         strands.add(Strand.start(this, channel, open++));

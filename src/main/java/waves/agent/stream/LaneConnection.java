@@ -157,7 +157,8 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   void pokeIfFed(OutgoingChannel fed) {
     if (hungryForBytes > 0
         && channel.equals(fed)
-        && channel.outbox.readyBytes() >= hungryForBytes) {
+        && (channel.outbox.readyBytes() >= hungryForBytes
+            || channel.intake.isLeftToPump(stream.settings.nowS()))) {
       hungryForBytes = 0;
       Pump.Seat known = seat;
       if (known != null && stream.bulk(channel) && lane.patienceS() >= SLOW_LANE_S) {
@@ -251,11 +252,6 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   @Override
-  public int mostPumps() {
-    return Pumps.mostFor(channel.index);
-  }
-
-  @Override
   public void failed(IOException cause) {
     stream.lock.lock();
     try {
@@ -310,7 +306,10 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
         return NO_FRAME;
       }
       int ready = Math.min(channel.outbox.readyBytes(), lane.mostPayloadBytes());
-      boolean readsItself = channel.intake.isLeftToPumps(nowS);
+      if (pacer.isBehind()) {
+        channel.intake.fellBehind(nowS);
+      }
+      boolean readsItself = channel.intake.isLeftToPump(nowS);
       if (channel.share() > 0) {
         boolean lacks = readsItself ? !Frames.isLong(ready) : ready < lane.fullPayloadBytes();
         pacer.setHungry(lacks && !channel.outbox.isBackedUp(), nowS);

@@ -66,6 +66,10 @@ final class OutgoingChannel {
 
   void filled(int bytes) {
     outbox.filled(bytes);
+    wakeIfFed();
+  }
+
+  void wakeIfFed() {
     for (Lane lane : stream.lanes()) {
       lane.wakeIfFed(this);
     }

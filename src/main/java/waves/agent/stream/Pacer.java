@@ -25,6 +25,9 @@ final class Pacer {
   /** Half of a margin is one frame, whose answer is not late yet. */
   private static final double LATE_SHARE = 0.55;
 
+  /** Several bursts, and well within the stall that a lane makes up for. */
+  private static final double BEHIND_S = 0.004;
+
   private final Stalls stalls = new Stalls();
   private final LaneClock clock = new LaneClock();
   private final RoundTrip roundTrip = new RoundTrip();
@@ -119,6 +122,11 @@ final class Pacer {
 
   boolean live(double nowS) {
     return nowS < lease.untilS();
+  }
+
+  /** Whether it has saved up more tokens than a lane that keeps up with its lease ever does. */
+  boolean isBehind() {
+    return tokens > BEHIND_S * lease.bytesPerS();
   }
 
   /** What may be spent now. */

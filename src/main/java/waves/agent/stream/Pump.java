@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 import waves.net.SecureSocket;
 
 /**
- * One thread that carries connections' bytes, and never blocks on a connection. A fast connection
+ * One thread that carries connections' bytes, and never blocks on a connection. A fast channel
  * has a pump to itself, which also reads or writes the hypervisor, as an <em>errand</em>. Its bytes
  * then stay on one core from socket to socket. If the hypervisor keeps that thread waiting, {@link
  * Pumps} gives the pump a new one, so leases, answers and resets never wait for a hypervisor for
@@ -45,9 +45,6 @@ final class Pump {
 
     /** The end of the stream's channel that it belongs to. Any thread may ask. */
     Object channel();
-
-    /** How many pumps that channel's connections may have between them. */
-    int mostPumps();
   }
 
   /** A selector counts in milliseconds. Longer waits are rounded up, and shorter ones are exact. */

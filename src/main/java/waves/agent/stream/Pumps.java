@@ -1,8 +1,6 @@
 package waves.agent.stream;
 
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,16 +9,16 @@ import java.util.function.DoubleSupplier;
 
 /** An agent's pumps: as few as its open connections need, and none while it is idle. */
 final class Pumps {
-  /** A hypervisor's one channel gives no more than this many can carry. */
-  static final int MOST_A_CHANNEL = 2;
-
   /**
    * A call to the hypervisor that takes longer than this is slow, and a pump's thread is replaced
    * within twice this. That is less than the least margin of a lease.
    */
   static final double PROMPT_CALL_S = 0.002;
 
-  /** After a slow call, the pumps leave that hypervisor to its own thread for this long. */
+  /**
+   * After a slow call, or once it has fallen behind, a pump leaves the hypervisor to the channel's own
+   * thread for this long.
+   */
   static final double WARY_S = 0.02;
 
   /** The watch ends after so many looks in a row have found no errand. */
@@ -36,23 +34,17 @@ final class Pumps {
     this.clock = clock;
   }
 
-  /**
-   * For one channel's connections. Side channels are as many as the rate needs, so each has one.
-   */
-  static int mostFor(int channel) {
-    return channel == 0 ? MOST_A_CHANNEL : 1;
-  }
-
-  /** Has a connection served from now until it is closed. */
+  /** Has a connection served from now until it is closed, by the one pump of its channel. */
   synchronized Pump.Seat seat(TlsChannel channel, Pump.Client client) throws IOException {
+    for (Pump pump : running) {
+      if (pump.serves(client.channel())) {
+        return pump.seat(channel, client);
+      }
+    }
     for (Pump pump : running) {
       if (pump.seatCount() < scale) {
         return pump.seat(channel, client);
       }
-    }
-    List<Pump> own = running.stream().filter(pump -> pump.serves(client.channel())).toList();
-    if (own.size() >= client.mostPumps()) {
-      return Collections.min(own, Comparator.comparingInt(Pump::seatCount)).seat(channel, client);
     }
     var pump = new Pump(this, clock, scale);
     running.add(pump);

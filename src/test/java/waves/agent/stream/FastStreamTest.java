@@ -37,7 +37,7 @@ class FastStreamTest implements OutgoingStream.Listener {
   private static final int BYTES = 40 << 20;
   private static final Lease HALF_A_PUMP = new Lease(0.2e9, 2e6, POSITIVE_INFINITY);
   private static final Lease ONE_PUMP = new Lease(0.4e9, 4e6, POSITIVE_INFINITY);
-  private static final Lease TWO_PUMPS = new Lease(2e9, 10e6, POSITIVE_INFINITY);
+  private static final Lease MORE_THAN_A_PUMP = new Lease(2e9, 10e6, POSITIVE_INFINITY);
 
   @TempDir Path folder;
   private final ProcessClock clock = ProcessClock.machine();
@@ -114,9 +114,9 @@ class FastStreamTest implements OutgoingStream.Listener {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void twoConnectionsCarryOnThroughResetsAndPayForEveryByte(boolean onTwoLinks) {
+  void fastConnectionsCarryOnThroughResetsAndPayForEveryByte(boolean onTwoLinks) {
     prepare(0);
-    start(onTwoLinks ? HALF_A_PUMP : TWO_PUMPS);
+    start(onTwoLinks ? HALF_A_PUMP : MORE_THAN_A_PUMP);
     if (onTwoLinks) {
       outgoing.lease(Map.of(tap.route("one", 0), HALF_A_PUMP, tap.route("two", 0), HALF_A_PUMP));
     }
@@ -124,6 +124,14 @@ class FastStreamTest implements OutgoingStream.Listener {
     tap.reset();
     awaitWholeStream();
     assertThat((double) tap.sentBytes.get()).isLessThanOrEqualTo(outgoing.status().carriedBytes());
+  }
+
+  @Test
+  void aChannelHasOneConnectionOnAShortPathHoweverFastItsLease() {
+    prepare(0);
+    start(MORE_THAN_A_PUMP);
+    awaitWholeStream();
+    assertThat(tap.connections).hasValue(1);
   }
 
   @Test

@@ -34,6 +34,9 @@ class StreamTest implements OutgoingStream.Listener {
   private static final byte[] MEMORY = new byte[3_000_000];
   private static final double ALLOWANCE = 40_000 * SCALE;
   private static final Lease SLOW = new Lease(200_000 * SCALE, 4096 * SCALE, POSITIVE_INFINITY);
+  /** At 2 GB/s, this round trip holds more than one connection can have in flight. */
+  private static final double TWO_CONNECTIONS_PATH_S = 0.0015;
+
   private static final Lease FAST = new Lease(20e6 * SCALE, ALLOWANCE, POSITIVE_INFINITY);
 
   static {
@@ -167,6 +170,7 @@ class StreamTest implements OutgoingStream.Listener {
 
   @Test
   void aVeryFastLaneHasSeveralConnectionsAndOneAllowance() {
+    paths = _ -> TWO_CONNECTIONS_PATH_S;
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(2e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
     await(() -> one.connections.get() == 2 && outgoing.status().silentS() < 1);
@@ -180,6 +184,7 @@ class StreamTest implements OutgoingStream.Listener {
 
   @Test
   void aWiderAllowanceAndLateAnswersOpenNoMoreConnections() {
+    paths = _ -> TWO_CONNECTIONS_PATH_S;
     Route route = one.route("one", 0);
     double bytesPerS = 2e9 * SCALE;
     outgoing.lease(Map.of(route, new Lease(bytesPerS, 0.005 * bytesPerS, POSITIVE_INFINITY)));
@@ -195,6 +200,7 @@ class StreamTest implements OutgoingStream.Listener {
 
   @Test
   void norDoesADestinationThatIsLateFromTheStart() {
+    paths = _ -> TWO_CONNECTIONS_PATH_S;
     one.delay(Duration.ofMillis(20));
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
@@ -205,7 +211,7 @@ class StreamTest implements OutgoingStream.Listener {
 
   @Test
   void aLeaseThatNoLaneCouldFillOpensNoMoreConnections() {
-    paths = _ -> 0.0005;
+    paths = _ -> 0.001;
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(200e9 * SCALE, ALLOWANCE, POSITIVE_INFINITY)));
     outgoing.start(source, ZstdCodec::new);
@@ -228,6 +234,7 @@ class StreamTest implements OutgoingStream.Listener {
 
   @Test
   void connectionsThatWaitForEachOtherCarryOnAfterAStall() {
+    paths = _ -> TWO_CONNECTIONS_PATH_S;
     Route route = one.route("one", 0);
     outgoing.lease(Map.of(route, new Lease(2e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
     await(() -> one.connections.get() == 2 && outgoing.status().silentS() < 1);
@@ -240,12 +247,12 @@ class StreamTest implements OutgoingStream.Listener {
   }
 
   @Test
-  void soDoMoreConnectionsThanAStreamHasPumps() {
+  void soDoTheManyConnectionsOfALongPath() {
     paths = _ -> 0.04;
     one.delay(Duration.ofMillis(20));
     outgoing.lease(
         Map.of(one.route("one", 0), new Lease(0.4e9 * SCALE, 100 * ALLOWANCE, POSITIVE_INFINITY)));
-    await(() -> one.connections.get() > Pumps.MOST_A_CHANNEL && outgoing.status().silentS() < 1);
+    await(() -> one.connections.get() > 2 && outgoing.status().silentS() < 1);
     one.stall();
     outgoing.start(source, ZstdCodec::new);
     await(() -> outgoing.status().lanes().getFirst().stalledS() > 0.2);
