@@ -285,6 +285,15 @@ These are as strict as before, or stricter:
 | `checks/zoo`'s unsupported kinds | Stricter: twelve kinds that were excused must now move. Only the new `off-block` is excused. CI leaves out the three kinds that need loop devices. |
 | `checks/disks`, `checks/idle-guests` | Their code moved to shared modules. The faults and their timing are the same, as is the comparison of blocks. |
 
+## Changed for one pump to a channel
+
+Nobody else has yet reviewed these.
+
+| check | change | as strict? |
+| --- | --- | --- |
+| five tests of several connections in `StreamTest` | A fast lease no longer opens a second connection, so each test now states a path that is long enough for two. | Their assertions are unchanged. `FastStreamTest` adds that a short path has only one. |
+| `QemuDriverIT.aGuestThatNeedsAThrottleIsOfferedNoMoreSideChannels` | It demanded the lost attempt, which is mended. | Two tests replace it. One moves a throttled guest on side channels, and one demands a single channel after such a copy has stood still. |
+
 ## The conversion of a split group in a paused evacuation
 
 `Format5ConversionTest` demands that each VM keeps its goal. It now allows a member of a split group to have none while the evacuation is paused and a member's restarted agent has yet to list it,

@@ -16,9 +16,9 @@ import waves.site.Limits;
  * outbox, or in batches for the {@link Compressor}. What is read ahead counts in the pause, so near
  * the end it is a frame and a moment's sending. Guarded by the stream's lock.
  *
- * <p>On a fast lane the pump {@linkplain #readForPump reads for itself}, and the channel's own thread
- * sleeps. That thread reads whenever the hypervisor may keep it waiting, or the pump alone cannot
- * keep up with the lease.
+ * <p>On a fast lane the pump {@linkplain #readForPump reads for itself}, and the channel's own
+ * thread sleeps. That thread reads whenever the hypervisor may keep it waiting, or the pump alone
+ * cannot keep up with the lease.
  */
 final class Intake {
   private static final double READ_AHEAD_S = 0.002;
@@ -298,7 +298,8 @@ final class Intake {
     } finally {
       stream.lock.lock();
       double nowS = stream.settings.nowS();
-      helpedUntilS = nowS > readingSinceS + Pumps.PROMPT_CALL_S ? nowS + Pumps.WARY_S : helpedUntilS;
+      helpedUntilS =
+          nowS > readingSinceS + Pumps.PROMPT_CALL_S ? nowS + Pumps.WARY_S : helpedUntilS;
       readingSinceS = Double.POSITIVE_INFINITY;
     }
     drained = length < 0;

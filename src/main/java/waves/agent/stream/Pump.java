@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 import waves.net.SecureSocket;
 
 /**
- * One thread that carries connections' bytes, and never blocks on a connection. A fast channel
- * has a pump to itself, which also reads or writes the hypervisor, as an <em>errand</em>. Its bytes
+ * One thread that carries connections' bytes, and never blocks on a connection. A fast channel has
+ * a pump to itself, which also reads or writes the hypervisor, as an <em>errand</em>. Its bytes
  * then stay on one core from socket to socket. If the hypervisor keeps that thread waiting, {@link
  * Pumps} gives the pump a new one, so leases, answers and resets never wait for a hypervisor for
  * long.

@@ -16,8 +16,8 @@ final class Pumps {
   static final double PROMPT_CALL_S = 0.002;
 
   /**
-   * After a slow call, or once it has fallen behind, a pump leaves the hypervisor to the channel's own
-   * thread for this long.
+   * After a slow call, or once it has fallen behind, a pump leaves the hypervisor to the channel's
+   * own thread for this long.
    */
   static final double WARY_S = 0.02;
 

@@ -64,8 +64,7 @@ final class ChannelBench implements OutgoingStream.Listener {
     var server =
         new StreamServer(
             new StreamSettings(credentials, null, 1, clock::nowS), new Address("127.0.0.1", 0));
-    server.expect(
-        id, host, to.removeFirst(), List.copyOf(to), ZstdCodec::new, this::failed);
+    server.expect(id, host, to.removeFirst(), List.copyOf(to), ZstdCodec::new, this::failed);
     var stream =
         new OutgoingStream(new StreamSettings(credentials, null, 1, clock::nowS), id, host, this);
     stream.expect(Long.MAX_VALUE / 2);

@@ -34,6 +34,7 @@ class StreamTest implements OutgoingStream.Listener {
   private static final byte[] MEMORY = new byte[3_000_000];
   private static final double ALLOWANCE = 40_000 * SCALE;
   private static final Lease SLOW = new Lease(200_000 * SCALE, 4096 * SCALE, POSITIVE_INFINITY);
+
   /** At 2 GB/s, this round trip holds more than one connection can have in flight. */
   private static final double TWO_CONNECTIONS_PATH_S = 0.0015;
 
