@@ -112,7 +112,8 @@ class PageIT {
       browser.awaitText(".rack-list", SAFE::equals);
       assertThat(browser.texts(NAMES)).containsAll(OddNames.VMS);
       assertThat(browser.texts("#notices code"))
-          .containsExactly("waves resolve --host-off HOST", "waves limits x");
+          .containsExactly(
+              "waves resolve --host-off HOST", "waves definition VM", "waves limits x");
       assertThat(browser.texts("#notices p"))
           .anyMatch(text -> text.contains("agent of =from does not"));
       assertThat(browser.texts(MARKUP)).isEmpty();
