@@ -52,15 +52,14 @@ record DrainCommands(Ledger ledger, long epochMs) {
       throw new Refusal(
           "the name \"%s\" is taken by an open request; give this drain another with --name"
               .formatted(known.getName()));
+    } else if (known != null && repeats && !HostDrains.hasHostsLeft(known)) {
+      throw new Refusal(
+          "drain \"%s\" has given all its hosts back, and is still putting its VMs back; to drain them again, wait for it or run `%s` first"
+              .formatted(known.getName(), Shell.option("waves drain --end", known.getName())));
     } else if (known != null && repeats) {
       requireSameStart(known, asked.getStartEpochMs());
       put(repeated(known, asked.toBuilder().clearStartEpochMs().build()), "");
-      return reply(
-          asked.getName(),
-          HostDrains.hasHostsLeft(known)
-              ? "was asked for already"
-              : "has given all its hosts back, and is still putting its VMs back; to drain them again, first run `%s`"
-                  .formatted(Shell.option("waves drain --end", known.getName())));
+      return reply(asked.getName(), "was asked for already");
     }
     Request.Builder drain =
         draft(asked).addAllRuns(known == null ? List.of() : known.getRunsList());

@@ -215,6 +215,9 @@ rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
     assertThat(request("d").getOutList()).containsExactly("a4");
     log.give("steer_drain { name: 'd' end: true }");
     assertThat(log.get("lone").hasMove()).isTrue();
+    assertRefused(
+        log.send("drain { name: 'd' hosts: ['a1', 'a4'] at_once: 1 put_back: true }"),
+        "still putting its VMs back");
     log.give("steer_drain { name: 'd' end: true }");
     assertThat(log.get("lone").hasMove()).isFalse();
     assertThat(request("d").getNotPutBack()).isOne();
