@@ -54,7 +54,7 @@ def move(vms, back=False, first=False):
 
 
 def move_to(vm, host):
-    return {"move": {"vms": [vm], "to": host}}, ["move", vm, "--to", host]
+    return {"move": {"vms": [vm], "to": host, "back": False}}, ["move", vm, "--to", host]
 
 
 def rebalance(name):

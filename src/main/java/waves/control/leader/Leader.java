@@ -52,6 +52,7 @@ import waves.control.leader.poweroff.EmptiedHosts;
 import waves.control.leader.poweroff.RackCheck;
 import waves.control.leader.seeds.Seeder;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.rows.VmState;
@@ -297,7 +298,7 @@ public final class Leader {
           case UNDECIDED, LANDED, UNRECOGNIZED -> null;
         };
     if (ending != null && before != attempt.getOutcome()) {
-      String reason = ledger.fleet().get(attempt.getVm()).journey().getLastFailure();
+      String reason = Journeys.of(ledger.fleet().get(attempt.getVm()), attempt).getLastFailure();
       planner.tell(dispatcher ->
           dispatcher.ended(
               attempt.getVm(), ending, ending == Ending.COMMITTED ? "" : reason, nowS));

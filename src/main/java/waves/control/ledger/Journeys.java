@@ -36,7 +36,7 @@ public final class Journeys {
   }
 
   /** One of the journeys that the attempt is part of. */
-  static Journey of(VmState vm, Attempt attempt) {
+  public static Journey of(VmState vm, Attempt attempt) {
     return attempt.getDrainsOnly()
         ? requireNonNullElse(of(vm, keys(attempt).getLast()), Journey.getDefaultInstance())
         : vm.journey();
