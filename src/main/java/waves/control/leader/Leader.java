@@ -537,7 +537,7 @@ public final class Leader {
     rackCheck.ask(
         round,
         withDisks,
-        listedAtS -> prover.read(atS -> outsidePauses(then, atS), listedAtS),
+        listedAtS -> prover.readCommitted(atS -> outsidePauses(then, atS), listedAtS),
         nowS);
     roundSoon(toGrant.isEmpty() ? Urgency.NONE : Urgency.FOLLOW_UP);
   }

@@ -44,24 +44,24 @@ class DecisionQueueTest implements SchedulerEffects {
   }
 
   @Test
-  void aReadIsAnsweredMeanwhileFromWhatHasCommitted() {
+  void readsAreAnsweredMeanwhileFromWhatHasCommitted() {
     work.run();
     leader.read(view -> answered.add("read " + view.orElseThrow().ledger().hasInventory()), 0);
+    leader.readRacks(_ -> answered.add("racks"), 0);
     commitAll();
-    assertThat(answered).containsExactly("read false");
+    assertThat(answered).containsExactly("read false", "racks");
 
     then.run();
     commitAll();
-    assertThat(answered).containsExactly("read false", "survey ACCEPTED");
+    assertThat(answered).containsExactly("read false", "racks", "survey ACCEPTED");
     assertThat(follower.snapshot()).isEqualTo(leader.snapshot());
   }
 
   @Test
-  void laterCommandsAndReadsOfRacksFollowIt() {
+  void laterCommandsFollowIt() {
     Command.Builder cordon = Command.newBuilder().setId("cordon");
     cordon.getCordonBuilder().setHost("b1").setCordoned(true);
     give(cordon);
-    leader.readRacks(_ -> answered.add("racks"), 0);
     leader.wake(0);
     commitAll();
     assertThat(answered).isEmpty();
@@ -70,7 +70,7 @@ class DecisionQueueTest implements SchedulerEffects {
     then.run();
     leader.wake(1);
     commitAll();
-    assertThat(answered).containsExactly("survey ACCEPTED", "cordon ACCEPTED", "racks");
+    assertThat(answered).containsExactly("survey ACCEPTED", "cordon ACCEPTED");
     assertThat(follower.snapshot()).isEqualTo(leader.snapshot());
   }
 
