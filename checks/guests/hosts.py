@@ -238,6 +238,7 @@ class Hall:
             host.kill_agent()
 
     def close(self) -> None:
+        atexit.unregister(self.close)
         self.stop_cluster()
         for host in self.hosts.values():
             host.power_off()

@@ -19,6 +19,7 @@ from .zoo import Kind, Zoo, each, note
 
 SOURCE, DESTINATION = "a1", "b1"
 OUTAGE_S = 3
+TRIALS_PER_HALL = 16  # Every listing of a host passes through its tap, which is slow with many more guests.
 OUTAGES = [f"{verb}-{victim}" for verb in ("kill", "freeze")
            for victim in ("source-agent", "destination-agent", "source-daemon", "destination-daemon", "leader")]
 OUTAGES += ["isolate-source", "isolate-destination"]
@@ -109,18 +110,27 @@ def main(about: str | None, make: Callable[[Zoo, int, str, str, str], Trial], ki
     parser.add_argument("--fault", action="append", choices=faults, help="default: all")
     parser.add_argument("--trials", type=int, help="draw so many; default: every fault at every step")
     parser.add_argument("--seed", type=int, default=1, help="fixes the order, and each trial's kind")
+    parser.add_argument("--part", type=int, nargs=2, default=(1, 1), metavar=("I", "N"),
+                        help="only part I of N, so that several runs can share the trials")
     options = parser.parse_args()
     cases = [(step, fault) for step in options.step or steps for fault in options.fault or faults
              if is_fair(step, fault)]
     random.Random(options.seed).shuffle(cases)
     chosen = options.kind or kinds
+    part, parts = options.part
+    drawn = list(enumerate(cases[:options.trials]))
+    drawn = drawn[(part - 1) * len(drawn) // parts:part * len(drawn) // parts]
+    failures = 0
     try:
-        zoo = Zoo(Hall((SOURCE, DESTINATION)))
-        failures = play_all(zoo, [make(zoo, i, chosen[i % len(chosen)], *case)
-                                  for i, case in enumerate(cases[:options.trials])])
+        for first in range(0, len(drawn), TRIALS_PER_HALL):
+            zoo = Zoo(Hall((SOURCE, DESTINATION)))
+            failures += play_all(zoo, [make(zoo, i, chosen[i % len(chosen)], *case)
+                                       for i, case in drawn[first:first + TRIALS_PER_HALL]])
+            zoo.hall.close()
     except Fault as trouble:
         print(f"SET-UP FAILED: {trouble}")
         sys.exit(2)
+    print(f"{len(drawn) - failures} of {len(drawn)} trials passed")
     sys.exit(1 if failures else 0)
 
 
@@ -146,5 +156,4 @@ def play_all(zoo: Zoo, trials: list[Trial]) -> int:
         trial.end()
         failures += bool(wrong)
         note(f"{trial.guest.name:<22}{trial.step:<15}{trial.fault:<28}{'FAILED: ' + wrong[0] if wrong else 'ok'}")
-    print(f"{len(trials) - failures} of {len(trials)} trials passed")
     return failures
