@@ -83,14 +83,14 @@ A definition says nothing of whether it is the newest. It is taken for its VM if
 
 ### Figures
 
-`waves simulate --shrink 10 --prepare 12h`, one run each of one build. A fifth of the VMs of `kestrel-disks` were drawn at random. The unshrunk runs would have taken over an hour each, and were not made.
+`waves simulate --prepare 12h` on `kestrel-disks` at its full 9,000 VMs, one run each of one build. A fifth of the VMs were drawn at random. Every promise held in both.
 
 | site | evacuation | floor | seeded ahead | disk bytes during it | aborts |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| all running | 504.8 s | 1,723 s | 44.5 TB in 3,182 s | 0.47 TB | 0 |
-| a fifth shut off | 435.1 s | 1,380 s | 44.2 TB in 3,178 s | 0.37 TB | 4 |
+| all running | 4,767 s | 17,230 s | 441.4 TB in 31,239 s | 2.56 TB | 0 |
+| a fifth shut off | 3,822 s | 13,805 s | 438.7 TB in 31,178 s | 1.95 TB | 1 |
 
-The evacuation is 14% shorter, with 20% less memory to move. The rest of that gap, and the four aborts, were not traced.
+The evacuation is 20% shorter, just as there is 20% less memory to move, so the shut-off VMs add no time. With `--shrink 10` it was only 14% shorter, with four aborts, which was not traced.
 
 ### What the fault trials found
 

@@ -66,7 +66,7 @@ import waves.agent.storage.Tokens;
  * One VM on this host. It has a connection of its own, since libvirt ties a migration to one, and
  * serves only five calls of a connection at a time.
  */
-final class LibvirtGuest implements DrivenGuest {
+final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   /** Those of QEMU's events that it must hear. */
   static final String EVENTS =
       String.join(
@@ -950,7 +950,8 @@ final class LibvirtGuest implements DrivenGuest {
   }
 
   /** A namesake that was defined since is not the attempt's. */
-  void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
+  @Override
+  public void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
     if (client().find(vm).orElse(null) instanceof Domain domain
         && !domain.isActive()
         && notes
@@ -962,7 +963,8 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  void takeEdit(long attempt, Definition edit) throws IOException {
+  @Override
+  public void takeEdit(long attempt, Definition edit) throws IOException {
     Landing last = landing;
     if (last == null || last.attempt() != attempt || !last.domain().equals(active())) {
       throw new IOException(vm + " has not just arrived here");
@@ -1051,7 +1053,8 @@ final class LibvirtGuest implements DrivenGuest {
     }
   }
 
-  void settle(long attempt, Ending ending) throws IOException {
+  @Override
+  public void settle(long attempt, Ending ending) throws IOException {
     jobs.lock();
     try {
       endDeparture(attempt);

@@ -41,7 +41,6 @@ import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.Progress;
 import waves.agent.hypervisor.References;
@@ -78,7 +77,7 @@ final class LibvirtHost extends DrivenHost
         Storage,
         Handshake,
         Autostarts,
-        LateEdits,
+        DomainMover,
         Leftovers,
         ShutOffGuests,
         QemuDiskMoves.Qemus {
@@ -435,21 +434,6 @@ final class LibvirtHost extends DrivenHost
     return attachment.notes.read(vm, attempt).filter(Note::neverRan).isPresent();
   }
 
-  @Override
-  public void settle(String vm, long attempt, Ending ending) throws IOException {
-    of(vm).settle(attempt, ending);
-  }
-
-  @Override
-  public void forwardEdit(String vm, long attempt, Courier courier) throws IOException {
-    of(vm).forwardEdit(attempt, courier);
-  }
-
-  @Override
-  public void takeEdit(String vm, long attempt, byte[] edit) throws IOException {
-    of(vm).takeEdit(attempt, Json.MAPPER.readValue(edit, Definition.class));
-  }
-
   /** Only those that may have run here, since no other can have landed. */
   @Override
   public Map<String, Long> unsettledArrivals() throws IOException {
@@ -668,7 +652,7 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
-  protected LibvirtGuest of(String vm) {
+  public LibvirtGuest of(String vm) {
     return guests.computeIfAbsent(vm, _ -> new LibvirtGuest(vm, attachment, diskMoves));
   }
 }

@@ -37,9 +37,9 @@ final class Reception {
 
   final Relocation relocation;
 
-  private final String vm;
-  private final long attempt;
-  private final Libvirt libvirt;
+  final String vm;
+  final long attempt;
+  final Libvirt libvirt;
   private final Notes notes;
   private final DefinitionCheck check;
   private final Definitions definitions;
@@ -135,8 +135,7 @@ final class Reception {
     if (!found) { // One that is here is replaced only at the stop, so most aborts leave it alone.
       keep(described);
     }
-    new Checkpoints(libvirt).store(expected, described.checkpoints());
-    storeSnapshots();
+    storeRecords();
     Element arriving = admit("");
     var abilities = new Abilities(libvirt);
     for (OptionRom rom : roms) {
@@ -156,8 +155,9 @@ final class Reception {
     return cookie;
   }
 
-  /** libvirt syncs each record, but not the folder that names it. */
-  void storeSnapshots() throws IOException {
+  /** Stores the checkpoints and snapshots. libvirt syncs each record, but not its folder. */
+  void storeRecords() throws IOException {
+    new Checkpoints(libvirt).store(expected, described.checkpoints());
     if (described.snapshots() instanceof Snapshots snapshots) {
       snapshots.store(libvirt, expected, this::admitSnapshot);
       BootFiles.syncFolder(snapshotsIn.resolve(vm));

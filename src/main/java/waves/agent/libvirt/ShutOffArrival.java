@@ -21,11 +21,9 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.w3c.dom.Element;
-import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.storage.RealPath;
-import waves.agent.storage.Tokens;
 import waves.net.SecureSocket;
 
 /**
@@ -52,22 +50,26 @@ final class ShutOffArrival implements Closeable {
   private final Lock writing = new ReentrantLock();
 
   /** Throws if this host will not take the guest. It owns the connection, unless it throws. */
-  ShutOffArrival(
-      String vm,
-      long attempt,
-      ShutOffDescription description,
-      Tokens tokens,
-      List<MovedDisk> copies,
-      Libvirt libvirt,
-      Attachment attachment)
+  ShutOffArrival(Reception reception, ShutOffDescription description, Attachment attachment)
       throws IOException {
-    this.vm = vm;
-    this.attempt = attempt;
+    this.reception = reception;
     this.description = description;
-    this.libvirt = libvirt;
+    vm = reception.vm;
+    attempt = reception.attempt;
+    libvirt = reception.libvirt;
     host = attachment.host(libvirt);
     state = attachment.statePlaces;
     bar = new Bar(attempt, true);
+    attachment.arriving.remove(vm); // It takes no processor or huge page until it is started.
+    attachment.stateFiles.release(vm); // Its stored definition will hold them.
+    definition = description.definition();
+    places = state.of(List.of(reception.admit(""), reception.admit(definition.xml())));
+    requireOwnPlaces();
+    pipe = Pipe.open();
+  }
+
+  /** It comes before the {@link Reception}, which would accept a domain that is here already. */
+  static void requireVacancy(String vm, Libvirt libvirt, StatePlaces state) throws IOException {
     if (libvirt.objection().orElse(null) instanceof String objection) {
       throw new IOException(vm + " would be under " + objection);
     } else if (libvirt.find(vm).isPresent() || Files.exists(state.savedImage(vm))) {
@@ -76,14 +78,6 @@ final class ShutOffArrival implements Closeable {
           "it has a domain or a saved image of that name, and only you can tell which of the two"
               + " is out of date: run `virsh undefine --managed-save` on that host");
     }
-    reception =
-        new Reception(vm, attempt, description.guest(), tokens, copies, libvirt, attachment);
-    attachment.arriving.remove(vm); // It takes no processor or huge page until it is started.
-    attachment.stateFiles.release(vm); // Its stored definition will hold them.
-    definition = description.definition();
-    places = state.of(List.of(reception.admit(""), reception.admit(definition.xml())));
-    requireOwnPlaces();
-    pipe = Pipe.open();
   }
 
   /** A place that both hosts reach holds the guest's only copy, which must not be replaced. */
@@ -148,8 +142,7 @@ final class ShutOffArrival implements Closeable {
     state.syncDefinitions(); // No file may outlast the label that names it.
     definition.autostart().requireKnownTo(libvirt, domain);
     definition.autostart().turn(libvirt, domain, true);
-    new Checkpoints(libvirt).store(domain, definition.checkpoints());
-    reception.storeSnapshots();
+    reception.storeRecords();
     if (description.savedBytes() > 0) {
       custody().image().saveStandIn(reception.admit(""), bar);
     }

@@ -13,7 +13,6 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
-import waves.agent.hypervisor.MovingGuest;
 import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.hypervisor.Progress;
 import waves.agent.libvirt.ShutOffLabel.Stage;
@@ -24,7 +23,7 @@ import waves.site.Json;
  * One VM's part in the attempts that move it while it is shut off. It remembers only the streams,
  * and each call has a connection of its own, since most such guests never move.
  */
-final class ShutOffGuest implements MovingGuest {
+final class ShutOffGuest implements DomainMover.Moving {
   private static final Logger LOG = LoggerFactory.getLogger(ShutOffGuest.class);
 
   private interface Question<T> {
@@ -242,9 +241,17 @@ final class ShutOffGuest implements MovingGuest {
     Libvirt libvirt = attachment.connect();
     ShutOffArrival begun;
     try {
-      begun =
-          new ShutOffArrival(
-              vm, attempt, description, tokens, diskMoves.arriving(attempt), libvirt, attachment);
+      ShutOffArrival.requireVacancy(vm, libvirt, attachment.statePlaces);
+      var checked =
+          new Reception(
+              vm,
+              attempt,
+              description.guest(),
+              tokens,
+              diskMoves.arriving(attempt),
+              libvirt,
+              attachment);
+      begun = new ShutOffArrival(checked, description, attachment);
     } catch (IOException e) {
       libvirt.close();
       throw e;
@@ -352,7 +359,8 @@ final class ShutOffGuest implements MovingGuest {
     return new ForeignCopyException("the domain %s here is not this move's copy".formatted(vm));
   }
 
-  void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
+  @Override
+  public void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
     var _ =
         ifDefined(custody -> {
           if (custody.isStarted() || !custody.isBarredBy(attempt)) {
@@ -367,7 +375,8 @@ final class ShutOffGuest implements MovingGuest {
         });
   }
 
-  void takeEdit(long attempt, Definition edit) throws IOException {
+  @Override
+  public void takeEdit(long attempt, Definition edit) throws IOException {
     if (!(landing instanceof Landing last && last.attempt() == attempt)
         || !(reception instanceof Reception taken)) {
       throw new IOException(vm + " has not just arrived here");
@@ -380,7 +389,8 @@ final class ShutOffGuest implements MovingGuest {
     }
   }
 
-  void settle(long attempt, Ending ending) throws IOException {
+  @Override
+  public void settle(long attempt, Ending ending) throws IOException {
     endStreams(attempt);
     if (ending != Ending.LEFT) {
       diskMoves.holds.release(vm);

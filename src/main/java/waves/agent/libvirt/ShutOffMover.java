@@ -11,11 +11,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import waves.agent.disk.QemuDiskMoves;
-import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
-import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.MovingHost;
 import waves.agent.hypervisor.Progress;
@@ -29,7 +27,8 @@ import waves.site.Json;
  * The domains of one libvirt daemon that are shut off or saved. See {@link
  * waves.agent.hypervisor.ShutOffGuests#mover}.
  */
-final class ShutOffMover extends MovingHost implements Handshake, LateEdits, Leftovers, HostParts {
+final class ShutOffMover extends MovingHost
+    implements Handshake, DomainMover, Leftovers, HostParts {
   private final Attachment attachment;
   private final QemuDiskMoves diskMoves;
   private final HostParts parts;
@@ -42,7 +41,7 @@ final class ShutOffMover extends MovingHost implements Handshake, LateEdits, Lef
   }
 
   @Override
-  protected ShutOffGuest of(String vm) {
+  public ShutOffGuest of(String vm) {
     return guests.computeIfAbsent(vm, _ -> new ShutOffGuest(vm, attachment, diskMoves));
   }
 
@@ -154,21 +153,6 @@ final class ShutOffMover extends MovingHost implements Handshake, LateEdits, Lef
   @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     return of(vm).neverResumed(attempt);
-  }
-
-  @Override
-  public void settle(String vm, long attempt, Ending ending) throws IOException {
-    of(vm).settle(attempt, ending);
-  }
-
-  @Override
-  public void forwardEdit(String vm, long attempt, Courier courier) throws IOException {
-    of(vm).forwardEdit(attempt, courier);
-  }
-
-  @Override
-  public void takeEdit(String vm, long attempt, byte[] edit) throws IOException {
-    of(vm).takeEdit(attempt, Json.MAPPER.readValue(edit, Definition.class));
   }
 
   @Override
