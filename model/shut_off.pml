@@ -44,7 +44,8 @@ hidden byte i;
 #define here (A.from ^ s)
 #define there (1 - here)
 #define STEP A.step[s]
-#define own (now[here].bar == a + 1)
+#define barred (now[here].bar == a + 1)
+#define own (barred || now[here].fence == a + 1)
 #define atRest (admitted == 0 || (attempt[admitted - 1].settled[0] && attempt[admitted - 1].settled[1]))
 #define canStart(h) (now[h].defined && (now[h].saved -> !now[h].fence : !now[h].bar))
 #define canRun(h) (running[h] || canStart(h))
@@ -111,9 +112,9 @@ end:
   /* Until it is READY, the source gives up by itself for any trouble. */
   :: d_step { a < admitted && STEP != READY && STEP != FAILED && STEP != DONE && !A.saidReady -> STEP = FAILED }
   :: d_step { STEP == READY && A.outcome == ABORTED -> STEP = FAILED }
-  :: d_step { STEP == FAILED && now[here].fence == a + 1 -> now[here].fence = 0 }
-  :: d_step { STEP == FAILED && !now[here].fence && own -> now[here].bar = 0 }
-  :: d_step { STEP == FAILED && !now[here].fence && !own && A.outcome == ABORTED -> sync(here); STEP = DONE }
+  :: d_step { STEP == FAILED && barred -> now[here].bar = 0 }
+  :: d_step { STEP == FAILED && !barred && own -> sync(here); now[here].fence = 0 }
+  :: d_step { STEP == FAILED && !own && A.outcome == ABORTED -> sync(here); STEP = DONE }
   :: d_step { STEP == READY && A.outcome == LANDED ->
 #ifndef NO_LATE_EDITS
        /* The edit follows the guest, or is kept as a file if the destination has one of its own. */
@@ -148,9 +149,9 @@ end:
        sync(here)
 #endif
      }
-  :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && now[here].fence -> now[here].fence = 0 }
-  :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && !now[here].fence && own ->
-       now[here].bar = 0 }
+  :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && barred -> now[here].bar = 0 }
+  :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && !barred && own ->
+       sync(here); now[here].fence = 0 }
   :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].defined && !own ->
        now[here].ordered = 0; sync(here); STEP = DONE }
   :: d_step { STEP != DONE && A.outcome == ABORTED ->

@@ -113,11 +113,12 @@ record ShutOffCustody(Libvirt libvirt, StatePlaces state, Domain domain) {
           .write(libvirt, domain);
       state.syncDefinitions();
     }
-    image().liftFence();
     if (barInDefinition().isPresent()) {
       bar.lift(libvirt, domain);
     }
     state.syncDefinitions();
+    // Last, since a saved guest with no fence can be started, though its bar says that it cannot.
+    image().liftFence();
   }
 
   /** The guest is this host's. */
