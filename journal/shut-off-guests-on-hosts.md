@@ -18,7 +18,7 @@ to a live attempt a definition is still no guest.
 | resume | The destination syncs a label that says the guest may have run, and then lifts its bar. After an abort the source lifts its own. |
 | settle | The source undefines the domain. It never does so earlier, since libvirt deletes the TPM's state of a guest that stops while it is undefined. |
 
-`model/shut_off.pml` was written first. It holds in 0.9 million states and 8 s, and fails if any of nine rules is left out. It found one that the design lacked:
+`model/shut_off.pml` was written first. It holds in 0.9 million states and 8 s, and fails if any of ten rules is left out. It found one that the design lacked:
 after a restored log forgets a commit, an edit that the owner made at the destination would be dropped. Such a definition is now kept as a file.
 
 An edit during the copy could have been sent at the stop, as in a live move. Failing the attempt is simpler, checks the new definition in full, and costs little, since the disks' copies stay.
@@ -103,9 +103,11 @@ names its draft otherwise, the old gap comes back and nothing else breaks. A new
 A later tester found that a file which is overwritten with its old size and time, as by `cp -p`, passed for unchanged. A seeded disk then arrived with its old content. The stamps of a guest's own images, its NVRAM, its TPM's state and its saved image
 now hold the time of the last change too. Two shut-off domains with one local disk each moved with a copy of their own, and now stay.
 
+An independent run, with cuts from the leader and acts that get around the bar added, found one real fault. A saved guest's fence was lifted before its bar. A destination that lost power between the two
+had a guest that looked barred and could be restored, so it was neither barred again nor dropped after `resolve` had given the guest back to its source. The fence now goes last, and the model's `FENCE_LIFTED_FIRST` fails.
+
 ## What is left
 
-- A shut-off guest's disks move only if they are files, and not if they are RBD images or block devices.
 - Two domains that name one local disk by different paths still get a copy each, unless one of them runs.
 - An owner who gets around the bar and starts the guest after the source is `READY` still leaves two guests if it has only shared disks, or if no agent holds the locks. A new agent takes them once it has joined.
 - A revert to an external snapshot after the commit succeeds at the source, though the guest cannot start there. The guest arrives as it was before, and the reverted definition is kept as a file.

@@ -68,6 +68,8 @@ inline drop(h) {
 /* A guest that starts writes at once, and libvirt deletes the image that it has restored. */
 inline start(h) {
   assert(now[h].newest && !canRun(1 - h));
+  /* An arrival that still looks barred never has its first start, since its agent takes it for stopped. */
+  assert(!(now[h].ordered && now[h].bar && now[1 - h].newest));
   running[h] = 1; now[h].saved = 0; durable[h].saved = 0; durable[h].fence = 0;
   now[1 - h].newest = 0; durable[1 - h].newest = 0;
   if :: admitted > 0 && attempt[admitted - 1].from == h -> attempt[admitted - 1].written = 1 :: else fi
@@ -149,6 +151,9 @@ end:
        sync(here)
 #endif
      }
+#ifdef FENCE_LIFTED_FIRST
+  :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && now[here].fence -> now[here].fence = 0 }
+#endif
   :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && barred -> now[here].bar = 0 }
   :: d_step { STEP != DONE && A.outcome == COMMITTED && now[here].ordered && !barred && own ->
        sync(here); now[here].fence = 0 }
