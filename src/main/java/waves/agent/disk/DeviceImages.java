@@ -230,7 +230,7 @@ final class DeviceImages implements ServedImages {
 
   /** The volume may hold its last user's data, over which the first pass writes data or zeros. */
   @Override
-  public boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
     delete(copy.file());
     String name =
         "%s-%s-%08x"
@@ -248,9 +248,7 @@ final class DeviceImages implements ServedImages {
       delete(copy.file());
       throw new IOException(
           "its new volume %s had %,d bytes, and a guest's disk must keep its size of %,d. Resize the disk to a size that this store can give"
-              .formatted(path, made.lengthBytes(), copy.sizeBytes()));
-    }
-    return false;
+              .formatted(path, made.lengthBytes(), copy.sizeBytes())); }
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import waves.agent.disk.Nbd.Extent;
 
 /**
- * Narrows the pieces of a disk that differ from their copy down to pages, since a guest's scattered
+ * Finds the pieces of a disk that differ from their copy, and narrows those down to pages, since a guest's scattered
  * writes would otherwise send 16 times their size. It goes by two steps, because 16 hashes would
  * cost a fifth of the one page that they may find. See {@code journal/ceph-moves.md}.
  */
@@ -23,15 +23,18 @@ final class Differences {
     List<Extent> differing(List<Extent> extents) throws IOException;
   }
 
-  private Differences() {}
+  /** Whether nearly all of the last batch differed, as where a clone has data of its own. */
+  private boolean wasDense;
 
-  static List<Extent> narrow(List<Extent> pieces, Comparison comparison) throws IOException {
-    if (pieces.isEmpty() || areDense(pieces, comparison)) {
-      return pieces;
+  /** The parts of a batch that must be sent. While batches are dense, only samples are hashed. */
+  List<Extent> within(List<Extent> batch, Comparison comparison) throws IOException {
+    if (wasDense && areDense(cut(batch, Nbd.PIECE_BYTES), comparison)) {
+      return batch;
     }
-    List<Extent> differing = pieces;
-    for (int bytes : STEP_BYTES) {
-      differing = comparison.differing(cut(differing, bytes));
+    List<Extent> differing = comparison.differing(batch);
+    wasDense = areDense(differing, comparison);
+    for (int i = 0; !wasDense && !differing.isEmpty() && i < STEP_BYTES.length; i++) {
+      differing = comparison.differing(cut(differing, STEP_BYTES[i]));
     }
     return differing;
   }

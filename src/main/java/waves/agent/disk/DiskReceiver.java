@@ -97,7 +97,8 @@ final class DiskReceiver implements Inflow {
     this.readOnly = readOnly;
     own =
         new OwnWrites(seed.lentTo() == 0 ? List.of() : seed.copies(folders), Ticker.systemTicker());
-    var started = new CompletableFuture<Boolean>();
+    List<Integer> clones = seed.clones(folders);
+ var started = new CompletableFuture<Boolean>();
     Workers.start(
         "disk-flusher",
         () -> {
@@ -116,7 +117,7 @@ final class DiskReceiver implements Inflow {
     var _ = Workers.await(started);
     tell(next ->
         next.setCheckpoint(seed.checkpoint())
-            .setFilledTo(seed.filledTo())
+            .setFilledTo(seed.filledTo()).addAllClones(clones)
             .addAllFiles(readOnly.states()));
   }
 

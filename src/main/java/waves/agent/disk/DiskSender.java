@@ -218,6 +218,8 @@ final class DiskSender implements Outflow {
     private final Pulse pulse;
     private final Runnable afterLastRound;
     private final long filledTo;
+ private final List<Integer> clones;
+ private final Differences differences = new Differences();
     private final Stopwatch sinceCheckpoint = Stopwatch.createStarted();
     private Checkpoint flushed;
     private Checkpoint announced;
@@ -225,6 +227,7 @@ final class DiskSender implements Outflow {
     private long position;
     private long batches;
     private boolean isLastRound;
+ private boolean isAtClone;
 
     /** Zeros that have been read, and that the next piece may go on with. */
     private @Nullable Extent zeros;
@@ -238,6 +241,7 @@ final class DiskSender implements Outflow {
       pulse = disks.pulse;
       afterLastRound = disks.afterLastRound;
       filledTo = held.getFilledTo();
+ clones = held.getClonesList();
       List<OfferedFile> files =
           disks.offered.stream().flatMap(disk -> disk.getReadOnlyFilesList().stream()).toList();
       readOnly = new ReadOnlySender(files, stream, () -> requireNonNull(state), meter);
@@ -359,7 +363,8 @@ final class DiskSender implements Outflow {
       for (int i = 0; i < all.parts().size(); i++) {
         Manifest.Part part = all.parts().get(i);
         long end = base + part.spanBytes();
-        int export = isLastRound ? all.parts().size() + i : i;
+        isAtClone = clones.contains(i);
+ int export = isLastRound ? all.parts().size() + i : i;
         if (position < end
             && hurried
             && !isLastRound
@@ -468,7 +473,7 @@ final class DiskSender implements Outflow {
     }
 
     private void send(Original disk, long base, Nbd.Status stretch) throws IOException {
-      boolean checks = round == Checkpoint.ALL && position < filledTo;
+      boolean checks = round == Checkpoint.ALL && (position < filledTo || isAtClone);
       for (List<Extent> step : steps(stretch.marked(), checks ? BATCH_BYTES : STEP_BYTES)) {
         long at = position;
         for (Extent extent : step) {
@@ -477,8 +482,7 @@ final class DiskSender implements Outflow {
         }
         disk.read(
             checks
-                ? Differences.narrow(
-                    differing(disk, base, step), parts -> differing(disk, base, parts))
+                ? differences.within(step, parts -> differing(disk, base, parts))
                 : step,
             (offset, piece) -> {
               index.add(offset, piece);
@@ -592,7 +596,7 @@ final class DiskSender implements Outflow {
     private Stage stage() {
       return flushed.isSeeded()
           ? readOnly.areHeld() ? Stage.SEEDED : Stage.SEEDING
-          : flushed.position() < filledTo ? Stage.CHECKING : Stage.SEEDING;
+          : flushed.position() < filledTo || isAtClone ? Stage.CHECKING : Stage.SEEDING;
     }
   }
 

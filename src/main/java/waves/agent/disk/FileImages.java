@@ -168,10 +168,9 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
     Files.deleteIfExists(copy.path());
     ImageServer.create(copy, original, group);
-    return false;
   }
 
   /** libvirt may have left a copy to another owner, which is then of no use. */

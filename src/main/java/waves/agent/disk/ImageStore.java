@@ -119,12 +119,16 @@ interface ImageStore {
   String seedImage(String name) throws IOException;
 
   /**
-   * Makes a copy, in place of any earlier one of that seed. It returns true if the copy starts with
-   * data that may match its original, and false if it is empty.
+   * Makes a copy, in place of any earlier one of that seed.
    *
    * @param group the one that the agent shares with QEMU
    */
-  boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException;
+  void create(Seed.Image copy, OfferedDisk original, int group) throws IOException;
+
+  /** Whether the copy was made with data that may match its original. */
+  default boolean isClone(Seed.Image copy) throws IOException {
+    return false;
+  }
 
   /** Whether the copy exists, and the agent may write it. */
   boolean isUsable(Seed.Image copy) throws IOException;

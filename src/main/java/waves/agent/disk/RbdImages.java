@@ -268,7 +268,7 @@ final class RbdImages implements ServedImages {
 
   /** The parent is never trusted: the copy is then checked by hashes. */
   @Override
-  public boolean create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
     String name = nameOf(copy.file());
     note(copy.file(), new Note("", 0));
     remove(name);
@@ -276,8 +276,7 @@ final class RbdImages implements ServedImages {
     try {
       if (!parent.isEmpty()) {
         try {
-          pool.clone(withOwnPool(parent), name, copy.sizeBytes());
-          return true;
+          pool.clone(withOwnPool(parent), name, copy.sizeBytes()); return;
         } catch (CephLogin.Failure noSuchParent) {
           LOG.info(
               "a clone is copied whole vm={} parent={} cause=\"{}\"",
@@ -288,14 +287,17 @@ final class RbdImages implements ServedImages {
         }
       }
       pool.create(name, copy.sizeBytes());
-      return false;
     } finally {
       watch.changed(name);
     }
   }
 
   @Override
-  public boolean isUsable(Seed.Image copy) throws IOException {
+  public boolean isClone(Seed.Image copy) throws IOException {
+    return info(presentName(copy.file())).filter(header -> !header.parent().isEmpty()).isPresent();
+  }
+
+  @Override public boolean isUsable(Seed.Image copy) throws IOException {
     return pool.info(nameOf(copy.file()))
         .filter(header -> header.sizeBytes() == copy.sizeBytes())
         .isPresent();

@@ -111,15 +111,10 @@ record Seed(
       return sound;
     }
     UNMADE.saved(file);
-    long end = 0;
-    long filledTo = 0;
     for (int i = 0; i < images.size(); i++) {
-      end += images.get(i).sizeBytes;
-      if (folders.images(images.get(i)).create(images.get(i), offered.get(i), group)) {
-        filledTo = end;
-      }
+      folders.images(images.get(i)).create(images.get(i), offered.get(i), group);
     }
-    return new Seed(images, "", filledTo, 0, List.of()).saved(file);
+    return new Seed(images, "", 0, 0, List.of()).saved(file);
   }
 
   private static @Nullable Seed takeOver(
@@ -216,6 +211,17 @@ record Seed(
     return wanted.equals(places)
         ? this
         : new Seed(images, checkpoint, filledTo, lentTo, wanted).saved(file);
+  }
+
+  /** The places of the copies that began with a parent's data, while the first pass lasts. */
+  List<Integer> clones(Folders folders) throws IOException {
+    List<Integer> found = new ArrayList<>();
+    for (int i = 0; filledTo != Checkpoint.DONE && i < images.size(); i++) {
+      if (folders.images(images.get(i)).isClone(images.get(i))) {
+        found.add(i);
+      }
+    }
+    return found;
   }
 
   /** In the order of the images. */
