@@ -248,7 +248,8 @@ final class DeviceImages implements ServedImages {
       delete(copy.file());
       throw new IOException(
           "its new volume %s had %,d bytes, and a guest's disk must keep its size of %,d. Resize the disk to a size that this store can give"
-              .formatted(path, made.lengthBytes(), copy.sizeBytes())); }
+              .formatted(path, made.lengthBytes(), copy.sizeBytes()));
+    }
   }
 
   @Override

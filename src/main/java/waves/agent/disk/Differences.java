@@ -7,9 +7,10 @@ import java.util.stream.IntStream;
 import waves.agent.disk.Nbd.Extent;
 
 /**
- * Finds the pieces of a disk that differ from their copy, and narrows those down to pages, since a guest's scattered
- * writes would otherwise send 16 times their size. It goes by two steps, because 16 hashes would
- * cost a fifth of the one page that they may find. See {@code journal/ceph-moves.md}.
+ * Finds the pieces of a disk that differ from their copy, and narrows those down to pages, since a
+ * guest's scattered writes would otherwise send 16 times their size. It goes by two steps, because
+ * 16 hashes would cost a fifth of the one page that they may find. See {@code
+ * journal/ceph-moves.md}.
  */
 final class Differences {
   private static final int[] STEP_BYTES = {4 * Nbd.PAGE_BYTES, Nbd.PAGE_BYTES};

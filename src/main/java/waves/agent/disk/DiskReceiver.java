@@ -98,7 +98,7 @@ final class DiskReceiver implements Inflow {
     own =
         new OwnWrites(seed.lentTo() == 0 ? List.of() : seed.copies(folders), Ticker.systemTicker());
     List<Integer> clones = seed.clones(folders);
- var started = new CompletableFuture<Boolean>();
+    var started = new CompletableFuture<Boolean>();
     Workers.start(
         "disk-flusher",
         () -> {
@@ -117,7 +117,8 @@ final class DiskReceiver implements Inflow {
     var _ = Workers.await(started);
     tell(next ->
         next.setCheckpoint(seed.checkpoint())
-            .setFilledTo(seed.filledTo()).addAllClones(clones)
+            .setFilledTo(seed.filledTo())
+            .addAllClones(clones)
             .addAllFiles(readOnly.states()));
   }
 

@@ -218,8 +218,8 @@ final class DiskSender implements Outflow {
     private final Pulse pulse;
     private final Runnable afterLastRound;
     private final long filledTo;
- private final List<Integer> clones;
- private final Differences differences = new Differences();
+    private final List<Integer> clones;
+    private final Differences differences = new Differences();
     private final Stopwatch sinceCheckpoint = Stopwatch.createStarted();
     private Checkpoint flushed;
     private Checkpoint announced;
@@ -227,7 +227,7 @@ final class DiskSender implements Outflow {
     private long position;
     private long batches;
     private boolean isLastRound;
- private boolean isAtClone;
+    private boolean isAtClone;
 
     /** Zeros that have been read, and that the next piece may go on with. */
     private @Nullable Extent zeros;
@@ -241,7 +241,7 @@ final class DiskSender implements Outflow {
       pulse = disks.pulse;
       afterLastRound = disks.afterLastRound;
       filledTo = held.getFilledTo();
- clones = held.getClonesList();
+      clones = held.getClonesList();
       List<OfferedFile> files =
           disks.offered.stream().flatMap(disk -> disk.getReadOnlyFilesList().stream()).toList();
       readOnly = new ReadOnlySender(files, stream, () -> requireNonNull(state), meter);
@@ -364,7 +364,7 @@ final class DiskSender implements Outflow {
         Manifest.Part part = all.parts().get(i);
         long end = base + part.spanBytes();
         isAtClone = clones.contains(i);
- int export = isLastRound ? all.parts().size() + i : i;
+        int export = isLastRound ? all.parts().size() + i : i;
         if (position < end
             && hurried
             && !isLastRound
@@ -481,9 +481,7 @@ final class DiskSender implements Outflow {
           at = base + extent.end();
         }
         disk.read(
-            checks
-                ? differences.within(step, parts -> differing(disk, base, parts))
-                : step,
+            checks ? differences.within(step, parts -> differing(disk, base, parts)) : step,
             (offset, piece) -> {
               index.add(offset, piece);
               put(base + offset, piece);

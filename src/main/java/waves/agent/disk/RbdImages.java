@@ -276,7 +276,8 @@ final class RbdImages implements ServedImages {
     try {
       if (!parent.isEmpty()) {
         try {
-          pool.clone(withOwnPool(parent), name, copy.sizeBytes()); return;
+          pool.clone(withOwnPool(parent), name, copy.sizeBytes());
+          return;
         } catch (CephLogin.Failure noSuchParent) {
           LOG.info(
               "a clone is copied whole vm={} parent={} cause=\"{}\"",
@@ -297,7 +298,8 @@ final class RbdImages implements ServedImages {
     return info(presentName(copy.file())).filter(header -> !header.parent().isEmpty()).isPresent();
   }
 
-  @Override public boolean isUsable(Seed.Image copy) throws IOException {
+  @Override
+  public boolean isUsable(Seed.Image copy) throws IOException {
     return pool.info(nameOf(copy.file()))
         .filter(header -> header.sizeBytes() == copy.sizeBytes())
         .isPresent();

@@ -24,14 +24,8 @@ final class SeedLease {
   /** Its rate follows what it carries, which is measured over this long. */
   private static final double SPAN_S = 2;
 
-  /** One that carries less than this share of its lease is leased little more than it carries. */
-  private static final double SHORT_SHARE = 0.6;
-
-  private static final double HEADROOM = 1.25;
-  private static final double FULL_SHARE = 0.9;
-
-  /** It always keeps this share of a stream, which is enough to show that it can go on. */
-  private static final double LEAST_SHARE = 0.02;
+  /** The least share of its size that compression is believed to leave. */
+  private static final double LEAST_PACKED = 0.02;
 
   final Flight flight;
   final double openedAtS;
@@ -44,7 +38,7 @@ final class SeedLease {
   /** Its source's sent bytes at which the pass that it began with is through. */
   private double passEndBytes = Double.POSITIVE_INFINITY;
 
-  private double mostBytesPerS = Double.POSITIVE_INFINITY;
+  private final SeedCeiling ceiling = new SeedCeiling();
   private Progress spanStart;
   private double spanStartS;
   private double packed;
@@ -110,33 +104,29 @@ final class SeedLease {
     } else if (part.getStage() == TransferReport.Stage.SEEDING) {
       passEndBytes = 0;
     }
-    measure(progress, nowS);
+    measure(progress, part.getStage() != TransferReport.Stage.SEEDED, nowS);
     long grantSeq = report.getTerm() == term ? report.getGrantSeq() : 0;
     long progressSeq = part.getProgressTerm() == term ? part.getProgressGrantSeq() : 0;
     return receipts.hear(flight, flight.reports.source(), grantSeq, progressSeq, nowS);
   }
 
-  private void measure(Progress progress, double nowS) {
+  private void measure(Progress progress, boolean isInFirstPass, double nowS) {
     double spanS = nowS - spanStartS;
     double inBytes = progress.getCompressorInBytes() - spanStart.getCompressorInBytes();
     if (inBytes > 0 && (spanS >= SPAN_S || packed == 1)) {
       packed =
           Math.clamp(
               (progress.getCompressorOutBytes() - spanStart.getCompressorOutBytes()) / inBytes,
-              LEAST_SHARE,
+              LEAST_PACKED,
               1);
-    }
-    if (spanS < SPAN_S) {
-      return;
     }
     double leasedBytes = progress.getLeasedBytes() - spanStart.getLeasedBytes();
     double carriedBytes = progress.getCarriedBytes() - spanStart.getCarriedBytes();
-    if (carriedBytes < SHORT_SHARE * leasedBytes && spanStartS > openedAtS) {
-      mostBytesPerS =
-          Math.max(
-              HEADROOM * carriedBytes / spanS, LEAST_SHARE * flight.lease.streamLimitBytesPerS());
-    } else if (carriedBytes > FULL_SHARE * leasedBytes) {
-      mostBytesPerS *= 2;
+    double streamBytesPerS = flight.lease.streamLimitBytesPerS();
+    if (spanS >= SPAN_S) {
+      ceiling.measure(spanS, leasedBytes, carriedBytes, streamBytesPerS, spanStartS <= openedAtS);
+    } else if (!(isInFirstPass && ceiling.liftIfFlowing(carriedBytes, streamBytesPerS))) {
+      return;
     }
     spanStart = progress;
     spanStartS = nowS;
@@ -151,7 +141,9 @@ final class SeedLease {
    * The most that it is worth leasing, by what it has carried, or to try again if it is failing.
    */
   double mostBytesPerS(Seed seed) {
-    return seed.hasFailed() ? LEAST_SHARE * flight.lease.streamLimitBytesPerS() : mostBytesPerS;
+    return seed.hasFailed()
+        ? SeedCeiling.LEAST_SHARE * flight.lease.streamLimitBytesPerS()
+        : ceiling.bytesPerS();
   }
 
   /** Whether it has sent all that the copies lacked when it began. */
