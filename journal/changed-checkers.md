@@ -315,3 +315,15 @@ does to the ledger: holding the command, lending the draft, taking it back and c
 | `DurableCheck` | Its excuse had no test. | It is unchanged. A host that is declared off takes its shut-off VMs with it, as it does its running guests, and status says so until that host is heard again. |
 
 `ShutOffAuditTest` holds both ends of the last two. Its start on another host passed the earlier `PlacementCheck`.
+
+## Moves to targets
+
+`move --to`, `drain --put-back` and `rebalance` ask for moves that no earlier command could. No check changed for a run that has none of them.
+
+| check | change |
+| --- | --- |
+| `ObedienceCheck`, `WindowsCheck`, `SafeRacksCheck` | A move also counts as asked for if `audit.TargetedMoves` says so: to a host of the target, until it is surely met, replaced or cancelled; a mate's to that hall; or to a host that the guest left and that may have been given back. A rebalance whose moves the client does not know excuses any move within its hall. The simulated operator knows them. |
+| `ProgressCheck` | It also holds a guest to a target that surely stands, and to its own host after a drain that puts back. A guest whose `move --to` may stand is not held to other hosts. |
+| `DrainsCheck` | A drain that puts back need not take its next host while a guest that it moved is still away. |
+| `RandomRequestsTest` | It has 100 more logs, with targets. A drain keeps count of its hosts while it has any left, which was "until it ends". A command may replace a request of its name that has no host and no running VM left. |
+| `obeyed`, in `checks/promises` | The same three kinds of move count as asked for. The new item `targets` counts each VM's moves exactly. |

@@ -22,6 +22,7 @@ def all_answer(client):
 
 def play(night):
     operator, caller = night.operator, night.caller
+    night.damage.copy_disks()
     operator.command(clients.survey(night.cluster.site, HALL))
     finish(night, "surveyed")
     with meanwhile(night.over, *night.viewers(), lambda: watch(night, "drains"),

@@ -127,6 +127,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
         boolean fromFiles = intake != null && !command.getEvacuate().getBack();
         addNote(reply, new OffHosts(ledger, moves, hosts).follow(before, fromFiles));
         addNote(reply, new DrainCommands(ledger, epochMs).followFiles());
+        new TargetedMoves(ledger, epochMs).followFiles();
         if (wasShut) {
           keepShut(before);
         }

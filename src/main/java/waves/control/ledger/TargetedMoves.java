@@ -143,6 +143,15 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
     }
   }
 
+  /** New files can put a VM's own host in its target, which meets its request. */
+  void followFiles() {
+    for (VmState vm : fleet.get(fleet.index().undoing)) {
+      if (vm.move().isTargeted() && !vm.move().isToLeave(vm.host())) {
+        new MovesBack(ledger).follow(vm.name());
+      }
+    }
+  }
+
   /** Refuses a {@code move --back} of VMs that are still on their way to a target. */
   void requireNone(List<VmState> named) throws Refusal {
     for (VmState vm : fleet.withMates(named)) {

@@ -136,6 +136,13 @@ rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
   }
 
   @Test
+  void filesThatPutAVmsHostInItsTargetMeetItsRequest() {
+    log.give("move { vms: 'lone' to: 'r2' }");
+    assertAccepted(log.survey(with(SITE, host("a1", "old", "r2"))));
+    assertThat(request("move-lone").getEndedEpochMs()).isPositive();
+  }
+
+  @Test
   void aMoveOpensNoClosedHost() {
     log.give("evacuate { racks: 'r2' }", "cancel { everything: true }");
     assertRefused(log.send("move { vms: 'lone' to: 'a3' }"), "may have lost its power");
