@@ -6,7 +6,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 | question | read |
 | --- | --- |
 | What does the log hold? | [three tables](three-tables.md), [drains](drains.md), [standing requests](standing-requests.md), [one kind of request](one-request.md), [attempts](attempt-lifetime.md), [released formats](released-formats.md), [decided rows](decided-rows.md) |
-| How does it survive failures and restores? | [Raft](raft-log.md), [the restart rule](restart-rule.md), [eras](eras.md), [sick nodes](sick-nodes.md), [guests' definitions](definitions.md), [a steadily slow log](steadily-slow-log.md), [losing the majority](losing-the-majority.md), [the headline](headline.md) |
+| How does it survive failures and restores? | [Raft](raft-log.md), [the restart rule](restart-rule.md), [eras](eras.md), [sick nodes](sick-nodes.md), [floods of the API](api-floods.md), [guests' definitions](definitions.md), [a steadily slow log](steadily-slow-log.md), [losing the majority](losing-the-majority.md), [the headline](headline.md) |
 | Why does a guest never run twice? | [copies and their owners](own-copies.md), [the deputy](deputy.md), [custody under libvirt](libvirt-custody.md), [others' acts](others-acts.md), [paused guests](paused-guests.md), [shut-off and saved guests](shut-off-guests-on-hosts.md), [suspicions](guest-leads.md) |
 | When is a rack safe? | [safe racks](safe-racks.md), [served disks](served-disks.md), [Ceph](ceph-clusters.md), [one verdict](one-verdict.md), [the evidence](evidence-for-safe.md), [its freshness](fresh-evidence.md), [a program's runs](program-runs.md) |
 | How is a budget kept? | [leases](leases.md), [two clocks](two-clocks.md), [room](room.md), [chatter](chatter.md), [paths](paths.md) |

@@ -81,7 +81,7 @@ The same test, with 01ca5cef and 88cccf63 taking turns three times on 32 cores, 
 The machine's host took much of the CPU during the older commit's first turn, so that turn says nothing of its code. No pause of the newer commit passed 280 ms.
 These runs' records were not audited. The lost agents meet their aim with no room to spare.
 
-## Not yet mended
+## Floods
 
-With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so the cause is not known.
-The API's quotas are for all callers together, so one client can use them up.
+With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so that run did not show the cause.
+[api-floods](api-floods.md) goes on from here.

@@ -84,3 +84,45 @@ It takes 1.1 to 1.6 s at 9,000 VMs, nearly all of it one plan. The plan rehearse
 shows, and bb3e486 leaves them out. In a fresh JVM with no guest measured, that took the planning from 1.25 to 1.01 s (medians
 of five). `bench/api` did not show it: 1.14 s before and 1.12 s after, as medians of three on five busy cores, with the slowest run
 after, at 1.35 s.
+
+## At 100,000 VMs
+
+The aim was a 99th percentile of 25 ms for `status` and `why`. **It was missed, and the changes below did not measurably move it.**
+
+`REGION=100000,1800 PHASE_S=12 bench/ten-times --region 9000` ran on ten cores of a machine whose other cores ran labs. The commits took turns three times. Each figure is of 120 reads, so it is the second slowest.
+The newer commit also had the run of the last column beside it, and so a busier machine.
+
+| ms | 6fdf9746 | 5ff8478b | the same with `EMPTY_HOSTS=400`, on eight cores |
+| --- | --- | --- | --- |
+| `status`, first 12 s of the evacuation, p99 | 82, 144, 88 | 135, 117, 212 | 216, 352, 458 |
+| `status`, next 12 s, p99 | 79, 59, 69 | 71, 100, 122 | 116, 100, 86 |
+| its median | 26, 29, 29 | 26, 35, 31 | 41, 48, 51 |
+| `why`, first 12 s, p99 | 80, 108, 89 | 93, 123, 150 | 133, 97, 103 |
+| `why`, next 12 s, p99 | 56, 48, 53 | 40, 47, 66 | 57, 68, 80 |
+| `/v1/racks`, slowest of three | | 45, 67, 43 | 66, 57, 87 |
+| `/v1/fleet/hosts`, the same | | 90, 101, 95 | 103, 94, 97 |
+| `/v1/fleet/vms`, the same | | 776, 771, 792 | |
+
+So fresh evidence from 400 empty hosts adds about 15 to 20 ms to a read. These hypervisors list at once, and a real one adds its own time.
+
+Timers around each stage showed where a status spends its time. The ranges are over the three runs.
+
+| stage | median, ms | 98th percentile, ms |
+| --- | --- | --- |
+| waiting for the decision thread | 0.1 | 15 to 19 |
+| the proof, and a second wait for that thread | 5 to 6 | 18 to 30 |
+| copying, on that thread | 4 to 5 | 8 to 12 |
+| counting, on the request's thread | 8 to 9 | 18 to 21 |
+
+Young collections took 3 to 34 ms, and are part of those figures. The guess had been that the copy was the cost. But the two waits alone pass the aim, so no cheaper copy could have met it.
+
+| option | verdict |
+| --- | --- |
+| Publish a view after every turn, and prove leadership by heartbeats, off the decision thread | A read must show all that has committed, and only that thread applies entries. Followers tell agents of a commit before the leader has applied it, so the wait cannot be skipped. This would save one wait of two, for a second proof to get right and a copy in every turn. Not built. |
+| Answer from a view that is up to 100 ms old | It would meet the aim, and break the promise `durable`. Not built. |
+| Apply the log a second time, on a readers' thread | It removes both waits for all that the ledger holds, at the cost of a third ledger. Rates, reasons and listings would have to be published by the leader and might lag. This is the design to try next. |
+| Gather evidence on racks only for reads that show it, and only on hosts that are vacant or serve disks | Kept. In a profile, evidence was 101 of the 355 samples that reads took on the decision thread, and `why` never needed it. |
+| Keep hosts' facts by name, so that a survey that adds a host rereads only that one | Kept, from the same profile. It was not timed. |
+| Make a status a few times a second while nobody polls | Kept. A read costs what has changed since the last one, so the first after a quiet spell paid for everything. |
+
+Nothing here was timed at 1,000,000 VMs.

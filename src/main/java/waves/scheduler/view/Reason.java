@@ -1,5 +1,6 @@
 package waves.scheduler.view;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.planner.work.Obstacle;
 
@@ -9,6 +10,8 @@ import waves.planner.work.Obstacle;
  * @param routine it is a wait that will end by itself
  */
 record Reason(String text, @Nullable String fix, boolean routine) {
+  private static final Pattern PLAIN_START = Pattern.compile("(it|its|the|one|no|another) .*");
+
   Reason(String text, @Nullable String fix) {
     this(text, fix, false);
   }
@@ -37,7 +40,7 @@ record Reason(String text, @Nullable String fix, boolean routine) {
    */
   static String sentence(String clause) {
     String begun =
-        clause.matches("(it|its|the|one|no|another) .*")
+        PLAIN_START.matcher(clause).matches()
             ? Character.toUpperCase(clause.charAt(0)) + clause.substring(1)
             : clause;
     return begun.endsWith(".") || begun.contains("waves ") ? begun : begun + ".";
