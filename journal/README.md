@@ -20,6 +20,6 @@ Each file tells of one decision: the problem, the options that were tried, their
 | How do several operators share a site? | [two operators](two-operators.md) |
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md), [importing](importing.md) |
 | Where does the time go? | [the table](where-the-time-goes.md), [the whole hall](whole-hall.md) |
-| How far does it scale? | [a region](region.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
+| How far does it scale? | [a region](region.md), [heavy commands](heavy-commands.md), [a thousand agents](agent-memory.md), [across machines](across-machines.md) |
 | How is the code laid out? | [packages](packages.md), [names](names.md) |
 | How is it checked? | [the simulator](simulator.md), [the lab](lab.md), [the audit](audit.md), [its excuses](excuses.md), [the outside check](outside-check.md) |

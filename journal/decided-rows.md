@@ -70,7 +70,22 @@ A lab of 43 stand-in guests and three schedulers ran in turn under release 7eb84
 | 7eb84657 | 15.4, 14.8, 17.4 | 96, 70, 97 | 194, 164, 205 |
 | 7821cfa4 | 15.6, 16.4, 16.3 | 71, 74, 53 | 166, 164, 167 |
 
-`bench/ten-times` and `bench/log` have not been run on the new log, so its cost on real processes at a million VMs is not known.
+### Against the release, by processor time
+
+Those times include waits for a core. So the same entries were later run on the ledger of 7eb84657 and on that of a51dafed, in turn, three times each, and timed by the thread's own processor time.
+The old side was a copy of `LedgerBench` that calls that release's `Ledger.apply`. Each process went through 100,000 VMs twice, first with a cold compiler and then with a warm one.
+The machine's load was over 100, which shows in the ranges. Times are means in ms.
+
+| entry | 7eb84657, cold | the leader now, cold | 7eb84657, warm | the leader now, warm | a follower now, warm |
+| --- | --- | --- | --- | --- | --- |
+| a move's commit | 0.48 to 0.58 | 0.55 to 0.86 | 0.18 to 0.22 | 0.20 to 0.41 | 0.06 to 0.10 |
+| a proof | 0.06 to 0.08 | 0.11 to 0.18 | 0.03 to 0.04 | 0.04 to 0.08 | 0.02 to 0.03 |
+| `evacuate` | 227 to 307 | 334 to 489 | 81 to 102 | 107 to 184 | 37 to 92 |
+| the first survey | 1,910 to 2,257 | 2,717 to 3,306 | 684 to 791 | 908 to 1,379 | 491 to 830 |
+| `return` | 1,918 to 2,182 | 1,406 to 2,497 | 1,000 to 1,363 | 1,252 to 1,890 | 928 to 1,522 |
+
+**So the aim that commits be no slower is missed on the leader.** A commit costs it 0.02 to 0.2 ms more when warm, beside the 10 ms or more that a commit takes to replicate. It has to note and encode the rows, and no step of
+that stood out in a profile. Heavy commands cost it more too, but [no longer on the decision thread](heavy-commands.md). `bench/log` and `bench/commands` were not run, since neither uses the live ledger.
 
 ## What went wrong, and what is left
 
@@ -80,6 +95,7 @@ A lab of 43 stand-in guests and three schedulers ran in turn under release 7eb84
 - An index that began to read a VM's derived size would have differed on followers, which first join a VM without deriving it. That was seen while merging, and not by a test, since the random logs did not yet shut VMs off.
 - A rolling upgrade from 01ca5cef lost acknowledged commands. That unreleased build also called its log format 6, and its entries, which have no decision, were taken for held commands. Such an entry now stops the scheduler, with the reason.
 - **The ledger grew, by about 1,750 lines,** where the aim was to shrink it from 15,100 to 14,200. No rule could be deleted, since the leader still runs them all. The gain is that the next changed rule adds no frozen copy.
+  Later features took it to 19,600 lines. The evacuation's clock and pause are still in the settings and in a cell of their own, and not in its request.
 - If storing rows throws, the scheduler stops, since it could only go on with other rows than its peers. Replay still derives states, so a bug there would stop every follower.
 - The settings are one row, and are logged whole whenever one changes. With the most revocations that are allowed, that is 2.7 MB.
 - Nothing yet lets two releases of format 6 agree on a new field. The first such field after a release needs format 7, though no frozen copy.
