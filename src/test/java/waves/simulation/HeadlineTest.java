@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.EventRecord;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.report.Report.Tone;
 import waves.scheduler.api.Status;
@@ -159,6 +160,19 @@ class HeadlineTest {
       drill.pass(0.1);
     }
     return drill;
+  }
+
+  @Test
+  void aMoveToATargetIsNotCalledADrainAndAPauseWithNoEvacuationLeavesNoVmStaying() {
+    var drill = new Drill(Drill.ofLargeGuests(3));
+    drill.survey(drill.simulation.scene.world.site());
+    drill.ask(Command.newBuilder().setMove(MoveVms.newBuilder().addVms("vm0").setTo("b1")));
+    assertThat(verdict(drill).headline()).isEqualTo("Moving");
+
+    assertThat(drill.ask(Command.newBuilder().setSetPaused(true)).getMessage())
+        .startsWith("paused request ");
+    assertThat(verdict(drill).work()).isEqualTo("Move paused");
+    assertThat(verdict(drill).caveatWords()).doesNotContain("to stay");
   }
 
   @Test

@@ -34,7 +34,10 @@ public final class StatusText {
     if (status.state() == Status.State.NO_INVENTORY) {
       return;
     }
-    if (status.state() == Status.State.PAUSED && status.waiting().isEmpty()) {
+    if (status.state() == Status.State.PAUSED
+        && status.waiting().isEmpty()
+        && status.verdict().troubles().stream()
+            .noneMatch(one -> one.kind() == Trouble.Kind.PAUSED)) {
       out.println(
           "  To go on, run: waves resume, or after a pause of the evacuation alone, waves drain"
               + " --resume evacuation");

@@ -4,6 +4,7 @@ import static waves.site.Problems.quote;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import waves.control.proto.ProgramRun;
@@ -23,11 +24,14 @@ final class PauseReply {
     if (fleet.vmsLeft() > 0) {
       stopped.add("the evacuation, with %s left".formatted(count(fleet.vmsLeft(), "VM")));
     }
-    List<Request> drains = new ArrayList<>();
-    fleet.hostDrains().open().forEach(drains::add);
-    if (!drains.isEmpty()) {
-      stopped.add(named("drain", drains, Request::getName));
-    }
+    Map<Boolean, List<Request>> open =
+        fleet.hostDrains().open().stream()
+            .collect(Collectors.partitioningBy(one -> one.getKind() == Request.Kind.DRAIN));
+    open.forEach((isDrain, requests) -> {
+      if (!requests.isEmpty()) {
+        stopped.add(named(isDrain ? "drain" : "request", requests, Request::getName));
+      }
+    });
     if (ledger.transfers().isPreparing()) {
       stopped.add("the preparation");
     }

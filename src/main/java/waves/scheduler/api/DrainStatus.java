@@ -118,6 +118,11 @@ public record DrainStatus(
         || (state == State.RUNNING && (late || blocked > 0));
   }
 
+  /** What to call it. A move to a target, a way back and a rebalancing empty no host. */
+  public String noun() {
+    return hosts.isEmpty() ? "request" : "drain";
+  }
+
   /** Its state in a word or two. */
   public String stateWords() {
     return state.name().toLowerCase(Locale.ROOT) + (late ? ", late" : "");

@@ -113,14 +113,15 @@ public record Status(
     return drains.stream()
         .filter(drain -> drain.name().equals(verdict.drain()))
         .map(drain ->
-            "drain %s has made %,d of %,d moves%s.%s"
+            "%s %s has made %,d of %,d moves%s.%s"
                 .formatted(
+                    drain.noun(),
                     Problems.quote(drain.name()),
                     drain.moved(),
                     drain.moved() + drain.left() + drain.givenUp() + drain.lost(),
                     drains.size() == 1
                         ? ""
-                        : ", and is one of %,d open drains".formatted(drains.size()),
+                        : ", and is one of %,d that are open".formatted(drains.size()),
                     evacuation))
         .findAny()
         .orElse(null);

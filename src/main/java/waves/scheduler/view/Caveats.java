@@ -90,7 +90,9 @@ final class Caveats {
 
   private void ofVms(Errand errand, List<Status.Split> splits) {
     add(Kind.CANCELLED, errand.givenUp(), "VM", "cancelled", false, List.of());
-    if (state != State.IDLE && !facts.returnsUnswapped()) {
+    // A pause with no evacuation is not idle, and yet nothing is meant to leave the hall.
+    boolean asked = state != State.IDLE && (state != State.PAUSED || vms.due() > 0);
+    if (asked && !facts.returnsUnswapped()) {
       String where = state == State.DONE ? "still in the hall" : "to stay in the hall";
       add(
           Kind.STAYING,

@@ -39,6 +39,15 @@ record Judge(
     boolean preparing) {
   private record Headline(Tone tone, String words) {}
 
+  /** How a headline speaks of a request, by whether it empties hosts. */
+  private record Words(String noun, String doing, String done) {
+    static Words of(DrainStatus request) {
+      return request.hosts().isEmpty()
+          ? new Words("Move", "Moving", "Moved")
+          : new Words("Drain", "Draining", "Drained");
+    }
+  }
+
   Verdict verdict() {
     Outcome outcome = outcome();
     DrainStatus drain = leadingDrain(outcome);
@@ -143,9 +152,12 @@ record Judge(
     String risk = drain.late() ? "; deadline at risk" : "";
     return switch (drain.state()) {
       case SCHEDULED ->
-          new Headline(drain.late() ? Tone.ALARM : Tone.PLAIN, "Drain scheduled" + risk);
-      case PAUSED -> new Headline(drain.late() ? Tone.ALARM : Tone.WARNING, "Drain paused" + risk);
-      case BLOCKED -> new Headline(Tone.ALARM, "Drain blocked");
+          new Headline(
+              drain.late() ? Tone.ALARM : Tone.PLAIN, Words.of(drain).noun + " scheduled" + risk);
+      case PAUSED ->
+          new Headline(
+              drain.late() ? Tone.ALARM : Tone.WARNING, Words.of(drain).noun + " paused" + risk);
+      case BLOCKED -> new Headline(Tone.ALARM, Words.of(drain).noun + " blocked");
       case DONE -> drained(drain);
       case RUNNING, ENDED, UNRECOGNIZED -> stillDraining(drain);
     };
@@ -153,26 +165,27 @@ record Judge(
 
   private Headline drained(DrainStatus drain) {
     if (drain.late()) {
-      return new Headline(Tone.ALARM, "Drained late");
+      return new Headline(Tone.ALARM, Words.of(drain).done + " late");
     } else if (drain.reason() != null) {
-      return new Headline(Tone.WARNING, "Drained in part");
+      return new Headline(Tone.WARNING, Words.of(drain).done + " in part");
     } else if (isAtWork(drain)) {
-      return new Headline(Tone.PLAIN, "Draining");
+      return new Headline(Tone.PLAIN, Words.of(drain).doing);
     }
     return caveats.stream().anyMatch(Caveat::doubt)
-        ? new Headline(Tone.WARNING, "Drained, not confirmed")
-        : new Headline(Tone.GOOD, "Drained");
+        ? new Headline(Tone.WARNING, Words.of(drain).done + ", not confirmed")
+        : new Headline(Tone.GOOD, Words.of(drain).done);
   }
 
   private static Headline stillDraining(DrainStatus drain) {
     if (drain.blocked() > 0) {
-      return new Headline(Tone.ALARM, "Draining; " + Figures.count(drain.blocked()) + " blocked");
+      return new Headline(
+          Tone.ALARM, Words.of(drain).doing + "; " + Figures.count(drain.blocked()) + " blocked");
     } else if (drain.late()) {
-      return new Headline(Tone.ALARM, "Draining; behind the deadline");
+      return new Headline(Tone.ALARM, Words.of(drain).doing + "; behind the deadline");
     }
     return drain.deadlineEpochMs() != null && drain.forecastEpochMs() != null
-        ? new Headline(Tone.GOOD, "Draining; on time")
-        : new Headline(Tone.PLAIN, "Draining");
+        ? new Headline(Tone.GOOD, Words.of(drain).doing + "; on time")
+        : new Headline(Tone.PLAIN, Words.of(drain).doing);
   }
 
   private Headline unlessLate(Tone tone, String words, String wordsIfLate) {

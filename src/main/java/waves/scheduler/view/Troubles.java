@@ -126,7 +126,8 @@ final class Troubles {
     for (DrainStatus drain : drains) {
       if (drain.state() == DrainStatus.State.PAUSED) {
         held.add(
-            "drain %s has %s left".formatted(quote(drain.name()), Figures.count(drain.left())));
+            "%s %s has %s left"
+                .formatted(drain.noun(), quote(drain.name()), Figures.count(drain.left())));
       }
     }
     String since =
