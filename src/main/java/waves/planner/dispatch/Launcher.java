@@ -215,7 +215,7 @@ final class Launcher {
       }
       vacancies.reckonFor(entry.precedence.priority());
       if ((vacancies.wantsMore(entry.unit.halls()) || !isCrowded(entry))
-          && (entry.isPressed() ? !isCrowded(entry) : bandwidth.anyHasPorts(entry.ports, false))) {
+          && (entry.isPressed() ? !isCrowded(entry) : hasPortsIfUncompressed(entry))) {
         if (awaitsSeeding(entry, nowS)) {
           continue;
         }
@@ -229,6 +229,12 @@ final class Launcher {
         }
       }
     }
+  }
+
+  /** A unit with no time to lose does not wait for a core, since it can cross uncompressed. */
+  private boolean hasPortsIfUncompressed(QueueEntry entry) {
+    return bandwidth.anyHasPorts(entry.ports, false)
+        || bandwidth.anyHasPorts(Lists.transform(entry.ports, Needs::raw), false);
   }
 
   /**
