@@ -77,11 +77,40 @@ Halls that nothing was tuned on, with the other traits that their seeds pick (`b
 I suspected step 3 of slowing the halls that racks bind. But unrelated commits then moved 71012 to 3.37 and 71016 to 3.59, and switching the early starts off gave 3.28 and 3.84. So those differences are noise.
 Such halls are 14 to 30% over their limit, before and after, and nothing here addresses that.
 
+## Two faults that hid idle cores
+
+After step 4 the scarce cores still idled for 12% of the time. I guessed that leases were below what a core can do, or that handovers between two moves were slow. Both guesses were wrong: while a
+stream ran, its core was full. Summing each scarce core's idle time by tenths of the evacuation, from the schedule, showed where it went. On seed 71003 it was 21% in the first tenth, 18% and 46% in the last two, and about 4% between.
+
+5. **Members start before others go uncompressed.** Near the end only groups are left, and their members wait for their timetables. The links then had rate to spare, so moves that could have been compressed went uncompressed
+   to fill them, which added 5% to the bytes. Now a waiting member starts early whenever that has just happened, if its guest writes little.
+6. **What is left is counted under the fresh choice.** The count added up each host's work under the previous choice of uncompressed guests. One host whose guests had just been sampled then seemed to need twice the
+   hall's time, so no host's cores counted as scarce until the next count. On seed 71003 that lasted for 160 s.
+7. **A move with no time to lose waits for no core.** The last move of `kestrel-fast` was a guest whose memory shrinks by 3%. It waited 17 s for its host's one core, and ended 6 s after all others.
+
+| | 71001 | 71002 | 71003 | 71004 | `kestrel-fast` |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before, from the tables above | 0.601 | 0.661 | 0.610 | 0.587 | 0.603 |
+| 5 | 0.600 | | 0.609 | | |
+| 5 and 6 | 0.598 | 0.662 | 0.600 | 0.584 | 0.590 |
+| 5, 6 and 7 | | | | | KF7 |
+
+Step 5 alone mended the last two tenths of 71003 (6% and 13% idle), and that run then fell into the fault of step 6, which is how it was found.
+
+Halls that nothing was tuned on, before and after steps 5 and 6:
+
+| hall | before | after | |
+| --- | ---: | ---: | --- |
+| 71021 | 0.615 | 0.616 | |
+| 71023 | 0.576 | 0.569 | One group of 13 paused for 640 ms, within its limit of 1,000. The longest pause before was 113 ms |
+| 71012, bound by racks | 3.30 | 3.32 | |
+| 71013, bound by racks | 3.03 | 3.01 | |
+| `kestrel-real` | 0.453 | 0.453 | |
+| `write-heavy-real` | WHR | 0.630 | |
+
 ## What stands in the way
 
-The aim for `kestrel-fast` is 0.585, which is 33 s less. By the last schedule:
-
-- **The choice of guests is no longer the loss.** Given the cores' true busy time, less the 8% of it that resent pages take, the best choice adds 29.4 TB where the run added 30.5 (the middle row).
-- **Scarce cores idle for 12% of the time,** worth about 70 s. Nothing is launched on them for 3.4%, most of it in the first 25 s and the last 60. Their guest is past round one and waits for its group for 2.2%.
-- **The tail loses about 15 s.** The last guests are large, and a port of 10 Gbps needs 55 s for 64 GiB.
-- The limit of 0.534 counts neither groups' waits nor resent pages in a guest's busy spells.
+- **Scarce cores idle for 6% of the time** in `kestrel-fast`, and nearly half of that is in the last tenth.
+- The limit of 0.534 counts neither groups' waits nor resent pages in a guest's busy spells. With cores 98% busy, seed 71001 is still 4% over its limit.
+- **Halls that racks bind lose 9% to the rules, and the rest to their guests.** Seed 71012 takes 4,408 s with its racks' uplinks 99% full. With one link of the same rate in their place it takes 4,032 s.
+  The difference is 1.1 TB of 15.1, mostly guests that cross uncompressed because an uplink has rate to spare for a moment, or that catch up uncompressed. Step 5 did not help there, and nothing else was tried.
