@@ -30,7 +30,8 @@ So no VM was left to take over when the first moves ended, or to stand in for on
 | Do that for every command of a large cluster | Dropped before it was built. Operators who never wait would keep the draft away for good, and no allowance could be logged. |
 
 Other entries wait for the draft, in order. A lease lasts 1.5 s and is renewed only by a later entry, so a proof that holds nothing is logged at once, as a decision that changes no row.
-Commits still wait, which is why no guest is stopped during such a command. A `drain --hall`, and pausing or resuming the evacuation, now count as such commands too.
+Commits still wait, which is why no guest is stopped during such a command. A large drain, and pausing, resuming or ending any large request, now count as such commands too
+(`HeavyCommands`). The first version knew only the evacuation's, and a test with 60,000 VMs on crowded cores showed turns of 2 s for a drain's.
 
 The copy into the committed ledger was the next longest turn. If a decision changes over a quarter of the VMs, the deciding thread indexes all VMs afresh, and the committed ledger
 takes that copy over. In `bench/ledger` at 200,000 VMs on busy cores, committing a `return` then took 0.4 ms, where 100,000 VMs had taken 113 to 162 ms.

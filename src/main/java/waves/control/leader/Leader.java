@@ -52,9 +52,9 @@ import waves.control.leader.poweroff.EmptiedHosts;
 import waves.control.leader.poweroff.RackCheck;
 import waves.control.leader.seeds.Seeder;
 import waves.control.ledger.Fleet;
+import waves.control.ledger.HeavyCommands;
 import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
@@ -456,7 +456,7 @@ public final class Leader {
             && flights.undecided().stream()
                 .anyMatch(flight ->
                     flight.staged() && !ledger.fleet().isSplit(flight.vm.affinityGroup()));
-    if (!judged && !LedgerReplica.isHeavy(entry.getCommand())) {
+    if (!judged && !HeavyCommands.isHeavy(entry.getCommand(), ledger)) {
       submitJudged(entry, answer, nowS);
       return;
     }

@@ -21,7 +21,6 @@ import waves.control.proto.Decision;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
 import waves.control.proto.Snapshot;
-import waves.planner.work.Goal;
 
 /**
  * One scheduler's two ledgers. The committed one has what the log has committed, and is the only
@@ -40,9 +39,6 @@ public final class LedgerReplica {
    * and a scheduler can read its inventory on another thread.
    */
   private static final int MOST_UNHELD_BYTES = 64 << 10;
-
-  /** A longer command names so many VMs or hosts that it is {@link #isHeavy heavy}. */
-  private static final int MOST_LIGHT_BYTES = 4_096;
 
   /** Runs the rules. Only a test has other rules than {@link LedgerRules#decide}. */
   interface Decider {
@@ -127,16 +123,6 @@ public final class LedgerReplica {
   /** Whether a proposed entry must be logged undecided first. */
   public static boolean isLarge(Entry entry) {
     return entry.hasEdit() || entry.getCommand().getSerializedSize() > MOST_UNHELD_BYTES;
-  }
-
-  /** Whether a command may concern a whole hall, so that a commit behind it would be late. */
-  public static boolean isHeavy(Command command) {
-    return command.hasSurvey()
-        || command.hasEvacuate()
-        || command.getCancel().getEverything()
-        || !command.getDrain().getHall().isEmpty()
-        || command.getSteerDrain().getName().equals(Goal.EVACUATION)
-        || command.getSerializedSize() > MOST_LIGHT_BYTES;
   }
 
   /** Whether a committed entry is a command that is only to be held. */

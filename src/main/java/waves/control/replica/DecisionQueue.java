@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import waves.control.SchedulerEffects;
 import waves.control.leader.log.Outbox;
+import waves.control.ledger.HeavyCommands;
 import waves.control.ledger.LedgerReplica;
 import waves.control.proto.Entry;
 
@@ -63,7 +64,7 @@ final class DecisionQueue implements Outbox.Log {
 
   private void decideWaiting() {
     while (!busy && waiting.poll() instanceof Waiting next) {
-      if (next.isHeld || LedgerReplica.isHeavy(next.entry.getCommand())) {
+      if (next.isHeld || HeavyCommands.isHeavy(next.entry.getCommand(), replica.committed())) {
         busy = true;
         effects.decideAside(replica.lendDraft(next.entry, next.isHeld), () -> decidedAside(next));
       } else {

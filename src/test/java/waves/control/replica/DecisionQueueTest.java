@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,11 +19,14 @@ import waves.control.Tuning;
 import waves.control.Veto;
 import waves.control.ledger.LedgerFixture;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Reply;
+import waves.control.proto.SteerDrain;
 import waves.control.proto.ToAgent;
 import waves.planner.dispatch.WaveDispatcher;
+import waves.site.Host;
 
 /** A heavy command is decided on another thread, while the leader goes on with what it can. */
 class DecisionQueueTest implements SchedulerEffects {
@@ -74,6 +78,43 @@ class DecisionQueueTest implements SchedulerEffects {
     assertThat(follower.snapshot()).isEqualTo(leader.snapshot());
   }
 
+  @Test
+  void pausingADrainOfManyHostsIsDecidedAsideToo() {
+    decide();
+    var halls = LedgerFixture.SITE.evacuation();
+    List<Host> hosts = new ArrayList<>(LedgerFixture.SITE.hosts());
+    IntStream.range(0, 40)
+        .forEach(i -> hosts.add(new Host("spare" + i, halls.from(), "many", 1L << 36, 8, 1e9)));
+    give(
+        Command.newBuilder()
+            .setId("more")
+            .setSurvey(Inventories.encode(LedgerFixture.SITE.withHosts(hosts))));
+    decide();
+    give(
+        Command.newBuilder()
+            .setId("drain")
+            .setDrain(
+                AskDrain.newBuilder().setName("d").setHall(halls.from()).addToHalls(halls.to())));
+    decide();
+    assertThat(answered).hasSize(3).allMatch(answer -> answer.endsWith("ACCEPTED"));
+    answered.clear();
+
+    give(
+        Command.newBuilder()
+            .setId("pause")
+            .setSteerDrain(SteerDrain.newBuilder().setName("d").setPause("why")));
+    commitAll();
+    assertThat(answered).isEmpty();
+    decide();
+    assertThat(answered).containsExactly("pause ACCEPTED");
+  }
+
+  private void decide() {
+    work.run();
+    then.run();
+    commitAll();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLeaderThatIsDeposedMeanwhileUndoesItAndLogsNothing(boolean hasBegun) {
@@ -90,9 +131,7 @@ class DecisionQueueTest implements SchedulerEffects {
     assertThat(leader.ledger().hasInventory()).isFalse();
 
     beginASurvey();
-    work.run();
-    then.run();
-    commitAll();
+    decide();
     assertThat(follower.ledger().fleet().all()).hasSameSizeAs(LedgerFixture.SITE.vms());
   }
 

@@ -124,6 +124,10 @@ public final class Requests {
     };
   }
 
+  public int memberCount(long id) {
+    return members.count(id);
+  }
+
   public boolean hasMembers(long id) {
     return members.contains(id);
   }
