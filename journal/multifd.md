@@ -12,7 +12,7 @@ QEMU's one channel gives 20 to 25 Gbps at best, and the agents carried 12 to 18 
 | how channels cross | Each is an ordered sequence of its own, with its own window and connections. All share their lanes' buckets and allowances. | One sequence for all. QEMU stops reading a channel at a sync until the others have theirs, so a sync that lay behind another channel's pages would never arrive. |
 | the format | A connection's opening ends in one more byte, its channel. | A new format would have parted old agents from new ones. |
 | agreeing | The source offers a number in the postscript of its description, and the destination repeats it. An older agent does neither, so that move has one channel. | |
-| how many | The leader logs the number with the admission: none up to 12 Gbps of `stream_gbps` or of the slower port, and then one for each 6, up to 8. | With the first order. The destination's QEMU must know before it listens, and that is often earlier. |
+| how many | The leader logs the number with the admission: none up to 12 Gbps of `stream_gbps` or of the slower port, and then one for each 10 ([at first 6](one-path.md)), up to 8. | With the first order. The destination's QEMU must know before it listens, and that is often earlier. |
 | the hold | It stays on the main channel, without whose last byte neither end can finish. | |
 
 ## Four hazards, all found by reading QEMU's source

@@ -31,9 +31,12 @@ public record Limits(
   /** What a stream carries on its hypervisor's one channel, on any recent cores. */
   private static final double ONE_CHANNEL_BYTES_PER_S = 12 * Units.GBPS;
 
+  /** More channels with less each would take more CPU, and wait more for each other. */
+  private static final double SIDE_CHANNEL_BYTES_PER_S = 10 * Units.GBPS;
+
   /**
    * What one thread carries from the hypervisor's socket to the link's, or back, on slow virtual
-   * cores and with some time to spare. Each side channel has one at each end.
+   * cores and with some time to spare.
    */
   public static final double THREAD_BYTES_PER_S = 6 * Units.GBPS;
 
@@ -115,6 +118,6 @@ public record Limits(
     double bytesPerS = Math.min(streamBytesPerS, portBytesPerS);
     return bytesPerS <= ONE_CHANNEL_BYTES_PER_S
         ? 0
-        : (int) Math.min(Math.ceil(bytesPerS / THREAD_BYTES_PER_S), MOST_SIDE_CHANNELS);
+        : (int) Math.min(Math.ceil(bytesPerS / SIDE_CHANNEL_BYTES_PER_S), MOST_SIDE_CHANNELS);
   }
 }
