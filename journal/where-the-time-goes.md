@@ -254,4 +254,4 @@ the last call had a part in them was not traced. Before that, the two runs were 
 | no second over a budget | met: 99.4% at most, also with the leader killed, which cost under a second | |
 
 Fresh memory at the destination is the next thing to work on. A migration stands by for about two seconds before its first lease, in which its
-QEMU could touch its memory. Today only the operator's start program can ask for that, with `prealloc=on`.
+QEMU could touch its memory. That has since been built. [Those faults were mostly the test machine's own](one-path.md#page-faults), and that entry has a later table for 28 Gbps.

@@ -15,18 +15,6 @@ public final class AgentJvm {
   /** For a lab's agents, which are many and carry little. */
   public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "1");
 
-  /**
-   * Options for a lab's agents, after the usual ones. They carry too little to repay the optimising
-   * compiler, so it starts late, and gives up on the streams' code at once.
-   */
-  public static final List<String> LAB_OPTIONS =
-      List.of(
-          "-XX:Tier4InvocationThreshold=50000",
-          "-XX:Tier4MinInvocationThreshold=6000",
-          "-XX:Tier4CompileThreshold=150000",
-          "-XX:Tier4BackEdgeThreshold=400000",
-          "-XX:CompileCommand=MaxNodeLimit,waves.agent.stream.*::*,200");
-
   private AgentJvm() {}
 
   /** The program that runs this JVM. */

@@ -92,6 +92,15 @@ public final class Jvms {
        {match: "*.*", c2: {Exclude: true}}]
       """;
 
+  /** Only agents with real bytes repay optimising the streams' own code, or optimising early. */
+  private static final List<String> LATE_OPTIMISING =
+      List.of(
+          "-XX:Tier4InvocationThreshold=50000",
+          "-XX:Tier4MinInvocationThreshold=6000",
+          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4BackEdgeThreshold=400000",
+          "-XX:CompileCommand=MaxNodeLimit,waves.agent.stream.*::*,200");
+
   private Jvms() {}
 
   public static boolean fewCores() {
@@ -147,6 +156,7 @@ public final class Jvms {
     Files.writeString(directives, busy ? ONLY_TLS : ONLY_CIPHERS);
     return Stream.of(
             List.of("-XX:CompilerDirectivesFile=" + directives),
+            LATE_OPTIMISING,
             busy ? List.<String>of() : NO_PROFILES,
             behindSchedulers())
         .flatMap(List::stream)

@@ -127,7 +127,6 @@ public final class Nodes {
     AgentJvm.ENVIRONMENT.forEach((name, value) -> option(command, name, value));
     command.add(AgentJvm.java());
     command.addAll(AgentJvm.options());
-    command.addAll(AgentJvm.LAB_OPTIONS);
     command.add(folder.tag());
     command.addAll(Jvms.priorities());
     command.addAll(agentCompilers);
