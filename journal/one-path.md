@@ -1,0 +1,108 @@
+# One path for a channel, and what held fast streams back
+
+CPU is in seconds a GiB. All guests were emulated, and all traffic crossed loopback. Unless stated, figures are from one virtual machine with 32 idle EPYC cores, and **each is a single run**.
+Its memory had been touched once beforehand, for the reason under [page faults](#page-faults).
+
+## The problem
+
+[One thread for a channel](one-thread-streams.md) left four things open. An agent's first move was half as fast as its fifth, and nobody knew why. A main channel above 6 Gbps still used two pumps and a reader.
+A destination's page faults seemed to cost a fast link 40% of its time. And a guest on multifd channels lost an attempt if it needed a throttle.
+
+## The first move waited for a lock
+
+The first guess was that the leader had cut a cold host's rate, and raised it only slowly. The agent's log ruled that out: the lease was whole, and mostly unused.
+
+`bench/channels` was written to run both ends without QEMU, and to sample the stream's lock, which all channels share. It was held for nearly half of the time, at any rate. Each pump takes it five times for a frame.
+A pump that found it taken spun for some microseconds and then slept, and waking a virtual core takes tens of them. So the channels queued behind each sleeper. The lock is held longest while its code is
+still being profiled for the optimising compiler, and the agent's options kept it so for many GiB.
+
+The table has the first four seconds under a lease of 36 Gbps. CPU is of the fourth, and includes the threads that stand in for QEMU. Each row changes only what it names.
+
+| | Gbps in each second | CPU | % locked |
+| --- | --- | ---: | ---: |
+| before (6fdf9746), six channels | 10.9, 17.2, 21.2, 24.1 | 3.22 | 52 |
+| one pump for a channel | 9.8, 14.2, 19.6, 21.0 | 3.41 | 45 |
+| and **spinning twenty times as long** | 20.8, 32.4, 35.3, 35.9 | 3.07 | 66 |
+| the same, on **three channels** | 31.1, 32.5, 35.4, 34.7 | 2.72 | 25 |
+| the same, on six under a lease of 60 | 34.9, 42.7, 43.9, 41.9 | 4.16 | 53 |
+| one pump, and **the optimising compiler as the JVM would use it** | 14.2, 26.8, 34.3, 36.1 | 2.87 | 27 |
+| one pump, and only the first compiler | 17.8, 19.2, 20.3, 20.0 | 3.44 | 48 |
+| one pump, which avoids a slow hypervisor for 2 ms and not 20 | 9.5, 15.2, 20.3, 23.6 | 3.26 | 49 |
+| one pump, without a trial limit of one read on each frame | 11.4, 15.9, 20.0, 20.0 | 3.48 | 48 |
+
+The three changes in bold were kept. The spin is now bounded by time, at 0.1 ms, and there is a channel for each 10 Gbps, which gives four here. **They have not been timed together, nor in exactly those forms.**
+Every row but the first and the last had the trial limit on frames. It gained nothing, and was dropped.
+
+So the earlier decision to keep the optimising compiler from the streams was wrong. It had been judged by the first few GiB, and a host sends hundreds. A lab's agents keep the old options.
+
+With QEMU, one guest of 3 GiB, and every byte compared:
+
+| | Gbps in the first three moves | CPU, all processes |
+| --- | --- | --- |
+| one pump, six channels | 10.1, 16.9, 24.3 | 4.43, 4.17, 3.75 |
+| and the long spin, only the first compiler, and 2 ms of avoiding | 25.5, 28.7, 29.0 | 3.92, 3.64, 3.62 |
+| QEMU's multifd with TLS, four channels | 15.2 | 3.88 |
+
+That is 1.7 to 1.9 of QEMU's rate, where the first move had 0.7. The CPU is 0.93 to 1.01 of QEMU's, which was cheaper on this machine than the 4.9 of earlier ones.
+
+**What they cost.** An idle agent had 60 MB of its own after 40 s, against 58, with as many threads. Neither had a start-up cache. On four overloaded cores the long spin seemed to take about a tenth more CPU on four channels, within
+a noise of a quarter. Yielding the core while spinning was no better there.
+
+## One pump
+
+A channel now has one pump and, on a short path, one connection. The pump reads the hypervisor itself at any rate. Only while a channel above 6 Gbps is 4 ms behind its lease does the channel's own thread
+read for it. Frames then grow long, which has the destination use its second thread too. The two pumps are last in d6936a58.
+
+| one channel | lease | Gbps in each second | CPU in the fourth |
+| --- | ---: | --- | ---: |
+| two pumps | 10 | 9.9, 10.0, 9.9, 10.0 | 1.99 |
+| **one** | 10 | 9.6, 10.0, 10.0, 10.0 | 1.69 |
+| two pumps | 24 | 15.4, 18.9, 21.0, 19.3 | 2.40 |
+| one | 24 | 12.0, 12.8, 13.0, 13.6 | 2.11 |
+| **one, with the optimising compiler** | 24 | 13.3, 17.5, 18.8, 19.7 | 1.64 |
+| two multifd channels in place of one | 10 | 9.6, 10.0, 10.0, 10.0 | 2.54 |
+
+So one pump reaches the old rate after three seconds, on a third less CPU. Two pumps were not tried with the optimising compiler, and might be faster still.
+
+Reading the code also showed a stall, which is mended but has no test. When the channel's thread handed the reading back, the pump could be asleep, waiting for a full frame that nobody would read, for up to 20 ms.
+
+## Page faults
+
+They were mostly the test machine's. Filling 2 GiB of huge pages took 1.11 s a GiB the first time that the virtual machine used that memory, and 0.08 s the second time. So its own host's faults were thirteen times the kernel's.
+A physical host with transparent huge pages pays only the smaller figure. A nested host, or one without huge pages, pays more.
+
+| option | verdict |
+| --- | --- |
+| `process_madvise`, or writing to QEMU's memory | The kernel does not populate another process by the first. The second would race with the stream, and both need privileges that the agent lacks. |
+| **setting `prealloc` on the memory's backend, before QEMU listens** | `Preallocation`. It is all or nothing, so the source says how much is resident, and a guest with less than 95% is left alone. |
+| `<allocation mode='immediate'/>` in the arriving definition, under libvirt | Not built. It would stay in the live definition, and inflate a guest that had ballooned by its next move. libvirt lets nobody use the monitor of a QEMU that is receiving. |
+
+`bench/full-link --guests 16 --gib 2 --budget 28 --stream 10`, with one pump and without the three changes above:
+
+| % of the limit | with preallocation | without |
+| --- | ---: | ---: |
+| time over the limit | 1.244 | 1.226 |
+| before the first lease | 5.1 | 4.2 |
+| kept back for bytes in flight | 3.6 | 2.2 |
+| leased and unused: the first 5 s; near a stop; otherwise | 6.9; 3.0; 3.1 | 6.9; 2.7; 2.5 |
+| the tail | 0.5 | 2.0 |
+| the median second, % of the budget | 86 | 87 |
+
+**So on memory that has been used before, it gains nothing,** and it delays the first byte by 0.09 s. It is kept for hosts whose faults are dear. The only evidence for those is the earlier pair of runs on untouched memory, where
+QEMU's same preallocation took the ratio from 1.586 to 1.178. A run on untouched memory with `Preallocation` took 3.6 of the limit, with a quarter of the cores' time stolen, and migrations often waited to be prepared. Its partner without did not finish in time.
+
+## A throttle on several channels
+
+The watchdog's relay kept one socket from blocking, and the need for a throttle is known only after the destination listens for several. So the relay now carries each channel on a thread of its own.
+A stall of any one gives the copy up and drains them all. A throttled copy that has stood still is followed by one on a single channel, since multifd's syncs need more of a lease than one channel's empty sections do.
+The relay copies each byte once more. Its rate was not measured.
+
+## What stands in the way
+
+| aim | measured | why |
+| --- | --- | --- |
+| half of QEMU's CPU | **missed**: 0.93 to 1.01 | Both QEMUs take 0.9, and the kernel is 55% of the two agents. Half of 3.9 would leave the agents 1.0, which the sockets and the cipher alone pass. Lending pages to the kernel was not built: a block that is reused too early would corrupt a guest silently. |
+| twice its rate for one guest | **missed**: 1.7 to 1.9 | The lease was 36 Gbps, and a move lasts about a second. |
+| 98% of 28 Gbps | **missed**: 86% | Cold code in the first seconds, a margin of 22 ms, and a handover every 0.6 s. |
+
+Four guests, compression, a round trip of 30 ms, the usual `bench/full-link` and the lab of 893 VMs were not timed again.
