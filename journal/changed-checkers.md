@@ -287,11 +287,11 @@ These are as strict as before, or stricter:
 
 ## Changed for one pump to a channel
 
-Nobody else has yet reviewed these.
+A model that did not write these changes has read them, and found them as strict.
 
 | check | change | as strict? |
 | --- | --- | --- |
-| five tests of several connections in `StreamTest` | A fast lease no longer opens a second connection, so each test now states a path that is long enough for two. | Their assertions are unchanged. `FastStreamTest` adds that a short path has only one. |
+| five tests of several connections in `StreamTest` | A fast lease no longer opens a second connection, so each test now states a path that is long enough for two. | Their assertions are unchanged, and one of them had its path lengthened from 0.5 to 1 ms. A sixth, of a long path, now spells out the 2 that it took from a deleted constant. `FastStreamTest` adds that a short path has only one. |
 | `QemuDriverIT.aGuestThatNeedsAThrottleIsOfferedNoMoreSideChannels` | It demanded the lost attempt, which is mended. | Two tests replace it. One moves a throttled guest on side channels, and one demands a single channel after such a copy has stood still. |
 
 ## The conversion of a split group in a paused evacuation

@@ -97,6 +97,9 @@ The watchdog's relay kept one socket from blocking, and the need for a throttle 
 A stall of any one gives the copy up and drains them all. A throttled copy that has stood still is followed by one on a single channel, since multifd's syncs need more of a lease than one channel's empty sections do.
 The relay copies each byte once more. Its rate was not measured.
 
+A model-run tester killed and froze agents, daemons, the leader and the watchdog in four labs with multifd under libvirt, and the audit found no promise broken. A killed watchdog gave the operator an exception's name as the reason, which
+has been mended without a test. Two small faults remain. Several channels' handshakes share one small allowance, so a lane may log a failure and dial again. And a stall that was the destination's fault also leaves the guest on one channel.
+
 ## What stands in the way
 
 | aim | measured | why |

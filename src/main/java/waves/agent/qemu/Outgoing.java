@@ -55,6 +55,8 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
   private static final Duration LAUNCH_FAILS = Duration.ofMillis(500);
   private static final Duration WATCHDOG_EXIT = Duration.ofSeconds(2);
 
+  private static final Duration INQUEST = WATCHDOG_EXIT.plusSeconds(1);
+
   public final FlashWatch flash;
 
   private final QemuCommands qmp;
@@ -625,6 +627,8 @@ public final class Outgoing implements ReadableByteChannel, SideChannels.Sending
         multifd.forgo();
         throw e;
       } catch (IOException e) {
+        // The main channel's reader closes all the sockets first, and then finds out the cause.
+        var _ = closed.copy().completeOnTimeout("", INQUEST.toSeconds(), TimeUnit.SECONDS).join();
         requireOpen();
         throw e;
       }
