@@ -322,8 +322,9 @@ does to the ledger: holding the command, lending the draft, taking it back and c
 
 | check | change |
 | --- | --- |
-| `ObedienceCheck`, `WindowsCheck`, `SafeRacksCheck` | A move also counts as asked for if `audit.TargetedMoves` says so: to a host of the target, until it is surely met, replaced or cancelled; a mate's to that hall; or to a host that the guest left and that may have been given back. A rebalance whose moves the client does not know excuses any move within its hall. The simulated operator knows them. |
+| `ObedienceCheck`, `WindowsCheck`, `SafeRacksCheck` | A move also counts as asked for if `audit.TargetedMoves` says so: to a host of the target, until it is surely met, replaced or cancelled; a mate's to that hall; or to a host that the guest left and that may have been given back. A rebalance whose moves the client does not know excuses any move within its hall until it is ended by a command, which a review found wide. Only a lab has that case: the simulated operator knows the moves. |
 | `ProgressCheck` | It also holds a guest to a target that surely stands, and to its own host after a drain that puts back. A guest whose `move --to` may stand is not held to other hosts. |
 | `DrainsCheck` | A drain that puts back need not take its next host while a guest that it moved is still away. |
 | `RandomRequestsTest` | It has 100 more logs, with targets. A drain keeps count of its hosts while it has any left, which was "until it ends". A command may replace a request of its name that has no host and no running VM left. |
+| `report-moves` and `report-costs`, in `checks/promises` | They summed the moves of all requests for a VM outside the hall, where the manual gives it one request's row. They failed the first run of `targets` so. In a run with a rebalance, such a VM is now judged from that command on. Nobody else has reviewed this. |
 | `obeyed`, in `checks/promises` | The same three kinds of move count as asked for. The new item `targets` counts each VM's moves exactly. |

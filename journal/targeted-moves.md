@@ -60,5 +60,8 @@ The cost is a second place that works out a drain's goals. It knows groups, wind
 | After `--end` of a drain that was still putting VMs back, files would have given it its waiting hosts again. | Files add hosts only to a drain that has some left. |
 | `--targets 34`: a repeat of such a drain was accepted, and took no host out. | It is refused. |
 | `--targets 40`: a group waited for a member whose drain was blocked, and read "queued". | It is blocked, with that member's reason. |
+| On real processes, two overlapping drains that put back left a VM on its stopover, which the second took for its own host. | A drain does not put a VM back on a host that only sheltered it for another. |
+| A later `move --to` took the room of one that had been accepted. | It is refused. |
+| Files put a VM's own host in its target rack, and its request never ended. | That meets it. |
 | Failed checks paused a drain without raising the revision, so bookings outlasted their goals. This was older. | A pause raises it. |
 | A drain's VM was blocked with "the last time, ;", since the reason was read from the evacuation's record. This was older too. | It is read from the attempt's own. |

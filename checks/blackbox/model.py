@@ -128,6 +128,7 @@ def go_back(h, now, span, at_ms):
 
 def evacuate(h, now, body, span, at_ms):
     """One that is taken with a start adds VMs, since it would be refused otherwise."""
+    now["rebalanced"] = set()
     if "inventory" in body:
         take_files(h, now, body["inventory"])
     source, *targets = now["halls"]

@@ -1,6 +1,6 @@
 """Items on drains of hosts, held against what the hypervisors saw."""
 from .. import hall
-from ..history import Unknown, taken
+from ..history import Unknown
 from ..item import item, unless
 from .guests import copies, forge
 
@@ -31,7 +31,7 @@ def holds(now, name, host):
     return name in now["drains"] and host in now["drains"][name].hosts
 
 
-@item("empty-hosts", stow_away(-0.01), stow_away(5), only=[*DRAINS, "targets"])
+@item("empty-hosts", stow_away(-0.01), stow_away(5), only=DRAINS)
 def empty_hosts(h):
     """A host that a drain calls empty holds no copy, and is sent none until that drain may have given it back."""
     held = list(copies(h))
@@ -120,8 +120,7 @@ def add_a_hop(stage):
 @item("targets", add_a_hop("placed"), add_a_hop("patched"), add_a_hop("rebalanced-again"), only=["targets"])
 def targets(h):
     """A VM goes straight to its target, one that is put back moves twice, and a second rebalance moves none."""
-    asked = {vm: call["request"]["move"]["to"] for call in h.sent("move") if taken(call)
-             for vm in call["request"]["move"]["vms"]}
+    asked = h.settings[-1]["targets"]
     for vm, own in hosts_at(h, "placed").items():
         went = hops(h, vm, "surveyed", "placed")
         yield unless(went == ([asked[vm]] if vm in asked else []), lambda: f"{vm} went to {went} for {asked}")

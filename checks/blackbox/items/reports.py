@@ -32,11 +32,19 @@ def records(h):
             for each in h.evacuations]
 
 
+def row_began(h, night, vm):
+    """Outside the hall a VM has the row of the last request alone. Only a rebalance follows others here."""
+    rebalances = [command["sent"] for command in h.sent("rebalance")]
+    outside = night.source not in h.halls(vm, night.began, night.began)
+    return min(rebalances) if rebalances and outside else night.began
+
+
 def is_of(h, night, vm, at):
     """A drain's moves outside the hall count only in a row that begins there, which the drain has added."""
     row = dict(records(h))[night].get(vm, {})
-    return night.began <= at < night.ended and (not h.settings[-1]["drains"] or night.source in h.halls(vm, at, at)
-                                                or row.get("from_host") in h.hosts(vm, at, at))
+    return row_began(h, night, vm) <= at < night.ended and (
+        not h.settings[-1]["drains"] or night.source in h.halls(vm, at, at)
+        or row.get("from_host") in h.hosts(vm, at, at))
 
 
 def seen(h, night, name, vm):
@@ -92,7 +100,8 @@ def report_moves(h):
     true_clocks = not any(fault["action"].startswith("clock") for fault in h.faults)
     for night, vm, row in ((night, vm, told.get(vm)) for night, told in records(h) for vm in h.vms):
         crossings = [pause for pause in pauses(h, night, vm) if pause.host != pause.source]
-        copied, (home,) = seen(h, night, "Sending", vm), h.hosts(vm, night.began, night.began)
+        began = row_began(h, night, vm)
+        copied, (home,) = seen(h, night, "Sending", vm), h.hosts(vm, began, began)
         yield unless(row["from_host"] == home if row else hall.HALL_OF[home] in night.targets and not copied,
                      lambda: f"{vm} began on {home}: {row}")
         if row and crossings:
@@ -126,7 +135,8 @@ def unreported(h, arrivals, vm, host, at):
 def bytes_sent(h, arrivals, night, vm):
     """(least that the report must count, all) for each attempt. An aborted one is charged as of its last report."""
     for began, ended in zip(seen(h, night, "Sending", vm), (
-            event for event in h.events("hypervisor", "Sent") if event["vm"] == vm and event["atS"] >= night.began)):
+            event for event in h.events("hypervisor", "Sent")
+            if event["vm"] == vm and event["atS"] >= row_began(h, night, vm))):
         host, size, at = began["host"], ended["bytes"], ended["atS"]
         pause = next((each for each in h.pauses if each.vm == vm and began["atS"] <= each.began <= at), None)
         if pause and pause.host != pause.source:

@@ -64,7 +64,9 @@ record TargetedMoves(Night run) {
                               && !wasReplaced(vm, asked, fromS))
                           || (crosses && takesGroupTo(asked, vm, run.hall(to), toS));
                   case REBALANCE ->
-                      !crosses && asked.names().stream().allMatch(run.hall(to)::equals);
+                      !crosses
+                          && !wasEnded(asked, fromS)
+                          && asked.names().stream().allMatch(run.hall(to)::equals);
                   default -> false;
                 })
             .filter(asked -> !wasCancelled(vm, asked, fromS));
@@ -117,6 +119,12 @@ record TargetedMoves(Night run) {
                 && later.value() == 0
                 && asked.value() == 0
                 && vmOf(later).equals(vm));
+  }
+
+  private boolean wasEnded(Request rebalance, double byS) {
+    return surelyBetween(rebalance, byS)
+        .anyMatch(
+            later -> later.action() == Action.END_DRAIN && later.names().contains("rebalance"));
   }
 
   private boolean wasCancelled(String vm, Request asked, double byS) {

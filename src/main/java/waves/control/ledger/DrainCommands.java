@@ -394,7 +394,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (change.getEnd() && HostDrains.hasHostsLeft(drain)) {
       note = putBacks.enrol(drain, Iterables.concat(drain.getOutList(), drain.getWaitingList()));
     } else if (change.getEnd()) {
-      new DrainReturns(ledger, epochMs).members(drain).forEach(new MovesBack(ledger)::end);
+      List<VmState> members = new DrainReturns(ledger, epochMs).members(drain);
+      members.forEach(new MovesBack(ledger)::end);
+      note =
+          members.isEmpty()
+              ? ""
+              : "this leaves %,d of its VMs where they are, such as \"%s\""
+                  .formatted(members.size(), members.getFirst().name());
     } else if (change.hasDone() || change.hasSkip()) {
       requireBack(drain, host, change.hasDone());
       note = putBacks.enrol(drain, List.of(host));

@@ -1,5 +1,7 @@
 package waves.control.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -43,7 +45,8 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
     List<VmState> away =
         fleet.all().stream()
             .filter(vm -> vm.observed().getJourneysCount() > 0 && back.contains(ownHost(vm, drain)))
-            .filter(vm -> !vm.host().name().equals(ownHost(vm, drain)))
+            .filter(
+                vm -> !vm.host().name().equals(ownHost(vm, drain)) && !wasOnlySheltered(vm, drain))
             .toList();
     Set<String> seenGroups = new HashSet<>();
     int sent = 0;
@@ -106,6 +109,29 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
             : "it leaves %,d where they are, since a later command has moved or cancelled them, or has closed their hosts; move them with `waves move VM --to HOST`"
                 .formatted(left));
     return reply.getMessage();
+  }
+
+  /**
+   * Whether the drain found the VM on a host to which another had taken it, and that other one puts
+   * it back.
+   */
+  private boolean wasOnlySheltered(VmState vm, Request drain) {
+    Journey own = requireNonNull(Journeys.of(vm, drain.getId()));
+    return vm.observed().getJourneysList().stream()
+        .filter(other ->
+            other.getMoves() > 0
+                && other.getStartedEpochMs() < own.getStartedEpochMs()
+                && !other.getFirstHost().equals(own.getFirstHost()))
+        .filter(other ->
+            other.getSwitchedTo().equals(own.getFirstHost())
+                || other.getSwitchedEpochMs() > own.getStartedEpochMs())
+        .map(Journey::getRequest)
+        .filter(fleet.hostDrains()::has)
+        .map(fleet.hostDrains()::get)
+        .anyMatch(earlier ->
+            earlier.getPutBack()
+                && (earlier.getEndedEpochMs() == 0
+                    || earlier.getEndedEpochMs() > own.getStartedEpochMs()));
   }
 
   private static String ownHost(VmState vm, Request drain) {

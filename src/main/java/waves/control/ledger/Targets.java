@@ -68,6 +68,17 @@ record Targets(Ledger ledger, Fleet fleet) {
    */
   void requireRoom(Map<String, Target> targets) throws Refusal {
     ListMultimap<String, Vm> sent = ArrayListMultimap.create();
+    for (VmState vm : fleet.get(fleet.index().undoing)) {
+      // Room is kept for those that were sent earlier. An attempt holds its own.
+      String host = vm.move().target().host();
+      if (!host.isEmpty()
+          && vm.undoing()
+          && !targets.containsKey(vm.name())
+          && ledger.attempts().ofVm(vm.name()).stream()
+              .noneMatch(one -> one.getDestination().equals(host))) {
+        sent.put(host, vm.vm());
+      }
+    }
     for (var entry : targets.entrySet()) {
       VmState vm = fleet.get(entry.getKey());
       Target target = entry.getValue();
@@ -160,7 +171,7 @@ record Targets(Ledger ledger, Fleet fleet) {
                   : " and its dedicated " + vm.rules().dedicated(),
               Units.size(free.memoryBytes() - free.memoryBytes() % 1024),
               Math.floor(free.cores() * limits.vcpusPerCore()),
-              ahead.isEmpty() ? "" : " beside the other VMs that you named");
+              ahead.isEmpty() ? "" : " beside the other VMs that are to move there");
     } else if (!SeedRoom.hasSpace(ledger, asked, host)) {
       return "has no space for its %s of local disks; see `waves disks`"
           .formatted(Units.size(vm.disks().localBytes()));

@@ -132,7 +132,9 @@ public final class NoRoom {
         book.hall(target.hall()).stream().filter(one -> target.contains(one.host)).toList();
     String why =
         open.isEmpty()
-            ? "takes no VMs now"
+            ? (backlog.controls().off().contains(target.host())
+                ? "was declared off"
+                : "takes no VMs now")
             : open.stream()
                 .filter(one -> one.hasRoom(misfit))
                 .map(one -> one.broken(misfit))
@@ -142,7 +144,7 @@ public final class NoRoom {
                 .orElse(
                     "has no room for its %s and %.0f vCPUs"
                         .formatted(Units.size(misfit.memoryBytes()), Math.ceil(misfit.vcpus())));
-    return "%s %s; send the VM elsewhere with `waves move --to`, or cancel its move"
+    return "its target, %s, %s; send the VM elsewhere with `waves move --to`, or cancel its move"
         .formatted(target.words(), why);
   }
 

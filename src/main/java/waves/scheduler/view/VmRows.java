@@ -218,7 +218,7 @@ record VmRows(
     if (ofDrains(vm).findFirst().orElse(null) instanceof Demand drain) {
       reason =
           new Reason(
-              drain.kind() == Kind.MOVE_BACK && vm.move().isTargeted()
+              drain.kind() == Kind.MOVE_BACK && vm.move().isTargeted() && vm.present()
                   ? "\"%s\" is to move it to %s. %s"
                       .formatted(nameOf(drain), vm.move().target().words(), reason.text())
                   : "%s Drain %s is to move it.".formatted(reason.text(), nameOf(drain)),

@@ -142,6 +142,29 @@ rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
     assertThat(request("move-lone").getEndedEpochMs()).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"a3, a1", "a1, a3"})
+  void aVmThatTwoDrainsMovedReturnsToItsFirstHost(String first, String second) {
+    log.give("drain { hosts: 'a1' put_back: true }");
+    log.cross("lone", "a3", false);
+    log.give("drain { hosts: 'a3' put_back: true }");
+    log.cross("lone", "a4", false);
+    for (String host : List.of(first, second)) {
+      log.give("steer_drain { skip: '%s' }".formatted(host));
+      if (host.equals("a1")) {
+        log.cross("lone", "a1", false);
+      }
+      assertThat(log.get("lone").hasMove()).isFalse();
+    }
+  }
+
+  @Test
+  void aLaterMoveDoesNotTakeTheRoomOfAnEarlierOne() {
+    log = joined(with(SITE, vm("big", "a4", "", "").withMemory(10 * GIB)));
+    log.give("move { vms: 'big' to: 'a3' }");
+    assertRefused(log.send("move { vms: 'lone' to: 'a3' }"), "that are to move there");
+  }
+
   @Test
   void aMoveOpensNoClosedHost() {
     log.give("evacuate { racks: 'r2' }", "cancel { everything: true }");

@@ -205,20 +205,6 @@ final class UnevenHalls {
       }
       arriving = Math.max(arriving, measure.leastBytesWith(lacking, site.vms()));
     }
-    // What a host must shed for its vCPUs' sake, it may have to make up for in memory.
-    Measure memory = measures(site).getFirst();
-    double floor = memory.mean(site) - Rebalancer.BAND;
-    arriving =
-        Math.max(
-            arriving,
-            site.hosts().stream()
-                .mapToDouble(host ->
-                    Math.max(
-                        0,
-                        floor * (double) host.memoryBytes()
-                            - memory.used(residents.get(host.name()))
-                            + leaving.getOrDefault(host.name(), 0.0)))
-                .sum());
     return Math.max(arriving, leaving.values().stream().mapToDouble(Double::doubleValue).sum());
   }
 
