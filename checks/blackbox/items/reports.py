@@ -85,7 +85,8 @@ def own_record(h):
 
 
 def first_row(h):
-    return next(rows(h)[pause.vm] for pause in h.switchovers if pause.vm in rows(h))
+    return next(rows(h)[pause.vm] for pause in h.switchovers
+                if pause.vm in rows(h) and row_began(h, h.evacuations[-1], pause.vm) == h.evacuations[-1].began)
 
 
 def drop_row(h):

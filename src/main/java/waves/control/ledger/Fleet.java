@@ -292,15 +292,7 @@ public final class Fleet {
   private Map<String, String> waitingForDrainedMates(Predicate<String> such) {
     Map<String, String> waiting = new TreeMap<>();
     for (VmState vm : get(index.undoing)) {
-      if (vm.goal() == null
-          && vm.move().isTargeted()
-          && vm.undoing()
-          && !vm.move().hall().equals(vm.host().hall())) {
-        members(vm.group()).stream()
-            .filter(mate -> get(mate).staysInHall() && such.test(mate))
-            .findFirst()
-            .ifPresent(mate -> waiting.put(vm.name(), mate));
-      }
+      drainedMates(vm).filter(such).findFirst().ifPresent(mate -> waiting.put(vm.name(), mate));
     }
     return waiting;
   }
@@ -401,6 +393,15 @@ public final class Fleet {
     return waiting;
   }
 
+  private Stream<String> drainedMates(VmState vm) {
+    return vm.goal() == null
+            && vm.move().isTargeted()
+            && vm.undoing()
+            && !vm.move().hall().equals(vm.host().hall())
+        ? members(vm.group()).stream().filter(mate -> get(mate).staysInHall())
+        : Stream.empty();
+  }
+
   private Obstacle behind(String mate, Obstacle own) {
     return new Obstacle(
         "it waits for %s of group %s, which is blocked: %s"
@@ -456,7 +457,10 @@ public final class Fleet {
   /** Whether the VM has a move ahead of it, now or once its group has turned back. */
   public boolean isToMove(String vm) {
     return find(vm) instanceof VmState known
-        && (known.due() || known.goal() != null || known.awaitsMates());
+        && (known.due()
+            || known.goal() != null
+            || known.awaitsMates()
+            || drainedMates(known).findAny().isPresent());
   }
 
   long lastId() {

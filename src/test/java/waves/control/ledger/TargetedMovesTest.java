@@ -203,6 +203,7 @@ rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
     assertThat(fleet.waitingForMovesBack()).isEqualTo(Map.of("db1", "db2"));
     assertThat(fleet.withWaitingMates(Map.of("db2", new Obstacle("no room", null))))
         .containsKey("db1");
+    assertThat(fleet.isToMove("db1")).as("whether its block can be an event").isTrue();
     log.cross("db2", "a3", false);
     assertThat(List.of("db1", "db2")).map(log::boundFor).containsOnly(List.of("new"));
   }
