@@ -4,6 +4,7 @@ from __future__ import annotations
 import contextlib
 import itertools
 import json
+import math
 import os
 import random
 import signal
@@ -137,26 +138,30 @@ class Soak:
         fault.join()
         if not self.struck:
             raise SystemExit("the fault was never injected")
-        self.judge_times(began, self.struck, action)
+        self.judge_times(began, self.struck, action, victim)
         self.cluster.ask("drain", "--end", f"crossing-{number}")
         for guest in self.guests:
             if len(guest.switchovers()) != number + 1 or len(guest.running) != 1:
                 raise SystemExit(f"{guest.name} has not moved just once: {guest.turns[-6:]}")
         self.clear_up()
 
-    def judge_times(self, began: float, fault: tuple[float, float], action: str) -> None:
+    def judge_times(self, began: float, fault: tuple[float, float], action: str, victim: str) -> None:
         """Notes each breach of the budget or the pause limit in a crossing. These do not end the run."""
         found = [f"one second carried {bits / 1e9:.2f} Gbit" for link in self.links.values()
                  if (bits := 8 * link.link.fullest_second()) > BUDGET_GBPS * 1e9]
+        # A cut link excuses nothing, and storage excuses a pause only if that begins while it is away.
+        writes_excused_until = -math.inf if victim == "link" else fault[1] + RECOVERY_S
+        pauses_excused_until = fault[1] if victim.endswith("cluster") else writes_excused_until
         for guest in self.guests:
             pauses = guest.pauses()
             # A slow write waits for a pause too, if it begins in one or just after it.
             writes = [(min([start] + [stop for stop, resume in pauses if stop < start < resume + 0.1]), end)
                       for start, end in guest.slow_writes]
             found += [f"{guest.name} {what} for {end - start:.2f} s"
-                      for what, spans in (("was paused", pauses), ("waited for a write", writes))
+                      for what, spans, excused_until in (("was paused", pauses, pauses_excused_until),
+                                                         ("waited for a write", writes, writes_excused_until))
                       for start, end in spans if start > began and end - start > PAUSE_LIMIT_S
-                      and not (end > fault[0] and start < fault[1] + RECOVERY_S)]
+                      and not (end > fault[0] and start < excused_until)]
             # Storage that is away excuses a write, but not a guest that stands still.
             frozen_s = max([end - start for start, end in guest.freezes if start > began], default=0)
             if action in ("stall", "power off") and frozen_s > PAUSE_LIMIT_S:

@@ -622,6 +622,15 @@ final class DiskSender implements Outflow {
     return Workers.await(offered);
   }
 
+  /** Whether somebody may have written one of its {@link IdleDisks} since it read them. */
+  boolean areIdleDisksWritten(IdleDisks idle) {
+    try {
+      return manifest instanceof Manifest all && !all.idleStamps().equals(idle.stampsOf(all.idleImages(), true));
+    } catch (IOException unknown) {
+      return true;
+    }
+  }
+
   /** Whether it copies this image flattened. */
   boolean flattens(String path) {
     return isOpen()

@@ -222,7 +222,19 @@ final class RbdMovesIT {
     pair.copy(2);
     pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
     assertWhole();
-    assertThat(from.trash()).containsValue("web");
+    assertThat(setAside(pair.source, "from")).singleElement().matches(old -> !old.getKept());
+  }
+
+  @Test
+  void aShutOffGuestsImageThatIsWrittenAfterItsSwitchoverIsKept() throws IOException {
+    shutOffOnImage();
+    pair.seed();
+    pair.copy(1);
+
+    zeroWhileShutOff(9 * MIB);
+    pair.source.settleDisks(pair.attempt(1), Ending.LEFT, false);
+
+    assertThat(setAside(pair.source, "from")).singleElement().matches(SetAside::getKept);
   }
 
   @Test
