@@ -15,7 +15,7 @@ Each file tells of one decision: the problem, the options that were tried, their
 | How is routine work done? | [moves to a target, putting back and dry runs](targeted-moves.md), [rebalancing](rebalance.md) |
 | How do bytes move? | [streams](streams.md), [long frames](long-frames.md), [two pumps](two-pumps.md), [one thread for a channel](one-thread-streams.md), [multifd](multifd.md), [one path](one-path.md), [compression](compression-stage.md) and [its levels](compression-levels.md), [admission](admission-window.md), [planning references](references-planning.md) |
 | How are fewer bytes sent? | [planning references](references-planning.md), [references on the hosts](references-on-hosts.md) |
-| How do disks move? | [on the hosts](disks-on-hosts.md), [seeding](seeding.md), [the same volume](same-volume.md), [kinds of storage](kinds-of-storage.md), [belongings](belongings.md) |
+| How do disks move? | [on the hosts](disks-on-hosts.md), [seeding](seeding.md), [the same volume](same-volume.md), [kinds of storage](kinds-of-storage.md), [moves on Ceph](ceph-moves.md), [belongings](belongings.md) |
 | How are hypervisors driven? | [QEMU](qemu.md), [libvirt](libvirt.md), [versions](versions.md), [bookings](bookings.md), [Nova](nova-driver.md), [its late orders](nova-late-orders.md), [its paused and shut-off servers](nova-cold-migration.md), [its disks in Ceph](nova-between-ceph-clusters.md) |
 | How do several operators share a site? | [two operators](two-operators.md) |
 | How is it rolled out? | [joining](joining.md), [canaries](canaries.md), [importing](importing.md) |

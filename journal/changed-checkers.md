@@ -328,3 +328,17 @@ does to the ledger: holding the command, lending the draft, taking it back and c
 | `RandomRequestsTest` | It has 100 more logs, with targets. A drain keeps count of its hosts while it has any left, which was "until it ends". A command may replace a request of its name that has no host and no running VM left. |
 | `report-moves` and `report-costs`, in `checks/promises` | They summed the moves of all requests for a VM outside the hall, where the manual gives it one request's row. They failed the first run of `targets` so. In a run with a rebalance, such a VM is now judged from that command on. Nobody else has reviewed this. |
 | `obeyed`, in `checks/promises` | The same three kinds of move count as asked for. The new item `targets` counts each VM's moves exactly. |
+
+## Moves of disks under faults, made stricter
+
+A second reading of the split of `checks/disks` into `checks/soak.py` found the same faults, timing and comparison of blocks. It also found what the check had never judged.
+
+| check | before | now |
+| --- | --- | --- |
+| `checks/disks`: the fault | A crossing counted even if the wait for its step had timed out, so that no fault came. | That fails. A fault that finds no `qemu-nbd` still counts, and says so. |
+| `checks/disks`: times | Neither the budget nor any pause was judged. | Each second, pause and slow write is. A cut link excuses none, and storage that is away excuses no frozen guest. |
+| `checks/ceph` | Three running guests. | A shut-off guest moves and returns too. |
+| `checks/zoo` | `off-block` was excused. | No kind is. |
+| `RbdMovesIT` | A clone sent 64 KiB for a written page. | It must send 4 KiB. |
+
+Somebody else reviewed the first four, and asked for the narrower excuses in the second.

@@ -56,6 +56,8 @@ on three busy cores. So RBD adds about 85 ms to the pause.
 
 ## Not measured
 
+[Moves on Ceph](ceph-moves.md) took these up later, and changed what a clone sends.
+
 The runs of `checks/disks --storage ceph` had three cores of a machine with a load of 60 to 130, and emulated guests. There a pair of guests often missed a pause
 limit of 1 s and was tried again, on loop devices too, and a crossing took three minutes. In one run of `checks/ceph` the pair had not moved after three minutes.
 With the limit raised to 5 s for that machine, the check passed whole, with pauses of 457 to 737 ms.

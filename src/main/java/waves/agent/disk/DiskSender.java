@@ -625,7 +625,8 @@ final class DiskSender implements Outflow {
   /** Whether somebody may have written one of its {@link IdleDisks} since it read them. */
   boolean areIdleDisksWritten(IdleDisks idle) {
     try {
-      return manifest instanceof Manifest all && !all.idleStamps().equals(idle.stampsOf(all.idleImages(), true));
+      return manifest instanceof Manifest all
+          && !all.idleStamps().equals(idle.stampsOf(all.idleImages(), true));
     } catch (IOException unknown) {
       return true;
     }

@@ -144,7 +144,7 @@ final class PoolWatch {
     return clients.size() > (use.user == User.NOBODY ? 0 : 1) + Math.max(own, readers.count(image))
         ? "another client has it open too, and may write it. `rbd status` lists "
             + String.join(" and ", clients)
- + "; it can move once the others have closed it"
+            + "; it can move once the others have closed it"
         : "";
   }
 

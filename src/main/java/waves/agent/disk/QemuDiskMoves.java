@@ -756,7 +756,8 @@ public final class QemuDiskMoves implements DiskMoves {
             return;
           }
           DiskSender sender = senders.get(vm);
- endSending(attempt.getDisks()); boolean watched = sentAttempts.remove(vm, attempt.getId());
+          endSending(attempt.getDisks());
+          boolean watched = sentAttempts.remove(vm, attempt.getId());
           if (ending == Ending.LEFT && (holds.has(vm) || qemus.monitor(vm).isEmpty())) {
             var others = new OtherGuests(qemus.disksOfOthers(vm));
             holds.release(vm); // The shelf leaves any image that is locked.
@@ -765,7 +766,11 @@ public final class QemuDiskMoves implements DiskMoves {
                 attempt.getId(),
                 storesOf(attempt.getDisks()),
                 others,
-                !watched ? Watch.RESTARTED : sender != null && sender.areIdleDisksWritten(idleDisks) ? Watch.BROKEN : Watch.UNBROKEN);
+                !watched
+                    ? Watch.RESTARTED
+                    : sender != null && sender.areIdleDisksWritten(idleDisks)
+                        ? Watch.BROKEN
+                        : Watch.UNBROKEN);
           } else { // A guest of that name is here, and may have the images open.
             shelf.forgetExpected(vm, attempt.getId(), storesOf(attempt.getDisks()));
           }
