@@ -106,6 +106,8 @@ now hold the time of the last change too. Two shut-off domains with one local di
 An independent run, with cuts from the leader and acts that get around the bar added, found one real fault. A saved guest's fence was lifted before its bar. A destination that lost power between the two
 had a guest that looked barred and could be restored, so it was neither barred again nor dropped after `resolve` had given the guest back to its source. The fence now goes last, and the model's `FENCE_LIFTED_FIRST` fails.
 
+That run drew from 198 trials, and was stopped after about 125. One other failed, in which a UEFI guest that had arrived intact did not boot within 80 s while a Ceph cluster was starting on the same four cores. Its files then booted by hand in under 10 s.
+
 ## What is left
 
 - Two domains that name one local disk by different paths still get a copy each, unless one of them runs.
