@@ -342,3 +342,9 @@ A second reading of the split of `checks/disks` into `checks/soak.py` found the 
 | `RbdMovesIT` | A clone sent 64 KiB for a written page. | It must send 4 KiB. |
 
 Somebody else reviewed the first four, and asked for the narrower excuses in the second.
+## Changed for the fleet's lists and definitions
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `ApiIT.theDescriptionIsPublishedAndEveryAnswerFitsIt` | It reads `/v1/definitions` as an operator, and every other path still as a viewer. | A new test demands 403 there for viewers and tokens. Somebody else has reviewed this. |
+| `EventsIT.aReadThatHasBegunIsWholeThoughItsSchedulerLosesTheOthers` | It counted all events, and on a slow machine found six more than its surveys made, since a silent host is now an event. It leaves those out. | It still demands exactly 60,000 others. Nobody else has yet reviewed this. |

@@ -123,6 +123,6 @@ Young collections took 3 to 34 ms, and are part of those figures. The guess had 
 | Apply the log a second time, on a readers' thread | It removes both waits for all that the ledger holds, at the cost of a third ledger. Rates, reasons and listings would have to be published by the leader and might lag. This is the design to try next. |
 | Gather evidence on racks only for reads that show it, and only on hosts that are vacant or serve disks | Kept. In a profile, evidence was 101 of the 355 samples that reads took on the decision thread, and `why` never needed it. |
 | Keep hosts' facts by name, so that a survey that adds a host rereads only that one | Kept, from the same profile. It was not timed. |
-| Make a status a few times a second while nobody polls | Kept. A read costs what has changed since the last one, so the first after a quiet spell paid for everything. |
+| Make a status a few times a second while nobody polls | Kept. A read costs what has changed since the last one, so the first after a quiet spell paid for everything. With 100,000 VMs and no agents, on four crowded cores, a restarted scheduler's first status 5 s after it began to lead took 1.8, 3.2 and 1.4 s at 6fdf9746, and 0.21, 0.23 and 0.20 s now. |
 
 Nothing here was timed at 1,000,000 VMs.

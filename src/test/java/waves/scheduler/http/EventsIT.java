@@ -220,7 +220,10 @@ class EventsIT {
                     == 503);
       }
 
-      assertThat(answer.lines().filter(line -> line.startsWith("{")).count()).isEqualTo(60_000);
+      // The hosts have no agents, which is an event too if the surveys take over ten seconds.
+      assertThat(
+              answer.lines().filter(line -> line.startsWith("{") && !line.contains("SILENT_HOST")).count())
+          .isEqualTo(60_000);
     }
   }
 
