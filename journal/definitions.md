@@ -12,7 +12,7 @@ A definition must therefore outlive its host and the leader. It is about 5 KB, a
 | In each listing, held by the leader | Lost in a failover, after which the dead host cannot send it again. It would also multiply each listing's size. |
 | A table of the ledger | It would survive anything that the log does. But 100,000 definitions are about 500 MB, in every scheduler's heap and in each snapshot, and their first arrival would queue ahead of commits. Not built. |
 | On other agents of the rack | A rack often dies as a whole. Not built. |
-| **A file for each host on each scheduler, beside the log** | Chosen. Agents already hold a connection to every scheduler, so there are as many copies as of the log, with no commit and no work on the decision thread but to pass a reference on. It can be read with no majority. |
+| **A file for each host on each scheduler, beside the log** | Chosen. Agents already hold a connection to every scheduler, so there are as many copies as of the log, with no commit and no work on the decision thread but to pass a reference on. It can be read with no majority, from a scheduler that has not restarted since it had one. |
 
 The price is that the copies are not kept in step. A scheduler that was down lacks what changed meanwhile on hosts that have since died, so the client asks them all.
 If every scheduler is replaced after a host has died, its definitions are gone.

@@ -222,7 +222,10 @@ class EventsIT {
 
       // The hosts have no agents, which is an event too if the surveys take over ten seconds.
       assertThat(
-              answer.lines().filter(line -> line.startsWith("{") && !line.contains("SILENT_HOST")).count())
+              answer
+                  .lines()
+                  .filter(line -> line.startsWith("{") && !line.contains("SILENT_HOST"))
+                  .count())
           .isEqualTo(60_000);
     }
   }
