@@ -72,3 +72,11 @@ What grew most were the events, which stopped at their bound of about 20,000, an
 The forced collections keep the resident figure low, so it cannot be compared with the 596 MiB. That fits a heap of 512 MiB whose garbage had yet to be collected.
 
 One real leak was found by reading, and this run has no churn that would show it. The dispatcher kept the samples of every guest that it had ever watched, for as long as its leader led. It now forgets those that have ended (`SamplerTest`).
+
+## What is left
+
+- A follower stores a heavy command's rows on its decision thread: 2 to 3 s at 60,000 to 100,000 VMs on crowded cores. A failover just then waits for that.
+- A leader that is deposed in the middle of such a decision waits on its decision thread for the rules to end, and then undoes them.
+- After a first survey or a failover, the leader's own indexes read every VM or host once, in one turn. `StorageUsers` and `HostCache` take the longest.
+- The intake of a later survey is one thread's work on the whole inventory. At 400,000 VMs on a busy machine the client took about 1 s of processor time and the leader about 2.5 s, half of it in the check,
+  before that was shortened.
