@@ -342,6 +342,7 @@ A second reading of the split of `checks/disks` into `checks/soak.py` found the 
 | `RbdMovesIT` | A clone sent 64 KiB for a written page. | It must send 4 KiB. |
 
 Somebody else reviewed the first four, and asked for the narrower excuses in the second.
+
 ## Changed for the fleet's lists and definitions
 
 | check | change | as strict? |
