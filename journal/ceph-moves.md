@@ -76,4 +76,6 @@ A review found that an image which was written between the commit and its settin
 
 The aim was 100 moves on Ceph, and it was **not reached**: 27 were completed. Their faults were a killed `qemu-nbd`, a killed source agent, a full pool, and a stall and a power cut of each cluster.
 Three more crossings were stopped by hand within two minutes, to free their cores. No flushed write was lost, no second passed the budget, and no pause or write passed its limit without a fault. The one breach was the freeze above.
+**The one crossing with a killed destination agent failed** the check's wait of 180 s, on cores that it shared with other tests. The new agent took 80 s to outwait Ceph's watch and set the three guests' copies aside,
+and those must then be sent again. It was not rerun. Letting `qemu-nbd` close its image when its agent dies would save 30 s of that.
 Twelve more moves were right on iSCSI LUNs of `tgt`, under faults of the destination's agent and of `qemu-nbd`, which had no victim in one crossing. Power was cut to clusters, never to a guest's host.
