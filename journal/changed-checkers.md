@@ -349,3 +349,10 @@ Somebody else reviewed the first four, and asked for the narrower excuses in the
 | --- | --- | --- |
 | `ApiIT.theDescriptionIsPublishedAndEveryAnswerFitsIt` | It reads `/v1/definitions` as an operator, and every other path still as a viewer. | A new test demands 403 there for viewers and tokens. Somebody else has reviewed this. |
 | `EventsIT.aReadThatHasBegunIsWholeThoughItsSchedulerLosesTheOthers` | It counted all events, and on a slow machine found six more than its surveys made, since a silent host is now an event. It leaves those out. | It still demands exactly 60,000 others. Nobody else has yet reviewed this. |
+
+## Changed for Nova's paused and shut-off servers
+
+| check | change | as strict? |
+| --- | --- | --- |
+| the agreement of records in `checks/nova` | It demanded that every server be `ACTIVE`, run and answer pings. Two new servers must instead be `PAUSED` and `SHUTOFF`, in Nova and in libvirt, and are not pinged. | Yes for all the earlier servers. Only libvirt's state shows that the two do not run. The shut-off one must also keep a pattern on its disk, and must not have been booted again. |
+| `hall` and `late-boot` | The hall also has those two servers. | Stricter. |

@@ -1,6 +1,28 @@
 # The parts of `checks/nova`
 
-The whole takes about three hours, so its clouds ran side by side, up to four on five cores. No single run has passed whole. Failures come first.
+The whole takes about four hours. **It has never been run in one go.** Failures come first in each table.
+
+## With paused and shut-off servers
+
+Each part ran once, with emulated guests, on four cores of a machine whose 32 cores had a load of 90 to 160. The rows down to the first `--short`, but for `cancel` and `abort`, ran before a shut-off
+guest's disk could be flattened. Of the 90 faults for idle servers, only those named here were run. Of the older parts, only those of `--short` were repeated.
+
+| parts | result |
+| --- | --- |
+| `--local`, at its first move | **blocked**: [the agent was said not to be able to write Nova's folder](../bugs/novas-own-folder-blocks-local-disks.md). It went on after that fix |
+| `cancel` and `abort`, on the cloud that `--short` had left | **stuck**, and stopped. After a rolling drain, `move --back` sends a guest to its earlier host in the same hall, and `abort` waits for the other hall. The whole check never has that order. Both moves committed before they were called off, so neither part showed anything |
+| `--local`, a shut-off server: the leader killed at `copying` and `landed`; the source's nova-compute at `stopped` and `recording`; the destination's at `preparing` and `recording`; the source's agent at `stopped`; the destination's at `resumed` | passed. With the destination's nova-compute killed, a move took 80 to 140 s |
+| `--local`, a paused server: the source's agent killed at `copying`, and the leader at `landed` | passed |
+| `--local`: the seven from `start-in-move` to `delete-cold` | passed |
+| `--short`, whose `rolling` then moved both idle servers too | passed |
+| `two-cephs`, and then a shut-off server on RBD with its source's nova-compute killed at `recording` | passed. The first start of that cloud **failed**, since Placement found no room for its servers in pools of 4 GiB. The lab now overcommits them |
+| `--local`: `forced-start`, the destination's libvirtd killed at a shut-off server's `stopped`, and `hall` | passed. The link carried at most 317 Mbps of 700 |
+| `--local`, by an independent tester: RabbitMQ killed at a shut-off server's `asked` and `recording`, and at a paused one's `landed`; the conductor at `preparing`; each libvirtd once | passed |
+| `--short` as it now is | passed, in 315 s after the cloud's start. It was not timed beside the earlier check. The idle servers boot beside the others, add two moves to `hall`, and are deleted before `rolling` |
+
+## Before that
+
+Its clouds ran side by side, up to four on five cores.
 
 | parts | code | result |
 | --- | --- | --- |
