@@ -93,7 +93,7 @@ stream ran, its core was full. Summing each scarce core's idle time by tenths of
 | before, from the tables above | 0.601 | 0.661 | 0.610 | 0.587 | 0.603 |
 | 5 | 0.600 | | 0.609 | | |
 | 5 and 6 | 0.598 | 0.662 | 0.600 | 0.584 | 0.590 |
-| 5, 6 and 7 | | | | | KF7 |
+| 5, 6 and 7 | | | | | 0.587 |
 
 Step 5 alone mended the last two tenths of 71003 (6% and 13% idle), and that run then fell into the fault of step 6, which is how it was found.
 
@@ -106,9 +106,11 @@ Halls that nothing was tuned on, before and after steps 5 and 6:
 | 71012, bound by racks | 3.30 | 3.32 | |
 | 71013, bound by racks | 3.03 | 3.01 | |
 | `kestrel-real` | 0.453 | 0.453 | |
-| `write-heavy-real` | WHR | 0.630 | |
+| `write-heavy-real` | 0.630 | 0.630 | |
 
 ## What stands in the way
+
+The aim for `kestrel-fast` is 0.585, and is missed by 4 s of 1,084.
 
 - **Scarce cores idle for 6% of the time** in `kestrel-fast`, and nearly half of that is in the last tenth.
 - The limit of 0.534 counts neither groups' waits nor resent pages in a guest's busy spells. With cores 98% busy, seed 71001 is still 4% over its limit.
