@@ -81,6 +81,15 @@ The same test, with 01ca5cef and 88cccf63 taking turns three times on 32 cores, 
 The machine's host took much of the CPU during the older commit's first turn, so that turn says nothing of its code. No pause of the newer commit passed 280 ms.
 These runs' records were not audited. The lost agents meet their aim with no room to spare.
 
+Three later runs of 0a6a8ed1, on four cores each, left out the two cases that drop packets:
+
+| fault | idle s | most lost beyond the same turn's run with no fault | aim |
+| --- | --- | ---: | ---: |
+| none | 1.4, 1.5, 4.7 | | |
+| the leader's disk stalls for 0.3 s every 8 s | 2.9, 2.8, 6.5 | 1.8 | 20 |
+| the leader has a tenth of a CPU | 5.0, 4.4, 9.2 | 4.5 | 8 |
+| a rack of destinations dies | 1.4, 2.5, 3.7 | 3.3, with the memory that was sent again | 10 |
+
 ## Floods
 
 With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so that run did not show the cause.

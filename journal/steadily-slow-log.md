@@ -25,3 +25,18 @@ In the simulator, a log that turns to 100 ms a commit no longer stops the evacua
 
 Agents that run for 10 ms in every 100 carry about a seventh of their leases. In 30 s two guests landed, and three more were given up in their switchover, each losing its whole copy.
 The leader counted a switchover's 160 ms from its order, of which a stopped agent used up to 90 ms before the guest had even stopped. A lone guest's time now counts from its reported stop.
+That gained nothing that could be measured, as the table shows, and it should be taken out again. Guests went on landing without it too.
+
+## Old against new
+
+One evacuation of 48 stand-in guests on real processes, with four cores for each lab, and a downtime limit of 300 ms. The two commits took turns three times, and each cell has the three runs.
+The newer commit ran six labs side by side and the older two. The machine's host took CPU time from the newer commit's last two turns. The records were not audited.
+
+| fault, held for 30 s | commit | guests landed in it | idle s | pauses over the limit | longest pause, ms |
+| --- | --- | --- | --- | --- | --- |
+| every scheduler's sync takes 110 ms | 6fdf9746 | 10, 7, 6 | 14.0, 16.0, 16.5 | 6, 4, 4 | 440, 350, 350 |
+| | 0a6a8ed1 | 21, 21, 19 | 5.7, 4.5, 9.1 | 0, 2, 4 | 250, 340, 450 |
+| every agent has a tenth of a CPU | 6fdf9746 | 3, 4, 5 | 27.2, 26.6, 26.8 | 0, 1, 0 | 210, 310, 210 |
+| | 0a6a8ed1 | 2, 6, 5 | 27.1, 24.8, 29.9 | 1, 1, 1 | 310, 310, 340 |
+
+On slow disks two to three times as many guests land, and 6 of 61 pauses passed the limit where 14 of 23 did, if all the long ones fell within the fault. The six were not traced.

@@ -7,6 +7,6 @@ The machine was crowded in all of these runs, which may account for part of it. 
 
 **Likely cause.** `LogSpeed` accepts a steady log whose commits take up to 0.7 of the limit. But a commit that arrives during a sync waits for two, so a log that has lately committed in 110 ms can take 220 ms for the one that a pause holds. This was not traced.
 
-**Fix.** A guest stops only in a lull of such a log. [The decision](../steadily-slow-log.md) has the figures.
+**Open in part.** About one pause in ten still passes the limit. A guest stops only in a lull of such a log. [The decision](../steadily-slow-log.md) has the figures.
 
 **Test.** `StopGateNightTest.guestsGoOnLandingWithinTheirLimitsWhenEverySyncTurnsSlow`.
