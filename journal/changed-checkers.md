@@ -297,7 +297,7 @@ A model that did not write these changes has read them, and found them as strict
 ## The conversion of a split group in a paused evacuation
 
 `Format5ConversionTest` demands that each VM keeps its goal. It now allows a member of a split group to have none while the evacuation is paused and a member's restarted agent has yet to list it,
-because the rule changed so on purpose ([`untraced-seeds`](bugs/untraced-seeds.md)). The request is kept, and the goal comes back with that listing. The test is looser by that case, and the change has had no second reader.
+because the rule changed so on purpose ([`untraced-seeds`](bugs/untraced-seeds.md)). The request is kept, and the goal comes back with that listing. The test is looser by that case, which a second reader found to be no wider than the changed rule.
 
 ## The cost of a first survey
 
@@ -326,7 +326,7 @@ does to the ledger: holding the command, lending the draft, taking it back and c
 | `ProgressCheck` | It also holds a guest to a target that surely stands, and to its own host after a drain that puts back. A guest whose `move --to` may stand is not held to other hosts. |
 | `DrainsCheck` | A drain that puts back need not take its next host while a guest that it moved is still away. |
 | `RandomRequestsTest` | It has 100 more logs, with targets. A drain keeps count of its hosts while it has any left, which was "until it ends". A command may replace a request of its name that has no host and no running VM left. |
-| `report-moves` and `report-costs`, in `checks/promises` | They summed the moves of all requests for a VM outside the hall, where the manual gives it one request's row. They failed the first run of `targets` so. In a run with a rebalance, such a VM is now judged from that command on. Nobody else has reviewed this. |
+| `report-moves` and `report-costs`, in `checks/promises` | They summed the moves of all requests for a VM outside the hall, where the manual gives it one request's row. They failed the first run of `targets` so. In a run with a rebalance, such a VM is now judged from that command on. A second reader found runs without a rebalance judged as before. In a run with one, the report's rows of such a VM's earlier moves go unjudged. |
 | `obeyed`, in `checks/promises` | The same three kinds of move count as asked for. The new item `targets` counts each VM's moves exactly. |
 
 ## Moves of disks under faults, made stricter
@@ -348,7 +348,7 @@ Somebody else reviewed the first four, and asked for the narrower excuses in the
 | check | change | as strict? |
 | --- | --- | --- |
 | `ApiIT.theDescriptionIsPublishedAndEveryAnswerFitsIt` | It reads `/v1/definitions` as an operator, and every other path still as a viewer. | A new test demands 403 there for viewers and tokens. Somebody else has reviewed this. |
-| `EventsIT.aReadThatHasBegunIsWholeThoughItsSchedulerLosesTheOthers` | It counted all events, and on a slow machine found six more than its surveys made, since a silent host is now an event. It leaves those out. | It still demands exactly 60,000 others. Nobody else has yet reviewed this. |
+| `EventsIT.aReadThatHasBegunIsWholeThoughItsSchedulerLosesTheOthers` | It counted all events, and on a slow machine found six more than its surveys made, since a silent host is now an event. It leaves those out. | It still demands exactly 60,000 others. A second reader found it as strict. |
 
 ## Changed for Nova's paused and shut-off servers
 

@@ -94,3 +94,8 @@ Three later runs of 0a6a8ed1, on four cores each, left out the two cases that dr
 
 With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so that run did not show the cause.
 [api-floods](api-floods.md) goes on from here.
+
+## Timing a switchover from its reported stop, removed
+
+55d9c7c5 timed a lone guest's switchover from its reported stop and not from the order, since a starved source obeys late. With all agents at 10% of a CPU, three runs landed 2, 6 and 5 guests with it,
+and 3, 4 and 5 without. Pauses over their limit rose from 1 to 3. It gained nothing, so it was removed.

@@ -485,3 +485,19 @@ A `move --back` of that mate then began the move, since a pause does not hold a 
 It is fixed: a member whose agent has restarted counts as seen only once that agent has listed it. The first idea, to change `Splits.derive` alone, covers only a paused evacuation.
 `waves pause` asks `Ledger.isSeenSplit`, so both now use `VmState.stillConfirmed`. The seed takes another course on later commits, so `SplitInAPauseTest` builds the case directly, for both kinds of pause.
 The cost is that a pause also holds a group that really was found split, from a restart of one of its agents until that agent's first listing.
+
+## The search at 6fdf9746
+
+**9 of 3,600 trials failed:** all eight kinds of the 450 seeds from 93,000,001, with the shadow ledger on. The shadow agreed after every entry. None had two copies.
+
+| trial | whose fault | cause |
+| --- | --- | --- |
+| paused 93000041 | the product's | A new leader did not know that a committed guest had been paused all along, and reported 1.2 s of downtime. The commit now logs that. Fixed. |
+| cached 93000246 | the product's | A throttled guest's hypervisor died while its agent was frozen, and the throttle was counted until the agent woke. That stretch is now left out, and the figure is a lower bound. Fixed. |
+| disks 93000281 | the product's | A source's clock leapt in a pause while the leader was frozen. The leader reported the longest that the pause could have been, 2.0 s, as if it had timed it. It is now unknown. Fixed. |
+| cold 93000090 | the product's | A group left at once without a shut-off member that had been undefined. It now waits as for a member that has stopped. Fixed. |
+| cold 93000395 | the product's | A shut-off VM's destination was declared off after the commit, and its owner undefined it at the source. The destination came back and barred the only definition. No data is lost. [Open](../shut-off-vms.md#left-open). |
+| cold 93000420 | the audit and the product disagree | A host with a shut-off VM was declared off, so that VM was lost, and the racks of its store were called safe, as they are for a running guest that dies with its host. The audit counts the disk as still served. Neither was changed. |
+| cloud 93000036 | probably the product's known limit | Tenants booted a group's members in three halls, and the group stayed split for 187 s against a limit of 150, while the start time had not come and bookings were renewed. Not traced further. |
+| mixed 93000298 | probably the audit's | A tenant booted a dead guest in the other hall, and a later `return` took it to its own hall. The audit knows of no move that the return could undo. Not replaced, as for mixed 88100357. |
+| mixed 93000383 | not known | A mate was booted in another hall just as all moves were cancelled, and the guest began to follow it. Not traced further. |

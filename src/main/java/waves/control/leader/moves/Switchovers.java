@@ -354,7 +354,9 @@ public final class Switchovers {
     return unit.stream()
         .anyMatch(flight ->
             flight.attempt.hasDisks()
-                || !Journeys.of(ledger.fleet().get(flight.vm.name()), flight.attempt).getLastFailure().isEmpty());
+                || !Journeys.of(ledger.fleet().get(flight.vm.name()), flight.attempt)
+                    .getLastFailure()
+                    .isEmpty());
   }
 
   private double finalCopyS(Flight flight) {
