@@ -85,7 +85,8 @@ The machine's load was over 100, which shows in the ranges. Times are means in m
 | `return` | 1,918 to 2,182 | 1,406 to 2,497 | 1,000 to 1,363 | 1,252 to 1,890 | 928 to 1,522 |
 
 **So the aim that commits be no slower is missed on the leader.** A commit costs it 0.02 to 0.2 ms more when warm, beside the 10 ms or more that a commit takes to replicate. It has to note and encode the rows, and no step of
-that stood out in a profile. Heavy commands cost it more too, but [no longer on the decision thread](heavy-commands.md). `bench/log` and `bench/commands` were not run, since neither uses the live ledger.
+that stood out in a profile. Heavy commands cost it more too, but [no longer on the decision thread](heavy-commands.md). On real processes at 100,000 VMs, the median pause was
+9 to 13 ms against the release's 10 to 12 ms, in three runs each, and 10 to 24 ms against 9 to 14 ms in the evacuation's first seconds. `bench/log` and `bench/commands` were not run, since neither uses the live ledger.
 
 ## What went wrong, and what is left
 
