@@ -30,7 +30,7 @@ The table has the first four seconds under a lease of 36 Gbps. CPU is of the fou
 | one pump, which avoids a slow hypervisor for 2 ms and not 20 | 9.5, 15.2, 20.3, 23.6 | 3.26 | 49 |
 | one pump, without a trial limit of one read on each frame | 11.4, 15.9, 20.0, 20.0 | 3.48 | 48 |
 
-The three changes in bold were kept. The spin is now bounded by time, at 0.1 ms, and there is a channel for each 10 Gbps, which gives four here. **They have not been timed together, nor in exactly those forms.**
+The three changes in bold were kept. The spin is now bounded by time, at 0.1 ms, and there is a channel for each 10 Gbps, which gives four here. [The outcome](#the-outcome) times them together.
 Every row but the first and the last had the trial limit on frames. It gained nothing, and was dropped.
 
 So the earlier decision to keep the optimising compiler from the streams was wrong. It had been judged by the first few GiB, and a host sends hundreds. A lab's agents keep the old options.
@@ -88,7 +88,8 @@ A physical host with transparent huge pages pays only the smaller figure. A nest
 | the tail | 0.5 | 2.0 |
 | the median second, % of the budget | 86 | 87 |
 
-**So on memory that has been used before, it gains nothing,** and it delays the first byte by 0.09 s. It is kept for hosts whose faults are dear. The only evidence for those is the earlier pair of runs on untouched memory, where
+**So on memory that has been used before, it gains nothing,** and it delays the first byte by 0.09 s. Without huge pages it was no faster either: 1.430 against 1.435. There it cut the unused leases from 31% to 22%, but its run had two cores' time stolen, and the other none.
+It is kept for nested hosts. The only evidence for those is the earlier pair of runs on untouched memory, where
 QEMU's same preallocation took the ratio from 1.586 to 1.178. A run on untouched memory with `Preallocation` took 3.6 of the limit, with a quarter of the cores' time stolen, and migrations often waited to be prepared. Its partner without did not finish in time.
 
 ## A throttle on several channels
@@ -96,16 +97,26 @@ QEMU's same preallocation took the ratio from 1.586 to 1.178. A run on untouched
 The watchdog's relay kept one socket from blocking, and the need for a throttle is known only after the destination listens for several. So the relay now carries each channel on a thread of its own.
 A stall of any one gives the copy up and drains them all. A throttled copy that has stood still is followed by one on a single channel, since multifd's syncs need more of a lease than one channel's empty sections do.
 The relay copies each byte once more. Its rate was not measured.
+A guest that wrote 300 MB/s moved so under a budget of 1.5 Gbps, with every byte right and a pause of 61 ms. On four overloaded cores the same move paused for 310 ms, against a limit of 300, which was not traced.
+A throttle that the leader had not foreseen still costs an attempt, on one channel or several.
 
 A model-run tester killed and froze agents, daemons, the leader and the watchdog in four labs with multifd under libvirt, and the audit found no promise broken. A killed watchdog gave the operator an exception's name as the reason, which
 has been mended without a test. Two small faults remain. Several channels' handshakes share one small allowance, so a lane may log a failure and dial again. And a stall that was the destination's fault also leaves the guest on one channel.
 
-## What stands in the way
+## The outcome
 
-| aim | measured | why |
-| --- | --- | --- |
-| half of QEMU's CPU | **missed**: 0.93 to 1.01 | Both QEMUs take 0.9, and the kernel is 55% of the two agents. Half of 3.9 would leave the agents 1.0, which the sockets and the cipher alone pass. Lending pages to the kernel was not built: a block that is reused too early would corrupt a guest silently. |
-| twice its rate for one guest | **missed**: 1.7 to 1.9 | The lease was 36 Gbps, and a move lasts about a second. |
-| 98% of 28 Gbps | **missed**: 86% | Cold code in the first seconds, a margin of 22 ms, and a handover every 0.6 s. |
+This is 2cc871f6 with QEMU, on another such machine. [Performance](../docs/performance.md#streams-at-real-rates) has the runs, in which QEMU's own multifd with TLS ran straight after `waves`.
+The old build was not run on that machine, so the column for it has the figures of earlier machines.
 
-Four guests, compression, a round trip of 30 ms, the usual `bench/full-link` and the lab of 893 VMs were not timed again.
+| | before | now | aim | what stands in the way |
+| --- | --- | --- | --- | --- |
+| one guest's rate over QEMU's: first move; the next four | 0.9 to 1.0; 1.4 to 2.2 | 1.7; 1.9 to 2.0 | 2 | A move lasts about a second. The aim's four cores a side were not tried. |
+| CPU over QEMU's, under a lease of 36 Gbps | 0.73 to 0.95 | **0.83 to 1.05** | 0.5 | Both QEMUs take 0.9 to 1.0. Half of 4.2 would leave the agents 1.1, which the sockets and the cipher alone pass. Spinning and compiling add to the first moves. |
+| four guests' rate over QEMU's | 0.7 to 1.0 | **0.9 to 1.1** | 1.5 | The leases allowed 72 Gbps, and the streams carried 45. That was not traced. |
+| the median second of a budget of 28 | 83%, or 91% preallocated | **88%** | 98% | Cold code in the first seconds, a margin of 20 ms, and a handover every 0.6 s. |
+| the same at a round trip of 30 ms | 80% | **69%**, while CPU was stolen | 95% | One pump now serves all of a channel's connections. Whether that or the stolen time cost the rest is not known. |
+| compressed bytes for each CPU second, over QEMU's with zstd | 0.73 to 0.77, on one channel | **0.52 to 0.59**, on two | 1.2 | Nothing was changed for it, and one channel was not timed again. With multifd a batch is only one read. |
+| `bench/full-link` | 1.068 to 1.079 | **1.072** | 1.05 | See [the third table](where-the-time-goes.md#the-third-table). |
+
+So the first move is more than twice as fast, and no CPU was saved. Lending pages to the kernel might save a tenth. It was not built, since a block that is reused too early would corrupt a guest silently.
+The lab of 893 VMs was not timed again.

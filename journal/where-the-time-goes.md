@@ -255,3 +255,23 @@ the last call had a part in them was not traced. Before that, the two runs were 
 
 Fresh memory at the destination is the next thing to work on. A migration stands by for about two seconds before its first lease, in which its
 QEMU could touch its memory. That has since been built. [Those faults were mostly the test machine's own](one-path.md#page-faults), and that entry has a later table for 28 Gbps.
+
+## The third table
+
+This is 2cc871f6, after [one pump for each channel](one-path.md). Each column is one run of `bench/full-link` on 32 EPYC cores, on memory that the machine had used before. No attempt was aborted.
+
+| % of the limit | 16 guests at 5.6 Gbps | 24 of 2 GiB at 28 Gbps | the same at a round trip of 30 ms |
+| --- | ---: | ---: | ---: |
+| time over the limit | 1.072 | 1.223 | 1.555 |
+| pages sent again; frames | 1.3; 0.4 | 0.4; 0.4 | 0.5; 0.5 |
+| before the first lease | 1.9 | 3.6 | 3.5 |
+| kept back for bytes in flight | 0.8 | 2.8 | 9.0 |
+| no migration could take it; waiting to change hands | 0.2; 0.1 | 0.6; 0.9 | 0.7; 1.8 |
+| leased and unused: the first 5 s | 0.8 | 6.8 | 11.8 |
+| leased and unused: within 0.1 s of a stop | 0.8 | 3.5 | 5.0 |
+| leased and unused: otherwise | 0.5 | 2.7 | 18.7 |
+| the tail | 0.4 | 0.5 | 3.9 |
+| fullest second, % of its budget | 99.5 | 97.2 | 84.9 |
+| cores computing; taken by the machine's host | 5.2; 0.0 | 16.4; 0.6 | 16.8; 3.3 |
+
+At 5.6 Gbps nothing has changed. At 28 Gbps the start and the first seconds are nearly half of the loss, which a longer evacuation would not notice. Handovers and the margin are the next things to work on.
