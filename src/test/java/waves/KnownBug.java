@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a {@code @Test} that shows a bug in the README's known issues, or what happens when an
+ * Marks a {@code @Test} that shows a bug in docs/known-issues.md, or what happens when an
  * assumption of docs/promises.md fails. It counts as skipped while an assertion fails in it, and
  * fails if it passes or ends in any other way.
  */

@@ -44,8 +44,11 @@ final class RpcConnection implements Closeable {
     private final Packet call;
     private final CompletableFuture<Packet> end = new CompletableFuture<>();
 
-    private Upload(Packet call) {
+    private final Duration patience;
+
+    private Upload(Packet call, Duration patience) {
       this.call = call;
+      this.patience = patience;
       awaited.put(call.serial(), end);
     }
 
@@ -69,10 +72,15 @@ final class RpcConnection implements Closeable {
       }
     }
 
+    /**
+     * Waits until libvirt has given the upload up. Its daemon deadlocks if a client disconnects
+     * while packets of a stream are still queued. See journal/bugs/upload-deadlocks-libvirt.md.
+     */
     @Override
     public void close() throws IOException {
       if (!end.isDone() && isOpen()) {
         send(Packet.ERROR, new byte[0]);
+        var _ = await(end, patience);
       }
     }
   }
@@ -81,7 +89,7 @@ final class RpcConnection implements Closeable {
   Upload upload(Procedure procedure, XdrWriter arguments, Duration patience) throws IOException {
     CompletableFuture<Packet> reply = send(procedure, arguments);
     var _ = await(reply, patience);
-    return new Upload(reply.join());
+    return new Upload(reply.join(), patience);
   }
 
   /** Completes with the reply, or exceptionally if the connection ends first. */

@@ -36,7 +36,9 @@ final class HypervisorOptions {
   @Option(
       names = "--store",
       paramLabel = "NAME:DIR",
-      description = "Where this host mounts one of the site's stores. May be repeated.")
+      description =
+          "Where this host mounts one of the site's stores, or NAME:rbd:... for a Ceph pool. May be"
+              + " repeated.")
   List<String> stores = List.of();
 
   /**

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
@@ -299,7 +300,8 @@ final class LibvirtShutOffIT {
     abort();
   }
 
-  @Test
+  /** The abort often finds the state still being uploaded, which once deadlocked libvirt. */
+  @RepeatedTest(value = 30, failureThreshold = 1)
   void aTpmThatWasOverwrittenWithItsOldTimeAndSizeEndsTheAttempt() throws IOException {
     define(TPM);
     Path state = write(tpmFolder("a").resolve("tpm2-00.permall"), "old");
