@@ -59,3 +59,15 @@ Each ran once, on cores that other tests shared, at loads of up to 170. Failures
 | `bench/faults` | up to d39eb978 | **1 of 970 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-after-those-fixes)) |
 | `bench/planner agreement 710001-710900` | d39eb978 | No plain "Fits" ended late or left a VM. One hall that fits, and is not known, left nine. In six that do not fit, the plan and the evacuation leave different VMs |
 | 31 of the about 300 scripts of earlier bugs, on one or two crowded cores: all on requests, the ledger and commands, eight on drains and three on the operator | 01ca5cef | 30 right, of which three needed a second run on two cores to start their lab. The **set-up** of `agents-never-dial-moved-scheduler` **failed** on one core, and it was not run again |
+
+## With the operator's commands
+
+All but `.ci/run` ran beside other work, at loads of 70 to 240.
+
+| check | commit | result |
+| --- | --- | --- |
+| `.ci/run` | 5b2d7af0 | **failed** in `LibvirtShutOffIT`, on [a deadlock of libvirt](../bugs/upload-deadlocks-libvirt.md) that is mended. Every other test and stage passed |
+| `bench/faults`, with the shadow ledger | 6fdf9746 | **9 of 3,600 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-at-6fdf9746)) |
+| the scripts of earlier bugs | 6fdf9746 | 204 of 291 gave a verdict, in alphabetical order, before the machine was needed. 192 were right and none showed its bug. The **set-ups of 12 failed**: nine could not install OpenStack with no route out, two were given no old checkout, and `stopped-guest-forgotten-at-failover` fails as before |
+| `checks/promises`, `storm` and `targets` | between 6fdf9746 and 5b2d7af0 | passed. An earlier run of `targets` gave up after five switchovers had missed their limit on the overloaded machine |
+| the whole `checks/nova`, and the hall on about 1,000 processes | | not run. [Parts of the first were](nova.md) |
