@@ -114,9 +114,21 @@ The old build was not run on that machine, so the column for it has the figures 
 | CPU over QEMU's, under a lease of 36 Gbps | 0.73 to 0.95 | **0.83 to 1.05** | 0.5 | Both QEMUs take 0.9 to 1.0. Half of 4.2 would leave the agents 1.1, which the sockets and the cipher alone pass. Spinning and compiling add to the first moves. |
 | four guests' rate over QEMU's | 0.7 to 1.0 | **0.9 to 1.1** | 1.5 | The leases allowed 72 Gbps, and the streams carried 45. That was not traced. |
 | the median second of a budget of 28 | 83%, or 91% preallocated | **88%** | 98% | Cold code in the first seconds, a margin of 20 ms, and a handover every 0.6 s. |
-| the same at a round trip of 30 ms | 80% | **69%**, while CPU was stolen | 95% | One pump now serves all of a channel's connections. Whether that or the stolen time cost the rest is not known. |
+| the same at a round trip of 30 ms | 80% | **69%**, while CPU was stolen | 95% | One pump now serves all of a channel's connections. [Three later pairs of runs](#one-pump-on-a-long-path) show little or no loss by that. |
 | compressed bytes for each CPU second, over QEMU's with zstd | 0.73 to 0.77, on one channel | **0.52 to 0.59**, on two | 1.2 | Nothing was changed for it, and one channel was not timed again. With multifd a batch is only one read. |
 | `bench/full-link` | 1.068 to 1.079 | **1.072** | 1.05 | See [the third table](where-the-time-goes.md#the-third-table). |
 
 So the first move is more than twice as fast, and no CPU was saved. Lending pages to the kernel might save a tenth. It was not built, since a block that is reused too early would corrupt a guest silently.
 The lab of 893 VMs was not timed again.
+
+## One pump on a long path
+
+`bench/full-link --guests 16 --gib 2 --budget 28 --stream 10 --rtt 30 --preallocate` ran in turns on 32 idle cores, with emulated guests.
+
+| | 6fdf9746, two pumps | 3b643f87, one pump |
+| --- | --- | --- |
+| the median second's share of the budget, % | 73, 81, 79 | 79, 80, 77 |
+| time over the limit | 2.12, 1.38, 1.36 | 1.39, 1.35, 1.50 |
+
+The first run was on memory that the machine had never used. It aborted two attempts, and paused a guest for 339 ms. The ranges overlap, so the 69% above was probably the stolen CPU.
+The last run of the newer build lost 15% in its tail, which was not traced.
