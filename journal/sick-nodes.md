@@ -95,7 +95,9 @@ Three later runs of 0a6a8ed1, on four cores each, left out the two cases that dr
 With 64 readers and 16 writers that never wait, the links idled for 37 s of 60, and no guest landed for 34 s. The machine was crowded and the clients shared its cores, so that run did not show the cause.
 [api-floods](api-floods.md) goes on from here.
 
-## Timing a switchover from its reported stop, removed
+## Timing a switchover from its reported stop
 
 55d9c7c5 timed a lone guest's switchover from its reported stop and not from the order, since a starved source obeys late. With all agents at 10% of a CPU, three runs landed 2, 6 and 5 guests with it,
-and 3, 4 and 5 without. Pauses over their limit rose from 1 to 3. It gained nothing, so it was removed.
+and 3, 4 and 5 without. Pauses over their limit rose from 1 to 3. It gained nothing there, so it was removed.
+Without it, two simulated halls with downtime limits of 16 and 17 ms took 18% and 25% longer than their plans, and `PlanAndNightTest.switchoversThatWillBeGivenUpAreForecast` failed.
+That test passed before 55d9c7c5, so another change since then probably costs such switchovers time, which this one hides. That was not traced, and the rule was put back.

@@ -19,7 +19,6 @@ import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.Session;
 import waves.control.leader.log.Outbox;
 import waves.control.ledger.Admissions;
-import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Abort;
 import waves.control.proto.Commit;
@@ -213,7 +212,8 @@ public final class Switchovers {
     List<Flight> running = running(unit);
     List<Flight> timed = running.stream().anyMatch(Flight::isSwitching) ? running : shutOff(unit);
     for (Flight flight : timed) {
-      beganAtS = Math.min(beganAtS, flight.switchover.sinceS());
+      beganAtS =
+          Math.min(beganAtS, unit.size() == 1 ? pausedSinceS(flight) : flight.switchover.sinceS());
       arrived &=
           flight.reports.sourceStep() == Step.READY || flight.reports.source().getConfirmed();
       orderedS = Math.min(orderedS, flight.switchover.giveUpS());
@@ -248,6 +248,20 @@ public final class Switchovers {
     }
     callOff(unit, whole);
     return Flight.NEVER;
+  }
+
+  /**
+   * A source that is short of CPU obeys its order late, and its guest runs until then. A lone guest
+   * is therefore given its time from its reported stop. Its source keeps that same limit itself, so
+   * a report that came late cannot lengthen the final copy. In a group, a member that is ready
+   * relies on the leader to give up in time on the others.
+   */
+  private static double pausedSinceS(Flight flight) {
+    double sinceS = flight.switchover.sinceS();
+    double stoppedAtS = flight.switchover.stoppedAtS();
+    return stoppedAtS < Flight.NEVER
+        ? Math.max(sinceS, stoppedAtS - flight.distances().sourceS())
+        : sinceS;
   }
 
   private static List<Flight> running(List<Flight> unit) {
@@ -354,9 +368,7 @@ public final class Switchovers {
     return unit.stream()
         .anyMatch(flight ->
             flight.attempt.hasDisks()
-                || !Journeys.of(ledger.fleet().get(flight.vm.name()), flight.attempt)
-                    .getLastFailure()
-                    .isEmpty());
+                || !ledger.fleet().get(flight.vm.name()).journey().getLastFailure().isEmpty());
   }
 
   private double finalCopyS(Flight flight) {
