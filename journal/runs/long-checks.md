@@ -66,6 +66,7 @@ All but `.ci/run` ran beside other work, at loads of 70 to 240.
 
 | check | commit | result |
 | --- | --- | --- |
+| `.ci/run` | 3b643f87 | **failed** in `PlanAndNightTest`, after [a rule was removed](../sick-nodes.md#timing-a-switchover-from-its-reported-stop). The rule was put back |
 | `.ci/run` | 5b2d7af0 | **failed** in `LibvirtShutOffIT`, on [a deadlock of libvirt](../bugs/upload-deadlocks-libvirt.md) that is mended. Every other test and stage passed |
 | `bench/faults`, with the shadow ledger | 6fdf9746 | **9 of 3,600 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-at-6fdf9746)) |
 | the scripts of earlier bugs | 6fdf9746 | 205 of 291 gave a verdict, in alphabetical order, before the machine was needed. 192 were right and none showed its bug. The **set-ups of 13 failed**: ten could not install OpenStack with no route out, two were given no old checkout, and `stopped-guest-forgotten-at-failover` fails as before |
